@@ -1,0 +1,1 @@
+//! What Rivenhall's nodes and clients share: the gRPC schema and the committee file.

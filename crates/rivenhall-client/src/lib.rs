@@ -1,0 +1,1 @@
+//! Rivenhall's producer and subscriber, with retry and failover.

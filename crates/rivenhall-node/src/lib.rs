@@ -1,0 +1,1 @@
+//! Rivenhall's node runtime: peer transport, gRPC service, HTTP and configuration.

@@ -1,0 +1,1 @@
+//! Rivenhall's types, encodings, certificates and state machine, without I/O.

@@ -1,0 +1,1 @@
+//! Rivenhall's segmented log, checkpoints and readers.

@@ -1,0 +1,1 @@
+//! Runs Rivenhall clusters under load and faults, and checks every promise.

@@ -1,0 +1,3 @@
+//! Byzantine reliable causal broadcast: the node and its command line.
+
+fn main() {}
