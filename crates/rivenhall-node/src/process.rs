@@ -1,0 +1,165 @@
+//! A node as a child process, for local clusters and fault tests.
+//!
+//! The child runs with `--stop-on-stdin-close`, and only the parent holds the write end of its standard input. The
+//! kernel closes that pipe however the parent ends, so no child outlives its parent, even after SIGKILL.
+
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, ChildStdin, Command};
+use tokio::time::{sleep, timeout};
+
+/// Short against a node's start time; 64 starting nodes cause about 2,500 requests a second.
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Time between SIGTERM and SIGKILL, the same as Docker's default.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Log lines quoted in an error, since the log may be in a temporary directory.
+const LOG_TAIL_LINE_COUNT: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProcessError {
+    #[error("cannot open log file {path}")]
+    OpenLog { path: PathBuf, source: io::Error },
+    #[error("cannot start node binary {path}")]
+    Spawn { path: PathBuf, source: io::Error },
+    #[error("cannot signal or wait for the node process")]
+    Control(#[from] io::Error),
+    #[error("the node exited before it was ready ({status}); {log_path} ends with:\n{log_tail}")]
+    Exited { status: ExitStatus, log_path: PathBuf, log_tail: String },
+    #[error("the node is not ready after {timeout:?}; {log_path} ends with:\n{log_tail}")]
+    NotReady { timeout: Duration, log_path: PathBuf, log_tail: String },
+}
+
+/// A running `rivenhall node run`. Dropping it kills the process.
+#[derive(Debug)]
+pub struct NodeProcess {
+    child: Child,
+    /// Held outside `child`, because `Child::wait` closes standard input.
+    _stdin: Option<ChildStdin>,
+    log_path: PathBuf,
+    http_address: SocketAddr,
+}
+
+impl NodeProcess {
+    /// Starts `binary_path node run` and appends its output to `log_path`. `http_address` is where the
+    /// configuration makes the node serve `/readyz`. Must be called within a Tokio runtime.
+    pub fn spawn(
+        binary_path: &Path,
+        config_path: &Path,
+        log_path: &Path,
+        http_address: SocketAddr,
+    ) -> Result<Self, ProcessError> {
+        let open_log = || {
+            File::options()
+                .create(true)
+                .append(true)
+                .open(log_path)
+                .map_err(|source| ProcessError::OpenLog { path: log_path.to_owned(), source })
+        };
+        let mut child = Command::new(binary_path)
+            .args(["node", "run", "--stop-on-stdin-close", "--config"])
+            .arg(config_path)
+            .stdin(Stdio::piped())
+            .stdout(open_log()?)
+            .stderr(open_log()?)
+            // Ctrl-C then reaches only the parent. The kernel also sends SIGCONT to an orphaned process group, so
+            // a paused node exits with its parent too.
+            .process_group(0)
+            .kill_on_drop(true)
+            .spawn()
+            .map_err(|source| ProcessError::Spawn { path: binary_path.to_owned(), source })?;
+        Ok(Self { _stdin: child.stdin.take(), child, log_path: log_path.to_owned(), http_address })
+    }
+
+    /// The process ID, or `None` once the exit status has been collected.
+    pub fn pid(&self) -> Option<u32> {
+        self.child.id()
+    }
+
+    /// Waits until `/readyz` reports that the node accepts publishes. Fails at once if the process exits.
+    pub async fn wait_until_ready(&mut self, ready_timeout: Duration) -> Result<(), ProcessError> {
+        let log_path = self.log_path.clone();
+        tokio::select! {
+            biased;
+            status = self.child.wait() => {
+                Err(ProcessError::Exited { status: status?, log_tail: read_log_tail(&log_path), log_path })
+            }
+            result = timeout(ready_timeout, poll_readiness(self.http_address)) => result.map_err(|_| {
+                ProcessError::NotReady { timeout: ready_timeout, log_tail: read_log_tail(&log_path), log_path }
+            }),
+        }
+    }
+
+    /// Waits for the process to exit. Cancellation safe.
+    pub async fn wait(&mut self) -> Result<ExitStatus, ProcessError> {
+        Ok(self.child.wait().await?)
+    }
+
+    /// The exit status, if the process has exited.
+    pub fn try_wait(&mut self) -> Result<Option<ExitStatus>, ProcessError> {
+        Ok(self.child.try_wait()?)
+    }
+
+    /// Sends SIGKILL and waits for the process to exit.
+    pub async fn kill(&mut self) -> Result<ExitStatus, ProcessError> {
+        self.send_signal(Signal::KILL)?;
+        self.wait().await
+    }
+
+    /// Sends SIGTERM and waits for the process to exit; sends SIGKILL after 10 s.
+    pub async fn stop(&mut self) -> Result<ExitStatus, ProcessError> {
+        self.send_signal(Signal::TERM)?;
+        self.resume()?;
+        match timeout(STOP_TIMEOUT, self.wait()).await {
+            Ok(status) => status,
+            Err(_) => self.kill().await,
+        }
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self) -> Result<(), ProcessError> {
+        self.send_signal(Signal::STOP)
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self) -> Result<(), ProcessError> {
+        self.send_signal(Signal::CONT)
+    }
+
+    /// Does nothing once the exit status has been collected, because the process ID may have been reused.
+    fn send_signal(&self, signal: Signal) -> Result<(), ProcessError> {
+        if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+            kill_process(pid, signal).map_err(io::Error::from)?;
+        }
+        Ok(())
+    }
+}
+
+async fn poll_readiness(http_address: SocketAddr) {
+    let client = Client::builder(TokioExecutor::new()).build_http::<String>();
+    let url = format!("http://{http_address}/readyz");
+    loop {
+        let response =
+            client.get(url.parse().expect("a socket address is a valid URL authority")).await;
+        if response.is_ok_and(|response| response.status().is_success()) {
+            return;
+        }
+        sleep(READINESS_POLL_INTERVAL).await;
+    }
+}
+
+fn read_log_tail(log_path: &Path) -> String {
+    let log = std::fs::read_to_string(log_path)
+        .unwrap_or_else(|error| format!("(cannot read it: {error})"));
+    let lines: Vec<&str> = log.lines().collect();
+    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+}
