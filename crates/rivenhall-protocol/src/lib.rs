@@ -1,1 +1,57 @@
-//! Rivenhall's types, encodings, certificates and state machine, without I/O.
+//! Rivenhall's types, encodings, certificates and state machine.
+//!
+//! This crate has no I/O, clock, thread or randomness. Untrusted bytes enter through
+//! [`PeerMessage::decode`] and [`SubmissionBuilder`], which do all per-payload work and can run in
+//! parallel. Their results feed the single-threaded [`Replica`].
+//!
+//! Comments cite the rules of `docs/protocol.md` by name, such as B3.
+
+#![forbid(unsafe_code)]
+
+mod ack;
+mod batch;
+mod certificate;
+mod codec;
+mod committee;
+mod crypto;
+mod cursor;
+mod error;
+mod header;
+mod ids;
+mod merkle;
+mod message;
+mod message_certificate;
+mod names;
+mod output;
+mod record;
+mod signed;
+mod subject;
+mod submission;
+mod summary;
+mod wire;
+
+pub use ack::{Ack, AckProof, AckStatement, Progress, VerifiedAck};
+pub use batch::{Batch, BatchBuilder, VerifiedBatch};
+pub use certificate::{Certificate, VerifiedCertificate};
+pub use codec::Encoded;
+pub use committee::{Committee, CommitteeError, Limits, Member};
+pub use crypto::{Digest, PublicKey, Signature, SigningKey};
+pub use cursor::Cursor;
+pub use error::{InvalidInput, PeerFault};
+pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
+pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
+pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
+pub use message_certificate::{CertificateError, MessageCertificate};
+pub use names::{MAX_NAME_BYTES, ProducerName, Requirement};
+pub use output::{
+    Comparison, FetchResponse, MemberStatus, Outgoing, Output, Receipt, Refusal, RefusalReason,
+    SessionEvent, SessionId, Status,
+};
+pub use record::{Delivery, DuplicateRun, Quorum, Record};
+pub use signed::{Hashed, Signed};
+pub use subject::{SubjectPattern, validate_subject};
+pub use submission::{Submission, SubmissionBuilder};
+pub use summary::ProducerRun;
+pub use wire::{
+    Fetch, FetchKind, PeerMessage, WIRE_VERSION, encode_ack, encode_batch, encode_certificate,
+};

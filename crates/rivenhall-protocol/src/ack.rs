@@ -1,0 +1,190 @@
+//! Acks: one signature over the tip of every chain and the signer's progress.
+
+use std::ops::Deref;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::committee::Committee;
+use crate::crypto::{Digest, Domain, SigningKey};
+use crate::error::{PeerFault, ensure};
+use crate::header::Tip;
+use crate::ids::{Height, Incarnation, NodeId};
+use crate::merkle;
+use crate::signed::{Hashable, Hashed, Signable, Signed};
+use crate::wire;
+
+/// The signed part of an ack. A certificate shows it with one tip and without the progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AckStatement {
+    pub epoch: u64,
+    pub signer: NodeId,
+    /// Rises with every ack of one incarnation.
+    pub counter: u64,
+    /// B8: the incarnations above 0 that the signer knows of, its own included, sorted by node.
+    pub incarnations: Vec<(NodeId, Incarnation)>,
+    pub tips_root: Digest,
+    pub progress_digest: Digest,
+}
+
+impl Hashable for AckStatement {
+    const DOMAIN: Domain = Domain::ACK;
+}
+
+impl Signable for AckStatement {
+    fn signer(&self) -> NodeId {
+        self.signer
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+}
+
+impl AckStatement {
+    /// The highest incarnation of `node` that the signer knows of.
+    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        let index = self.incarnations.binary_search_by_key(&node, |&(node, _)| node);
+        index.map_or(Incarnation(0), |index| self.incarnations[index].1)
+    }
+
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+        committee.check_member(self.signer)?;
+        let is_sorted = self.incarnations.is_sorted_by(|earlier, later| earlier.0 < later.0);
+        ensure(is_sorted, PeerFault::Ack("incarnations are not sorted by node"))?;
+        self.incarnations.last().map_or(Ok(()), |&(node, _)| committee.check_member(node))
+    }
+}
+
+/// Vector clocks with one height per chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub delivered: Vec<Height>,
+    /// What the signer will never fetch from a peer again.
+    pub released: Vec<Height>,
+}
+
+impl Hashable for Progress {
+    const DOMAIN: Domain = Domain::PROGRESS;
+}
+
+/// An ack that has not necessarily been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub statement: Signed<AckStatement>,
+    /// Indexed by chain. The ack covers each tip and its ancestors.
+    pub tips: Vec<Tip>,
+    pub progress: Hashed<Progress>,
+}
+
+impl Ack {
+    /// Signs an ack that knows of no incarnation above 0.
+    pub fn sign(
+        signer: NodeId,
+        counter: u64,
+        tips: Vec<Tip>,
+        progress: Progress,
+        committee: &Committee,
+        key: &SigningKey,
+    ) -> Self {
+        let progress = Hashed::new(progress);
+        let statement = AckStatement {
+            epoch: committee.epoch(),
+            signer,
+            counter,
+            incarnations: Vec::new(),
+            tips_root: merkle::compute_root(hash_leaves(&tips)),
+            progress_digest: progress.digest(),
+        };
+        Self { statement: Signed::new(statement, committee, key), tips, progress }
+    }
+
+    pub fn signer(&self) -> NodeId {
+        self.statement.signer
+    }
+
+    /// The entry for `chain` alone. Panics if the ack has none.
+    pub fn prove_tip(&self, chain: NodeId) -> AckProof {
+        AckProof {
+            statement: self.statement.clone(),
+            tip: self.tips[chain.index()],
+            path: merkle::build_path(hash_leaves(&self.tips), chain.index()),
+        }
+    }
+
+    /// Checks that every vector can be indexed by chain.
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+        self.statement.validate(committee)?;
+        let Progress { delivered, released } = &*self.progress;
+        let is_complete =
+            [self.tips.len(), delivered.len(), released.len()] == [committee.size(); 3];
+        ensure(is_complete, PeerFault::Ack("expected one entry per node"))
+    }
+
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        self.validate(committee)?;
+        let is_signed_content = self.statement.progress_digest == self.progress.digest()
+            && self.statement.tips_root == merkle::compute_root(hash_leaves(&self.tips));
+        ensure(
+            is_signed_content,
+            PeerFault::Ack("tips or progress differ from the signed digest"),
+        )?;
+        self.statement.verify_signature(committee)
+    }
+}
+
+/// An ack whose signature is right, with its frame, which is encoded once for all peers and for
+/// the log.
+#[derive(Clone, Debug)]
+pub struct VerifiedAck {
+    pub(crate) ack: Ack,
+    pub(crate) frame: Bytes,
+}
+
+impl VerifiedAck {
+    /// Wraps an ack that this node signed.
+    pub(crate) fn from_own(ack: Ack) -> Self {
+        Self { frame: wire::encode_ack(&ack).metadata, ack }
+    }
+}
+
+impl Deref for VerifiedAck {
+    type Target = Ack;
+
+    fn deref(&self) -> &Ack {
+        &self.ack
+    }
+}
+
+/// One chain's entry of an ack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AckProof {
+    pub statement: Signed<AckStatement>,
+    pub tip: Tip,
+    /// From the tip's leaf to `statement.tips_root`.
+    pub path: Vec<Digest>,
+}
+
+impl AckProof {
+    pub(crate) fn verify(&self, chain: NodeId, committee: &Committee) -> Result<(), PeerFault> {
+        self.statement.validate(committee)?;
+        let root =
+            merkle::fold_path(hash_leaf(&self.tip), chain.index(), committee.size(), &self.path);
+        let fault = PeerFault::Certificate("a tip is not part of its ack");
+        ensure(root == Some(self.statement.tips_root), fault)?;
+        self.statement.verify_signature(committee)
+    }
+}
+
+fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
+    tips.iter().map(hash_leaf).collect()
+}
+
+fn hash_leaf(tip: &Tip) -> Digest {
+    let mut bytes = [0; 44];
+    bytes[..4].copy_from_slice(&tip.incarnation.0.to_le_bytes());
+    bytes[4..12].copy_from_slice(&tip.height.0.to_le_bytes());
+    bytes[12..].copy_from_slice(&tip.digest.0);
+    Domain::ACK_LEAF.hash(&bytes)
+}

@@ -1,0 +1,201 @@
+//! Batches: building one from encoded messages, and the checks of B3 that need no state.
+//!
+//! A body is a 32-byte salt followed by the encoded messages, or nothing if there are none. Each
+//! Merkle leaf hashes a fingerprint with a salt of its own, derived from the body's. Without
+//! that, the holder of one message's proof could confirm a guess of the neighbouring message.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::codec;
+use crate::committee::Committee;
+use crate::crypto::{Digest, Domain, SigningKey};
+use crate::error::{PeerFault, ensure};
+use crate::header::{Header, HeaderFields, SignedHeader};
+use crate::merkle;
+use crate::message::Message;
+use crate::summary::{Summary, SummaryBuilder};
+
+pub(crate) const SALT_BYTES: usize = size_of::<Digest>();
+
+/// A signed header and a body, neither of them checked.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub header: SignedHeader,
+    pub body: Bytes,
+}
+
+impl Batch {
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedBatch, PeerFault> {
+        self.header.verify_signature(committee)?;
+        self.verify_content(committee)
+    }
+
+    /// Checks everything but the signature, which a batch from the node's own log has passed.
+    pub(crate) fn verify_content(self, committee: &Committee) -> Result<VerifiedBatch, PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Body(rule));
+        let header = &self.header;
+        header.validate(committee)?;
+        check(self.body.len() == header.body_bytes as usize, "its size differs from body_bytes")?;
+        check(self.body.is_empty() == (header.message_count == 0), "wrong message_count")?;
+
+        let firm = committee.firm_name(header.sender);
+        let mut fingerprints = Vec::with_capacity(header.message_count as usize);
+        let summary = self.summarize(firm, |message, encoding| {
+            message.validate(committee)?;
+            fingerprints.push(message.hash_encoding(firm, encoding));
+            Ok(())
+        })?;
+        let body_digest = merkle::compute_root(hash_leaves(&self.body, &fingerprints));
+        check(body_digest == header.body_digest, "its digest differs from body_digest")?;
+        Ok(VerifiedBatch { batch: self, summary, fingerprints: fingerprints.into() })
+    }
+
+    /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
+    fn summarize(
+        &self,
+        firm: &str,
+        mut inspect_message: impl FnMut(&Message, &[u8]) -> Result<(), PeerFault>,
+    ) -> Result<Arc<Summary>, PeerFault> {
+        let mut builder = SummaryBuilder::new(firm, self.header.first_sequence);
+        let mut input = split_body(&self.body).1;
+        for _ in 0..self.header.message_count {
+            let start = input;
+            let message =
+                Message::decode(&mut input).ok_or(PeerFault::Body("a message does not decode"))?;
+            inspect_message(&message, &start[..start.len() - input.len()])?;
+            builder.push(message)?;
+        }
+        ensure(input.is_empty(), PeerFault::Body("bytes follow the last message"))?;
+        Ok(Arc::new(builder.finish()))
+    }
+}
+
+/// A batch whose signature, limits, messages and body digest are right.
+#[derive(Clone)]
+pub struct VerifiedBatch {
+    batch: Batch,
+    pub(crate) summary: Arc<Summary>,
+    pub(crate) fingerprints: Arc<[Digest]>,
+}
+
+impl VerifiedBatch {
+    pub fn header(&self) -> &Header {
+        &self.batch.header
+    }
+
+    pub fn signed_header(&self) -> &SignedHeader {
+        &self.batch.header
+    }
+
+    pub fn body(&self) -> &Bytes {
+        &self.batch.body
+    }
+
+    /// The messages in sequence order. They borrow from [`Self::body`].
+    pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
+        let mut input = split_body(self.body()).1;
+        std::iter::from_fn(move || Message::decode(&mut input))
+    }
+
+    pub fn fingerprints(&self) -> &[Digest] {
+        &self.fingerprints
+    }
+
+    /// The salt and the Merkle path of message `index`.
+    pub(crate) fn prove_message(&self, index: usize) -> (Digest, Vec<Digest>) {
+        let salt = derive_message_salts(self.body(), index + 1)[index];
+        (Digest(salt), merkle::build_path(hash_leaves(self.body(), &self.fingerprints), index))
+    }
+}
+
+/// Shows no payload.
+impl std::fmt::Debug for VerifiedBatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("VerifiedBatch").field(self.header()).finish()
+    }
+}
+
+/// Collects messages that are already encoded and hashed.
+#[derive(Default)]
+pub struct BatchBuilder {
+    encodings: Vec<Bytes>,
+    encoding_bytes: usize,
+    fingerprints: Vec<Digest>,
+}
+
+impl BatchBuilder {
+    /// Encodes and hashes one message of `firm`, without validating it.
+    pub fn push(&mut self, firm: &str, message: &Message) {
+        let mut encoding = Vec::new();
+        message.encode(&mut encoding);
+        let fingerprint = message.hash_encoding(firm, &encoding);
+        self.extend(encoding.into(), &[fingerprint]);
+    }
+
+    pub(crate) fn extend(&mut self, encoding: Bytes, fingerprints: &[Digest]) {
+        self.encoding_bytes += encoding.len();
+        self.encodings.push(encoding);
+        self.fingerprints.extend_from_slice(fingerprints);
+    }
+
+    pub(crate) fn message_count(&self) -> usize {
+        self.fingerprints.len()
+    }
+
+    /// The size of the body once it has a message.
+    pub(crate) fn body_bytes(&self) -> usize {
+        SALT_BYTES + self.encoding_bytes
+    }
+
+    /// Fills in the three `fields` that describe the body, and signs.
+    pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
+        let mut body = Vec::new();
+        if self.message_count() > 0 {
+            let context = codec::encode(&(committee.digest(), &fields));
+            body.reserve_exact(self.body_bytes());
+            body.extend_from_slice(&key.derive_secret(Domain::BATCH_SALT, &context).0);
+            self.encodings.iter().for_each(|encoding| body.extend_from_slice(encoding));
+        }
+        fields.message_count = self.message_count() as u32;
+        fields.body_bytes = body.len() as u32;
+        fields.body_digest = merkle::compute_root(hash_leaves(&body, &self.fingerprints));
+        Batch { header: SignedHeader::new(fields, committee, key), body: body.into() }
+    }
+
+    /// Signs messages that this node has validated and admitted, without hashing them again.
+    pub(crate) fn seal(
+        self,
+        fields: HeaderFields,
+        committee: &Committee,
+        key: &SigningKey,
+    ) -> VerifiedBatch {
+        let batch = self.sign(fields, committee, key);
+        let summary = batch
+            .summarize(committee.firm_name(batch.header.sender), |_, _| Ok(()))
+            .expect("admitted messages form a well-formed body");
+        VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into() }
+    }
+}
+
+pub(crate) fn hash_leaf(salt: Digest, fingerprint: Digest) -> Digest {
+    Domain::MESSAGE_LEAF.hash_pair(salt, fingerprint)
+}
+
+fn hash_leaves(body: &[u8], fingerprints: &[Digest]) -> Vec<Digest> {
+    let salts = derive_message_salts(body, fingerprints.len()).into_iter();
+    salts.zip(fingerprints).map(|(salt, &digest)| hash_leaf(Digest(salt), digest)).collect()
+}
+
+fn derive_message_salts(body: &[u8], message_count: usize) -> Vec<[u8; SALT_BYTES]> {
+    let mut salts = vec![[0; SALT_BYTES]; message_count];
+    let mut hasher = Domain::MESSAGE_SALT.create_hasher();
+    hasher.update(split_body(body).0).finalize_xof().fill(salts.as_flattened_mut());
+    salts
+}
+
+/// The salt and the encoded messages.
+fn split_body(body: &[u8]) -> (&[u8], &[u8]) {
+    body.split_at(SALT_BYTES.min(body.len()))
+}

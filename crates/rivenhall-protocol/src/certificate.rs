@@ -1,0 +1,107 @@
+//! Quorum certificates for a range of one chain.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ack::{AckProof, VerifiedAck};
+use crate::committee::Committee;
+use crate::error::{PeerFault, ensure};
+use crate::header::Header;
+use crate::ids::{Height, NodeId};
+
+/// Consecutive headers of one chain, and acks of q nodes whose tips are among them. It certifies
+/// the headers up to the lowest tip; the others only link the higher tips to those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub headers: Vec<Header>,
+    pub acks: Vec<AckProof>,
+}
+
+impl Certificate {
+    /// Panics if `headers` is empty.
+    pub fn assemble(
+        headers: Vec<Header>,
+        acks: impl IntoIterator<Item = impl Deref<Target = VerifiedAck>>,
+    ) -> Self {
+        let chain = headers[0].sender;
+        Self { headers, acks: acks.into_iter().map(|ack| ack.prove_tip(chain)).collect() }
+    }
+
+    /// Drops the headers below `height`, which must be certified.
+    pub fn start_at(mut self, height: Height) -> Self {
+        self.headers.retain(|header| header.height >= height);
+        self
+    }
+
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, PeerFault> {
+        self.verify_headers(committee)?;
+        self.verify_signers(committee)?;
+        let first = &self.headers[0];
+        for ack in &self.acks {
+            let header = self.headers.get(ack.tip.height.count_above(first.height));
+            check(header.map(Header::tip) == Some(ack.tip), "an acked tip is not a listed header")?;
+            // B8
+            let incarnation = self.acks[0].tip.incarnation;
+            check(ack.tip.incarnation == incarnation, "the tips have different incarnations")?;
+            ack.verify(first.sender, committee)?;
+        }
+        Ok(VerifiedCertificate(self))
+    }
+
+    fn verify_headers(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let header_counts = 1..=committee.max_certificate_headers();
+        check(header_counts.contains(&self.headers.len()), "it has no header or too many")?;
+        for header in &self.headers {
+            header.validate(committee)?;
+            check(header.sender == self.headers[0].sender, "the headers have different senders")?;
+        }
+        self.headers.windows(2).try_for_each(|pair| pair[1].validate_link(Some(&pair[0])))
+    }
+
+    fn verify_signers(&self, committee: &Committee) -> Result<(), PeerFault> {
+        check(self.acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
+        let statements = self.acks.iter().map(|ack| &ack.statement);
+        let signers: BTreeMap<_, _> = (statements.clone())
+            .map(|statement| (statement.signer, statement.get_incarnation(statement.signer)))
+            .collect();
+        check(signers.len() == self.acks.len(), "a signer is repeated")?;
+        // B8
+        let is_superseded = statements
+            .flat_map(|statement| &statement.incarnations)
+            .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
+        check(!is_superseded, "one ack says that the signer of another is superseded")
+    }
+}
+
+fn check(condition: bool, rule: &'static str) -> Result<(), PeerFault> {
+    ensure(condition, PeerFault::Certificate(rule))
+}
+
+#[derive(Clone, Debug)]
+pub struct VerifiedCertificate(pub(crate) Certificate);
+
+impl VerifiedCertificate {
+    pub fn chain(&self) -> NodeId {
+        self.headers[0].sender
+    }
+
+    /// The highest height that every ack covers.
+    pub fn certified_height(&self) -> Height {
+        self.acks.iter().map(|ack| ack.tip.height).min().unwrap_or_default()
+    }
+
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl Deref for VerifiedCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}

@@ -1,0 +1,200 @@
+//! The members, their keys and the limits that all of them enforce.
+
+use std::collections::BTreeMap;
+
+use ed25519_zebra::VerificationKey;
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+use crate::crypto::{Digest, Domain, PublicKey};
+use crate::error::{InvalidInput, PeerFault};
+use crate::ids::NodeId;
+use crate::message::MAX_METADATA_BYTES;
+use crate::names::validate_name;
+use crate::signed::get_max_statement_bytes;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Member {
+    pub firm: String,
+    pub public_key: PublicKey,
+}
+
+/// Limits that decide whether a batch is well formed, so the committee digest covers them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_payload_bytes: usize,
+    pub max_batch_bytes: usize,
+    pub max_batch_messages: usize,
+    /// B2: how many undelivered batches a chain may have.
+    pub window_batches: usize,
+    /// B2: how many undelivered body bytes a chain may have.
+    pub window_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        // The windows let one sender keep 100 MB/s, or a batch every 2 ms, in flight for a
+        // 300 ms round trip.
+        Self {
+            max_payload_bytes: 1 << 20,
+            max_batch_bytes: 2 << 20,
+            max_batch_messages: 2048,
+            window_batches: 256,
+            window_bytes: 32 << 20,
+        }
+    }
+}
+
+impl Limits {
+    fn validate(&self) -> Result<(), InvalidInput> {
+        let check_range = |parameter, value: usize, minimum: usize, maximum: usize| {
+            if (minimum..=maximum).contains(&value) {
+                return Ok(());
+            }
+            Err(InvalidInput::new(parameter, value, format!("expected {minimum} to {maximum}")))
+        };
+        check_range("max_payload_bytes", self.max_payload_bytes, 1, 8 << 20)?;
+        let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
+        check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
+        check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
+        check_range("window_batches", self.window_batches, 1, 1 << 12)?;
+        check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitteeError {
+    #[error("the committee has {0} nodes; expected 4 to 1024")]
+    Size(usize),
+    #[error("duplicate public_key {key} of nodes {first} and {second}; give each node its own key")]
+    DuplicateKey { key: PublicKey, first: NodeId, second: NodeId },
+    #[error("public_key {key} of node {node} is not a usable Ed25519 key; generate a new one")]
+    InvalidKey { key: PublicKey, node: NodeId },
+    #[error(transparent)]
+    Invalid(#[from] InvalidInput),
+}
+
+#[derive(Clone, Debug)]
+pub struct Committee {
+    members: Vec<Member>,
+    verification_keys: Vec<VerificationKey>,
+    firms: BTreeMap<String, Vec<NodeId>>,
+    limits: Limits,
+    digest: Digest,
+}
+
+impl Committee {
+    pub const MIN_SIZE: usize = 4;
+    pub const MAX_SIZE: usize = 1024;
+
+    /// A member's index is its [`NodeId`].
+    pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
+        if !(Self::MIN_SIZE..=Self::MAX_SIZE).contains(&members.len()) {
+            return Err(CommitteeError::Size(members.len()));
+        }
+        limits.validate()?;
+        let mut owners = BTreeMap::new();
+        let mut firms = BTreeMap::<_, Vec<_>>::new();
+        let mut verification_keys = Vec::new();
+        for (node, member) in (0..).map(NodeId).zip(&members) {
+            let key = member.public_key;
+            validate_name("firm name", &member.firm)?;
+            if let Some(first) = owners.insert(key, node) {
+                return Err(CommitteeError::DuplicateKey { key, first, second: node });
+            }
+            verification_keys.push(parse_key(key).ok_or(CommitteeError::InvalidKey { key, node })?);
+            firms.entry(member.firm.clone()).or_default().push(node);
+        }
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
+        Ok(Self { members, verification_keys, firms, limits, digest })
+    }
+
+    pub fn size(&self) -> usize {
+        self.members.len()
+    }
+
+    /// `f`: how many nodes may crash, stall or lie.
+    pub fn max_faulty(&self) -> usize {
+        (self.size() - 1) / 3
+    }
+
+    /// `q`: any two sets of this size share an honest node. `2f + 1` is too few unless
+    /// `n = 3f + 1`.
+    pub fn quorum(&self) -> usize {
+        (self.size() + self.max_faulty()) / 2 + 1
+    }
+
+    /// Membership is fixed, so there is one epoch.
+    pub fn epoch(&self) -> u64 {
+        0
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        (0..self.size() as u16).map(NodeId)
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        node.index() < self.size()
+    }
+
+    /// Panics if `node` is not a member.
+    pub fn firm_name(&self, node: NodeId) -> &str {
+        &self.members[node.index()].firm
+    }
+
+    /// Panics if `node` is not a member.
+    pub fn public_key(&self, node: NodeId) -> PublicKey {
+        self.members[node.index()].public_key
+    }
+
+    /// The nodes of `firm`; none if there is no such firm.
+    pub fn get_firm_nodes(&self, firm: &str) -> &[NodeId] {
+        self.firms.get(firm).map_or(&[], Vec::as_slice)
+    }
+
+    /// No honest node sends a larger [`PeerMessage`](crate::PeerMessage).
+    pub fn max_frame_bytes(&self) -> usize {
+        let statement_bytes = get_max_statement_bytes(self.size());
+        let certificate_bytes = (self.max_certificate_headers() + self.quorum()) * statement_bytes;
+        certificate_bytes.max(self.limits.max_batch_bytes + statement_bytes)
+    }
+
+    /// How many undelivered batches of one chain a node stores. The second window is for a
+    /// receiver that delivers later than the sender does.
+    pub(crate) fn max_pending_batches(&self) -> usize {
+        2 * self.limits.window_batches
+    }
+
+    pub(crate) fn max_pending_bytes(&self) -> usize {
+        2 * self.limits.window_bytes
+    }
+
+    /// A fetched range, and the links from its last header to the acked tips.
+    pub(crate) fn max_certificate_headers(&self) -> usize {
+        2 * self.max_pending_batches()
+    }
+
+    pub(crate) fn check_member(&self, node: NodeId) -> Result<(), PeerFault> {
+        self.get_verification_key(node).map(drop)
+    }
+
+    pub(crate) fn get_verification_key(&self, node: NodeId) -> Result<&VerificationKey, PeerFault> {
+        self.verification_keys.get(node.index()).ok_or(PeerFault::UnknownNode(node))
+    }
+}
+
+/// Rejects what is not a curve point, and points of small order. Under ZIP 215 the all-zero
+/// signature is valid for exactly those, so anybody could sign as such a node.
+fn parse_key(key: PublicKey) -> Option<VerificationKey> {
+    let key = VerificationKey::try_from(key.0).ok()?;
+    key.verify(&ed25519_zebra::Signature::from_bytes(&[0; 64]), b"").is_err().then_some(key)
+}

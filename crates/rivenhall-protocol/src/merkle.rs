@@ -1,0 +1,83 @@
+//! Binary Merkle trees over message leaves and ack leaves.
+//!
+//! Each level hashes adjacent pairs, and an unpaired last node moves up unchanged. The leaf
+//! count is signed elsewhere, so it fixes the tree's shape.
+
+use crate::crypto::{Digest, Domain};
+
+/// The root of `leaves`, or the zero digest if there are none.
+pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
+    while leaves.len() > 1 {
+        reduce_level(&mut leaves);
+    }
+    leaves.pop().unwrap_or_default()
+}
+
+/// The siblings of leaf `index`, from the bottom up.
+pub(crate) fn build_path(mut leaves: Vec<Digest>, mut index: usize) -> Vec<Digest> {
+    let mut path = Vec::new();
+    while leaves.len() > 1 {
+        path.extend(leaves.get(index ^ 1));
+        reduce_level(&mut leaves);
+        index /= 2;
+    }
+    path
+}
+
+/// The root that `path` leads to, or `None` if it is no path for that index and leaf count.
+pub(crate) fn fold_path(
+    leaf: Digest,
+    mut index: usize,
+    mut leaf_count: usize,
+    path: &[Digest],
+) -> Option<Digest> {
+    if index >= leaf_count {
+        return None;
+    }
+    let mut siblings = path.iter().copied();
+    let mut node = leaf;
+    while leaf_count > 1 {
+        if index % 2 == 1 {
+            node = Domain::MERKLE_NODE.hash_pair(siblings.next()?, node);
+        } else if index + 1 < leaf_count {
+            node = Domain::MERKLE_NODE.hash_pair(node, siblings.next()?);
+        }
+        index /= 2;
+        leaf_count = leaf_count.div_ceil(2);
+    }
+    siblings.next().is_none().then_some(node)
+}
+
+fn reduce_level(level: &mut Vec<Digest>) {
+    let parent_count = level.len().div_ceil(2);
+    for index in 0..parent_count {
+        let left = level[2 * index];
+        level[index] = match level.get(2 * index + 1) {
+            Some(&right) => Domain::MERKLE_NODE.hash_pair(left, right),
+            None => left,
+        };
+    }
+    level.truncate(parent_count);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn path_proves_its_leaf_at_its_index_only() {
+        for leaf_count in 1..=17 {
+            let leaves: Vec<_> = (0..leaf_count).map(|index| Digest([index as u8; 32])).collect();
+            let root = compute_root(leaves.clone());
+            for (index, &leaf) in leaves.iter().enumerate() {
+                let path = build_path(leaves.clone(), index);
+                for claimed_index in 0..=leaf_count {
+                    let folded = fold_path(leaf, claimed_index, leaf_count, &path);
+                    assert_eq!(folded == Some(root), claimed_index == index);
+                }
+                let extended_path = [path, vec![root]].concat();
+                assert_eq!(fold_path(leaf, index, leaf_count, &extended_path), None);
+            }
+        }
+    }
+}

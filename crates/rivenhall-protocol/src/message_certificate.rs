@@ -1,0 +1,125 @@
+//! The proof for one message that an auditor checks offline.
+
+use serde::{Deserialize, Serialize};
+
+use crate::batch::{VerifiedBatch, hash_leaf};
+use crate::certificate::Certificate;
+use crate::committee::Committee;
+use crate::crypto::Digest;
+use crate::error::{PeerFault, ensure};
+use crate::ids::{MessageId, Sequence};
+use crate::message::{Message, hash_payload};
+use crate::names::Requirement;
+use crate::{codec, merkle};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Proves that a quorum certified one message. It holds the payload's digest instead of the
+/// payload, and only salted hashes of the other messages of the batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MessageCertificate {
+    pub format_version: u32,
+    pub committee_digest: Digest,
+    pub id: MessageId,
+    pub firm: String,
+    pub producer: String,
+    pub producer_sequence: u64,
+    pub subject: String,
+    pub requires: Vec<Requirement>,
+    pub payload_digest: Digest,
+    pub fingerprint: Digest,
+    pub salt: Digest,
+    /// From the message's leaf to the body digest of the first header in `batch`.
+    pub path: Vec<Digest>,
+    pub batch: Certificate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("the certificate has format_version {0}; this release reads {FORMAT_VERSION}")]
+    FormatVersion(u32),
+    #[error("the certificate is for the committee with digest {actual}; expected {expected}")]
+    Committee { actual: Digest, expected: Digest },
+    #[error("the payload has digest {actual}, but the certified payload has digest {expected}")]
+    Payload { actual: Digest, expected: Digest },
+    #[error(transparent)]
+    Invalid(#[from] PeerFault),
+}
+
+impl MessageCertificate {
+    /// `certificate` must certify `batch`. Panics if `batch` does not hold `sequence`.
+    pub fn new(
+        committee: &Committee,
+        batch: &VerifiedBatch,
+        sequence: Sequence,
+        certificate: Certificate,
+    ) -> Self {
+        let header = batch.header();
+        let index = header.find_message_index(sequence).expect("the batch holds the sequence");
+        let message = batch.messages().nth(index).expect("message_count is verified");
+        let (salt, path) = batch.prove_message(index);
+        Self {
+            format_version: FORMAT_VERSION,
+            committee_digest: committee.digest(),
+            id: MessageId { sender: header.sender, sequence },
+            firm: committee.firm_name(header.sender).into(),
+            producer: message.producer.into(),
+            producer_sequence: message.producer_sequence,
+            subject: message.subject.into(),
+            requires: message.requires.into_owned(),
+            payload_digest: hash_payload(message.payload),
+            fingerprint: batch.fingerprints()[index],
+            salt,
+            path,
+            batch: certificate.start_at(header.height),
+        }
+    }
+
+    /// Checks every field against the signatures of a quorum of `committee`.
+    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+        let version = self.format_version;
+        ensure(version == FORMAT_VERSION, CertificateError::FormatVersion(version))?;
+        let (actual, expected) = (self.committee_digest, committee.digest());
+        ensure(actual == expected, CertificateError::Committee { actual, expected })?;
+        self.batch.clone().verify(committee)?;
+        Ok(self.verify_inclusion(committee)?)
+    }
+
+    /// Checks that `payload` is the one that this certificate describes. Only
+    /// [`Self::verify`] shows that the certificate is genuine.
+    pub fn verify_payload(&self, payload: &[u8]) -> Result<(), CertificateError> {
+        let (actual, expected) = (hash_payload(payload), self.payload_digest);
+        ensure(actual == expected, CertificateError::Payload { actual, expected })
+    }
+
+    fn verify_inclusion(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Certificate(rule));
+        let header = &self.batch.headers[0];
+        check(self.id.sender == header.sender, "id names another sender than the batch")?;
+        check(self.firm == committee.firm_name(header.sender), "firm is not the sender's firm")?;
+        let message = Message {
+            producer: &self.producer,
+            producer_sequence: self.producer_sequence,
+            subject: &self.subject,
+            requires: self.requires.as_slice().into(),
+            payload: &[],
+        };
+        message.validate(committee)?;
+        let fingerprint = message.compute_detached_fingerprint(&self.firm, self.payload_digest);
+        check(fingerprint == self.fingerprint, "fingerprint does not match the message fields")?;
+        let leaf = hash_leaf(self.salt, fingerprint);
+        let root = header.find_message_index(self.id.sequence).and_then(|index| {
+            merkle::fold_path(leaf, index, header.message_count as usize, &self.path)
+        });
+        check(root == Some(header.body_digest), "the batch does not hold this message under id")
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, CertificateError> {
+        Ok(codec::decode(bytes)?)
+    }
+}

@@ -1,0 +1,142 @@
+//! The records of a node's log. Applying them in order rebuilds its
+//! [`DurableState`](crate::DurableState).
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ack::{Ack, VerifiedAck};
+use crate::batch::{Batch, VerifiedBatch};
+use crate::certificate::{Certificate, VerifiedCertificate};
+use crate::codec::{self, Encoded};
+use crate::committee::Committee;
+use crate::error::PeerFault;
+use crate::header::{Evidence, Header, SignedHeader};
+use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::summary::ProducerRun;
+
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// The next batch of a chain, this node's or a peer's.
+    Batch(Arc<VerifiedBatch>),
+    /// This node's decision to ack, or a peer's ack that a [`Quorum`] refers to.
+    Ack(Arc<VerifiedAck>),
+    Quorum(Quorum),
+    /// A certificate from a peer.
+    Certificate(Arc<VerifiedCertificate>),
+    Delivery(Delivery),
+    Evidence(Evidence),
+    /// D1: unnamed producers created before this Unix time in milliseconds are refused.
+    ProducerExpiry(u64),
+}
+
+/// A certificate that this node assembled, as references to earlier records. An ack covers every
+/// chain, so it is stored once and shared by many of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub chain: NodeId,
+    /// The highest certified height.
+    pub height: Height,
+    /// Consecutive batches, from the first newly certified one to the highest acked tip.
+    pub batches: Vec<LogIndex>,
+    pub acks: Vec<LogIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub chain: NodeId,
+    pub height: Height,
+    pub first_sequence: Sequence,
+    pub message_count: u32,
+    pub batch: LogIndex,
+    /// The [`Record::Quorum`] or [`Record::Certificate`] that lists and certifies the header.
+    pub proof: LogIndex,
+    pub duplicates: Vec<DuplicateRun>,
+    /// Empty unless the chain is of this node's firm, whose retries the node answers (D1).
+    pub producers: Vec<ProducerRun>,
+}
+
+/// D3: `count` messages from `first_sequence` on are duplicates of as many from `original` on,
+/// the copies that this node delivered first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DuplicateRun {
+    pub first_sequence: Sequence,
+    pub original: MessageId,
+    pub count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Metadata<'a> {
+    // `Ack` is the first variant of a peer frame too, so that one encoding serves as both.
+    Ack(Ack),
+    Batch(Cow<'a, SignedHeader>),
+    Quorum(Cow<'a, Quorum>),
+    Certificate(Cow<'a, Certificate>),
+    Delivery(Cow<'a, Delivery>),
+    Evidence(Cow<'a, Evidence>),
+    ProducerExpiry(u64),
+}
+
+impl Record {
+    pub fn encode(&self) -> Encoded {
+        let mut payload = Bytes::new();
+        let metadata = match self {
+            Self::Ack(ack) => return Encoded { metadata: ack.frame.clone(), payload },
+            Self::Batch(batch) => {
+                payload = batch.body().clone();
+                Metadata::Batch(Cow::Borrowed(batch.signed_header()))
+            }
+            Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
+            Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
+            Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
+            Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
+            Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
+        };
+        Encoded { metadata: codec::encode(&metadata).into(), payload }
+    }
+
+    /// Decodes a record of this node's own log, whose signatures it verified before writing.
+    pub fn decode(encoded: Encoded, committee: &Committee) -> Result<Self, PeerFault> {
+        Ok(match codec::decode(&encoded.metadata)? {
+            Metadata::Ack(ack) => {
+                ack.validate(committee)?;
+                Self::Ack(Arc::new(VerifiedAck { ack, frame: encoded.metadata }))
+            }
+            Metadata::Batch(header) => {
+                let batch = Batch { header: header.into_owned(), body: encoded.payload };
+                Self::Batch(Arc::new(batch.verify_content(committee)?))
+            }
+            Metadata::Quorum(quorum) => Self::Quorum(quorum.into_owned()),
+            Metadata::Certificate(certificate) => {
+                Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
+            }
+            Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
+            Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
+            Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
+        })
+    }
+
+    /// Decodes the header of a [`Record::Batch`] without its body.
+    pub fn decode_header(metadata: &[u8]) -> Result<Header, PeerFault> {
+        match codec::decode(metadata)? {
+            Metadata::Batch(header) => Ok(header.content.clone()),
+            _ => Err(PeerFault::Header("the record is not a batch")),
+        }
+    }
+
+    /// Roughly the memory that the record holds until it is written.
+    pub(crate) fn estimate_size_bytes(&self) -> usize {
+        const STATEMENT_BYTES: usize = 512;
+        STATEMENT_BYTES
+            + match self {
+                Self::Batch(batch) => batch.body().len(),
+                Self::Ack(ack) => 2 * ack.frame.len(),
+                Self::Certificate(certificate) => {
+                    STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())
+                }
+                _ => 0,
+            }
+    }
+}

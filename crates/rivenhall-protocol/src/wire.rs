@@ -1,0 +1,125 @@
+//! Messages between peers. A frame is a postcard-encoded [`Frame`], followed by the body if it
+//! is a batch.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ack::{Ack, VerifiedAck};
+use crate::batch::{Batch, VerifiedBatch};
+use crate::certificate::{Certificate, VerifiedCertificate};
+use crate::codec::{self, Encoded};
+use crate::committee::Committee;
+use crate::error::{PeerFault, ensure};
+use crate::header::{Evidence, SignedHeader};
+use crate::ids::{Height, NodeId};
+
+/// Peers compare this in their handshake. It rises with every change to a frame's encoding.
+pub const WIRE_VERSION: u32 = 1;
+
+/// A message that has passed every check that needs no state.
+#[derive(Clone, Debug)]
+pub enum PeerMessage {
+    Batch(Arc<VerifiedBatch>),
+    Ack(Arc<VerifiedAck>),
+    Certificate(Arc<VerifiedCertificate>),
+    Evidence(Evidence),
+    Fetch(Fetch),
+    /// Ends the response to a request, even an empty one.
+    FetchDone(Fetch),
+}
+
+/// A request for a range of one chain. The response may hold any prefix of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub kind: FetchKind,
+    pub chain: NodeId,
+    pub first: Height,
+    pub last: Height,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FetchKind {
+    /// R1
+    Batches,
+    /// R2
+    Certificate,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame<'a> {
+    // `Ack` is the first variant of a log record too, so that one encoding serves as both.
+    Ack(Cow<'a, Ack>),
+    Batch(Cow<'a, SignedHeader>),
+    Certificate(Cow<'a, Certificate>),
+    Evidence(Cow<'a, Evidence>),
+    Fetch(Fetch),
+    FetchDone(Fetch),
+}
+
+impl Frame<'_> {
+    fn encode(&self) -> Encoded {
+        Encoded { metadata: codec::encode(self).into(), payload: Bytes::new() }
+    }
+}
+
+pub fn encode_ack(ack: &Ack) -> Encoded {
+    Frame::Ack(Cow::Borrowed(ack)).encode()
+}
+
+pub fn encode_batch(header: &SignedHeader, body: &Bytes) -> Encoded {
+    Encoded { payload: body.clone(), ..Frame::Batch(Cow::Borrowed(header)).encode() }
+}
+
+pub fn encode_certificate(certificate: &Certificate) -> Encoded {
+    Frame::Certificate(Cow::Borrowed(certificate)).encode()
+}
+
+impl PeerMessage {
+    pub fn encode(&self) -> Encoded {
+        match self {
+            Self::Batch(batch) => encode_batch(batch.signed_header(), batch.body()),
+            Self::Ack(ack) => Encoded { metadata: ack.frame.clone(), payload: Bytes::new() },
+            Self::Certificate(certificate) => encode_certificate(certificate),
+            Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
+            Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
+            Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
+        }
+    }
+
+    /// Decodes `frame`, and does all hashing and signature verification for it.
+    pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
+        let (decoded, body) = postcard::take_from_bytes(&frame)?;
+        let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_));
+        ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
+        Ok(match decoded {
+            Frame::Ack(ack) => {
+                ack.verify(committee)?;
+                Self::Ack(Arc::new(VerifiedAck { ack: ack.into_owned(), frame }))
+            }
+            Frame::Batch(header) => {
+                let batch = Batch { header: header.into_owned(), body: frame.slice_ref(body) };
+                Self::Batch(Arc::new(batch.verify(committee)?))
+            }
+            Frame::Certificate(certificate) => {
+                Self::Certificate(Arc::new(certificate.into_owned().verify(committee)?))
+            }
+            Frame::Evidence(evidence) => {
+                evidence.verify(committee)?;
+                Self::Evidence(evidence.into_owned())
+            }
+            Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
+            Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),
+        })
+    }
+}
+
+impl Fetch {
+    fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
+        committee.check_member(self.chain)?;
+        ensure((Height(1)..=self.last).contains(&self.first), PeerFault::Fetch)?;
+        Ok(self)
+    }
+}
