@@ -24,7 +24,9 @@ mod message_certificate;
 mod names;
 mod output;
 mod record;
+mod replica;
 mod signed;
+mod state;
 mod subject;
 mod submission;
 mod summary;
@@ -48,7 +50,9 @@ pub use output::{
     SessionEvent, SessionId, Status,
 };
 pub use record::{Delivery, DuplicateRun, Quorum, Record};
+pub use replica::{Replica, Settings};
 pub use signed::{Hashed, Signed};
+pub use state::DurableState;
 pub use subject::{SubjectPattern, validate_subject};
 pub use submission::{Submission, SubmissionBuilder};
 pub use summary::ProducerRun;

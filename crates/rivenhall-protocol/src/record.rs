@@ -59,7 +59,8 @@ pub struct Delivery {
 }
 
 /// D3: `count` messages from `first_sequence` on are duplicates of as many from `original` on,
-/// the copies that this node delivered first.
+/// which this node delivered earlier. A third copy has a run for each earlier one, so the runs of
+/// a delivery may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DuplicateRun {
     pub first_sequence: Sequence,

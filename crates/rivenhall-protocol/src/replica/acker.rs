@@ -1,0 +1,79 @@
+//! When this node signs and sends an ack. What it may ack is B3, in `state/rules.rs`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::outbox::Outbox;
+use super::tally::Tally;
+use crate::ack::{Ack, Progress, VerifiedAck};
+use crate::crypto::SigningKey;
+use crate::output::{Outgoing, Output};
+use crate::record::Record;
+use crate::state::{Chain, DurableState};
+use crate::wire::PeerMessage;
+
+/// An ack that only reports deliveries is on no message's critical path, and would make the next
+/// one wait for the interval. So it is deferred by this many intervals.
+const PROGRESS_DELAY_INTERVALS: u32 = 8;
+/// An idle node repeats its ack, because a transport may drop any frame.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Acker {
+    /// When the last ack with new tips was signed.
+    extended_at: Option<Duration>,
+    sent_at: Duration,
+    pub(super) timeout: Duration,
+}
+
+impl Acker {
+    /// Acks at once when idle, and at most once per `interval` under load.
+    pub(super) fn advance(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        key: &SigningKey,
+        tally: &mut Tally,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(extended_at) = self.extended_at.filter(|&time| now < time + interval) {
+            self.timeout = extended_at + interval;
+            return;
+        }
+        state.extend_acked_tips();
+        let tips = state.chains().iter().map(Chain::acked_tip);
+        let newest = tally.get_newest_ack(state.node());
+        let newest = newest.filter(|ack| tips.eq(ack.tips.iter().copied()));
+        let current = newest
+            .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
+        self.timeout = match (newest, current) {
+            (None, _) => *self.extended_at.insert(now),
+            (Some(_), None) => self.sent_at + interval * PROGRESS_DELAY_INTERVALS,
+            (Some(_), Some(_)) => self.sent_at + REPEAT_INTERVAL,
+        };
+        if now >= self.timeout {
+            let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));
+            outbox.push_output(Output::Broadcast(Outgoing::Message(PeerMessage::Ack(ack))));
+            (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
+        }
+    }
+}
+
+fn sign_ack(
+    key: &SigningKey,
+    tally: &mut Tally,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) -> Arc<VerifiedAck> {
+    let tips = state.chains().iter().map(Chain::acked_tip).collect();
+    let delivered: Vec<_> = state.delivered_heights().collect();
+    // No consumer holds retention, so whatever is delivered is released.
+    let progress = Progress { released: delivered.clone(), delivered };
+    let ack =
+        Ack::sign(state.node(), state.ack_counter() + 1, tips, progress, state.committee(), key);
+    let ack = Arc::new(VerifiedAck::from_own(ack));
+    let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
+    tally.insert_ack(Arc::clone(&ack), Some(index));
+    ack
+}

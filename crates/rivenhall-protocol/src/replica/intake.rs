@@ -1,0 +1,136 @@
+//! Takes batches, certificates and evidence from peers into the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::outbox::Outbox;
+use crate::batch::VerifiedBatch;
+use crate::certificate::VerifiedCertificate;
+use crate::committee::Committee;
+use crate::error::PeerFault;
+use crate::header::Evidence;
+use crate::ids::{Height, NodeId};
+use crate::output::{Outgoing, Output};
+use crate::record::Record;
+use crate::state::DurableState;
+use crate::wire::PeerMessage;
+
+/// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
+/// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
+const REORDER_BUDGET_BYTES: usize = 128 << 20;
+
+/// One sender's batches that wait for their parents, or for room in the chain.
+#[derive(Clone, Debug, Default)]
+struct ReorderBuffer {
+    batches: BTreeMap<Height, Arc<VerifiedBatch>>,
+    size_bytes: usize,
+}
+
+impl ReorderBuffer {
+    /// R4: drops the highest heights on overflow, so that the lowest always make progress.
+    fn insert(&mut self, batch: Arc<VerifiedBatch>, max_bytes: usize) {
+        self.size_bytes += batch.body().len();
+        if let Some(replaced) = self.batches.insert(batch.header().height, batch) {
+            self.size_bytes -= replaced.body().len();
+        }
+        while self.size_bytes > max_bytes
+            && let Some((_, dropped)) = self.batches.pop_last()
+        {
+            self.size_bytes -= dropped.body().len();
+        }
+    }
+
+    fn remove(&mut self, height: Height) -> Option<Arc<VerifiedBatch>> {
+        self.batches.remove(&height).inspect(|batch| self.size_bytes -= batch.body().len())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Intake {
+    buffers: Vec<ReorderBuffer>,
+    max_buffer_bytes: usize,
+}
+
+impl Intake {
+    pub(super) fn new(committee: &Committee) -> Self {
+        let share_bytes = REORDER_BUDGET_BYTES / committee.size();
+        Self {
+            buffers: vec![ReorderBuffer::default(); committee.size()],
+            max_buffer_bytes: share_bytes.max(committee.limits().max_batch_bytes),
+        }
+    }
+
+    /// Buffers a batch of another node's chain, unless it is old or far ahead.
+    pub(super) fn buffer_batch(
+        &mut self,
+        batch: Arc<VerifiedBatch>,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let header = batch.signed_header().clone();
+        let chain = state.get_chain(header.sender);
+        let buffer = &mut self.buffers[header.sender.index()];
+        let evidence = chain.find_equivocation(&header).or_else(|| {
+            Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
+        });
+        let distance = header.height.count_above(chain.stored_height());
+        if (1..=state.committee().max_pending_batches()).contains(&distance) {
+            buffer.insert(batch, self.max_buffer_bytes);
+        }
+        if let Some(evidence) = evidence {
+            store_evidence(evidence, state, outbox);
+        }
+    }
+
+    /// Appends the buffered batches that continue the stored branch of `sender`. An error is the
+    /// sender's fault, whoever relayed the batch.
+    pub(super) fn store_batches(
+        &mut self,
+        sender: NodeId,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) -> Result<(), PeerFault> {
+        let buffer = &mut self.buffers[sender.index()];
+        while !buffer.batches.is_empty()
+            && let (chain, committee) = (state.get_chain(sender), state.committee())
+            && chain.pending_count() < committee.max_pending_batches()
+            && chain.pending_bytes() < committee.max_pending_bytes()
+            && let Some(batch) = buffer.remove(chain.stored_height().next())
+            && chain.is_extended_by(batch.header())
+        {
+            batch.header().validate_link(chain.stored_header())?;
+            outbox.append_record(state, Record::Batch(batch));
+        }
+        Ok(())
+    }
+}
+
+/// B5: accepts a certificate from anyone, if it continues what is certified here.
+pub(super) fn store_certificate(
+    certificate: Arc<VerifiedCertificate>,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    let chain = state.get_chain(certificate.chain());
+    let (first_height, last_height) =
+        (certificate.headers[0].height, certificate.certified_height());
+    let capacity = chain.delivered_height() + state.committee().max_pending_batches();
+    let is_new =
+        (first_height..=last_height.min(capacity)).contains(&chain.certified_height().next());
+    // B1: a header of this node that its log lacks was signed with another disk. Replacing the
+    // log's branch would make this node sign those heights again, and issue wrong receipts.
+    let last_header = &certificate.headers[last_height.count_above(first_height)];
+    let is_from_other_disk = certificate.chain() == state.node()
+        && chain.get_pending(last_height).is_none_or(|batch| *batch.header != *last_header);
+    if is_new && !is_from_other_disk {
+        outbox.append_record(state, Record::Certificate(certificate));
+    }
+}
+
+/// B7: stores and forwards the first proof against a sender.
+pub(super) fn store_evidence(evidence: Evidence, state: &mut DurableState, outbox: &mut Outbox) {
+    if state.get_chain(evidence.sender()).evidence.is_none() {
+        outbox.append_record(state, Record::Evidence(evidence.clone()));
+        outbox.push_output(Output::Broadcast(Outgoing::Message(PeerMessage::Evidence(evidence))));
+    }
+}

@@ -1,0 +1,288 @@
+//! The state machine of one node: it routes inputs to the components below and runs them in
+//! order.
+//!
+//! A driver repeats three steps. It passes any number of inputs to the `handle_*` methods, calls
+//! [`Replica::advance`], and drains [`Replica::poll_record`] and [`Replica::poll_output`]. Time
+//! is a [`Duration`] since an origin of the driver's choice, and never decreases.
+
+mod acker;
+mod admission;
+mod batcher;
+mod intake;
+mod outbox;
+mod pacer;
+mod peers;
+mod repair;
+mod session;
+mod tally;
+
+use std::time::Duration;
+
+use self::acker::Acker;
+use self::batcher::Batcher;
+use self::intake::Intake;
+use self::outbox::Outbox;
+use self::pacer::Pacer;
+pub use self::pacer::Settings;
+use self::peers::Peers;
+use self::repair::{Repair, View};
+use self::tally::Tally;
+use crate::crypto::SigningKey;
+use crate::ids::{LogIndex, NodeId};
+use crate::output::{MemberStatus, Outgoing, Output, RefusalReason, SessionId, Status};
+use crate::record::Record;
+use crate::state::DurableState;
+use crate::submission::Submission;
+use crate::wire::PeerMessage;
+
+const HOUR_MS: u64 = 3_600_000;
+/// D1: far above any retry timeout and any plausible error of a client's clock.
+const UNNAMED_PRODUCER_LIFETIME_MS: u64 = 24 * HOUR_MS;
+
+#[derive(Clone, Debug)]
+pub struct Replica {
+    key: SigningKey,
+    state: DurableState,
+    outbox: Outbox,
+    peers: Peers,
+    pacer: Pacer,
+    intake: Intake,
+    tally: Tally,
+    batcher: Batcher,
+    acker: Acker,
+    repair: Repair,
+    is_disk_full: bool,
+}
+
+impl Replica {
+    /// Every record that `state` has applied must be durable. Panics if `key` is not the node's.
+    pub fn new(state: DurableState, key: SigningKey, settings: Settings) -> Self {
+        let committee = state.committee();
+        assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
+        Self {
+            key,
+            outbox: Outbox::new(state.last_index()),
+            peers: Peers::new(committee.size()),
+            intake: Intake::new(committee),
+            tally: Tally::new(committee.size()),
+            batcher: Batcher::new(settings.max_queued_bytes),
+            pacer: Pacer::new(settings, committee.size()),
+            acker: Acker::default(),
+            repair: Repair::new(committee.node_ids()),
+            is_disk_full: false,
+            state,
+        }
+    }
+
+    /// `peer` is the authenticated end of the connection, not necessarily the message's signer.
+    pub fn handle_message(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
+        let (state, outbox) = (&mut self.state, &mut self.outbox);
+        self.repair.activate();
+        match message {
+            PeerMessage::Batch(batch) if batch.header().sender == state.node() => {}
+            PeerMessage::Batch(batch) => {
+                let sender = batch.header().sender;
+                self.tally.insert_delivered(sender, &batch.header().dependencies);
+                self.intake.buffer_batch(batch, state, outbox);
+                self.store_batches(sender);
+            }
+            PeerMessage::Ack(ack) if ack.signer() == state.node() => {}
+            PeerMessage::Ack(ack) => self.tally.insert_ack(ack, None),
+            PeerMessage::Certificate(certificate) => {
+                intake::store_certificate(certificate, state, outbox);
+            }
+            PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
+            PeerMessage::Fetch(request) => {
+                let max_batch_count = state.committee().max_pending_batches();
+                let chain = state.get_chain(request.chain);
+                let response = repair::build_response(request, chain, max_batch_count);
+                outbox.push_output(Output::Send(peer, Outgoing::Response(response)));
+            }
+            PeerMessage::FetchDone(request) => self.run_repair(now, |repair, view, outbox| {
+                repair.handle_done(peer, request, view, outbox);
+            }),
+        }
+    }
+
+    /// Resends what `peer` may have missed: the newest ack, the undelivered batches (B1) and the
+    /// evidence (B7). The peer fetches anything older.
+    pub fn handle_connected(&mut self, peer: NodeId) {
+        self.peers[peer].is_connected = true;
+        self.repair.activate();
+        let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
+        let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
+        let evidence = self.state.chains().iter().filter_map(|chain| chain.evidence.clone());
+        let messages = ack.into_iter().chain(evidence.map(PeerMessage::Evidence));
+        for outgoing in batches.chain(messages.map(Outgoing::Message)) {
+            self.outbox.push_output(Output::Send(peer, outgoing));
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, peer: NodeId) {
+        self.peers[peer].is_connected = false;
+    }
+
+    pub fn handle_round_trip(&mut self, peer: NodeId, round_trip: Duration) {
+        self.peers[peer].round_trip = Some(round_trip);
+    }
+
+    /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
+    pub fn handle_fault(&mut self, peer: NodeId) {
+        self.peers[peer].fault_count += 1;
+    }
+
+    /// Reports that the records up to `index` are synced.
+    pub fn handle_durable(&mut self, index: LogIndex) {
+        self.outbox.handle_durable(index);
+    }
+
+    /// While the disk is full, the node refuses publishes and stores no new batch.
+    pub fn handle_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full;
+    }
+
+    /// D1: moves the expiry time of unnamed producers forward, in steps of an hour.
+    pub fn handle_wall_clock(&mut self, unix_ms: u64) {
+        let expiry_unix_ms =
+            (unix_ms - unix_ms % HOUR_MS).saturating_sub(UNNAMED_PRODUCER_LIFETIME_MS);
+        if expiry_unix_ms > self.state.producer_expiry_unix_ms() {
+            self.outbox.append_record(&mut self.state, Record::ProducerExpiry(expiry_unix_ms));
+        }
+    }
+
+    /// Reports how long a peer message waited for this state machine, as a sign of CPU pressure.
+    pub fn handle_queue_delay(&mut self, now: Duration, delay: Duration) {
+        self.pacer.handle_queue_delay(now, delay);
+    }
+
+    /// Queues the next messages of `session`, which its first submission opens.
+    pub fn handle_submission(&mut self, session: SessionId, submission: Submission) {
+        self.batcher.handle_submission(session, submission);
+    }
+
+    /// Continues after a [`SessionEvent::Compare`](crate::SessionEvent) that found no conflict.
+    pub fn resume_session(&mut self, session: SessionId) {
+        self.batcher.resume_session(session);
+    }
+
+    /// Drops the session's queued messages. Those already in a batch are still delivered.
+    pub fn close_session(&mut self, session: SessionId) {
+        self.batcher.close_session(session);
+    }
+
+    /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
+    /// at [`Self::poll_timeout`].
+    pub fn advance(&mut self, now: Duration) {
+        self.deliver_batches();
+        let outage = self.find_outage();
+        let Self { key, state, outbox, pacer, tally, .. } = self;
+        self.batcher.issue_receipts(state.own_chain().delivered_height(), outbox);
+        self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
+        let last_index = state.last_index();
+        self.acker.advance(now, pacer.ack_interval(), key, tally, state, outbox);
+        if state.last_index() > last_index {
+            // This node's own ack may have completed a quorum.
+            return self.advance(now);
+        }
+        self.run_repair(now, Repair::advance);
+    }
+
+    /// The time by which [`Self::advance`] is due if no input arrives.
+    pub fn poll_timeout(&self) -> Duration {
+        let repair =
+            self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
+        repair.into_iter().chain(self.batcher.get_timeout()).fold(self.acker.timeout, Duration::min)
+    }
+
+    /// The next record to append to the log.
+    pub fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
+        self.outbox.poll_record()
+    }
+
+    /// The next output whose preceding records are durable.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.poll_output()
+    }
+
+    /// While the log is this far behind, the driver must not call [`Self::handle_message`].
+    pub fn is_backlogged(&self) -> bool {
+        self.outbox.is_backlogged()
+    }
+
+    /// The state after every record so far, including those that are not yet durable.
+    pub fn durable_state(&self) -> &DurableState {
+        &self.state
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.peers.count_reachable() >= self.state.committee().quorum()
+    }
+
+    /// Why the node refuses every new message now, if it does.
+    pub fn find_outage(&self) -> Option<RefusalReason> {
+        if self.is_disk_full {
+            return Some(RefusalReason::DiskFull);
+        }
+        (!self.has_quorum()).then(|| RefusalReason::NoQuorum {
+            reachable_count: self.peers.count_reachable(),
+            quorum: self.state.committee().quorum(),
+        })
+    }
+
+    pub fn get_status(&self) -> Status {
+        let get_member_status = |node| {
+            let (peer, chain) = (&self.peers[node], self.state.get_chain(node));
+            MemberStatus {
+                node,
+                is_connected: peer.is_connected || node == self.state.node(),
+                round_trip: peer.round_trip,
+                stored_height: chain.stored_height(),
+                acked_height: chain.acked_tip().height,
+                delivered_height: chain.delivered_height(),
+                delivered_sequence: chain.delivered_sequence(),
+                has_equivocated: chain.evidence.is_some(),
+                fault_count: peer.fault_count,
+                conflict_count: chain.conflict_count,
+            }
+        };
+        Status {
+            node: self.state.node(),
+            reachable_count: self.peers.count_reachable(),
+            has_quorum: self.has_quorum(),
+            is_disk_full: self.is_disk_full,
+            queued_bytes: self.batcher.queued_bytes(),
+            members: self.state.committee().node_ids().map(get_member_status).collect(),
+        }
+    }
+
+    /// Stores, certifies and delivers until no chain can move. A delivery can unblock any chain.
+    fn deliver_batches(&mut self) {
+        let mut has_delivered = true;
+        while std::mem::take(&mut has_delivered) {
+            for sender in self.state.committee().node_ids() {
+                self.store_batches(sender);
+                self.tally.certify_chain(sender, &mut self.state, &mut self.outbox);
+                while let Some(delivery) = self.state.prepare_delivery(sender) {
+                    self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
+                    has_delivered = true;
+                }
+            }
+        }
+    }
+
+    fn store_batches(&mut self, sender: NodeId) {
+        if !self.is_disk_full
+            && self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err()
+        {
+            self.handle_fault(sender);
+        }
+    }
+
+    fn run_repair(&mut self, now: Duration, step: impl FnOnce(&mut Repair, View, &mut Outbox)) {
+        let Self { state, tally, peers, pacer, .. } = self;
+        let view = View { now, ack_interval: pacer.ack_interval(), state, tally, peers };
+        if !self.is_disk_full {
+            step(&mut self.repair, view, &mut self.outbox);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Records on their way to the log, and outputs that wait for them.
+//!
+//! Every output is held until all records before it are durable. That one rule is the
+//! durability clause of B1, B3 and B5, and no caller can forget it.
+
+use std::collections::VecDeque;
+
+use crate::ids::LogIndex;
+use crate::output::Output;
+use crate::record::Record;
+use crate::state::DurableState;
+
+/// A third of a second at 100 MB/s, which rides out a slow sync.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+/// Bounds the answers to requests, which write no record, while the disk stalls.
+const MAX_HELD_OUTPUTS: usize = 8192;
+
+#[derive(Clone, Debug)]
+pub(super) struct Outbox {
+    records: VecDeque<(LogIndex, Record)>,
+    /// Each output with the index of the last record before it.
+    outputs: VecDeque<(LogIndex, Output)>,
+    durable_index: LogIndex,
+    /// The size of each record above `durable_index`, and their sum.
+    unsynced_sizes: VecDeque<usize>,
+    unsynced_bytes: usize,
+}
+
+impl Outbox {
+    pub(super) fn new(durable_index: LogIndex) -> Self {
+        Self {
+            records: VecDeque::new(),
+            outputs: VecDeque::new(),
+            durable_index,
+            unsynced_sizes: VecDeque::new(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    /// Applies `record` to `state` and queues it for the log.
+    pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
+        state.apply(&record);
+        let size_bytes = record.estimate_size_bytes();
+        self.unsynced_sizes.push_back(size_bytes);
+        self.unsynced_bytes += size_bytes;
+        self.records.push_back((state.last_index(), record));
+        state.last_index()
+    }
+
+    pub(super) fn push_output(&mut self, output: Output) {
+        let last_index = LogIndex(self.durable_index.0 + self.unsynced_sizes.len() as u64);
+        self.outputs.push_back((last_index, output));
+    }
+
+    pub(super) fn handle_durable(&mut self, index: LogIndex) {
+        let record_count = index.0.saturating_sub(self.durable_index.0) as usize;
+        self.unsynced_bytes -= self.unsynced_sizes.drain(..record_count).sum::<usize>();
+        self.durable_index = self.durable_index.max(index);
+    }
+
+    pub(super) fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
+        self.records.pop_front()
+    }
+
+    pub(super) fn poll_output(&mut self) -> Option<Output> {
+        Some(self.outputs.pop_front_if(|(index, _)| *index <= self.durable_index)?.1)
+    }
+
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.unsynced_bytes >= MAX_UNSYNCED_BYTES || self.outputs.len() >= MAX_HELD_OUTPUTS
+    }
+}

@@ -1,0 +1,45 @@
+//! What the transport reports about each peer.
+
+use std::time::Duration;
+
+use crate::ids::NodeId;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peer {
+    pub(super) is_connected: bool,
+    pub(super) round_trip: Option<Duration>,
+    pub(super) fault_count: u64,
+}
+
+/// Indexed by node. This node's own entry is never connected.
+#[derive(Clone, Debug)]
+pub(super) struct Peers(Vec<Peer>);
+
+impl Peers {
+    pub(super) fn new(node_count: usize) -> Self {
+        Self(vec![Peer::default(); node_count])
+    }
+
+    pub(super) fn connected_ids(&self) -> impl Iterator<Item = NodeId> {
+        (0..).map(NodeId).zip(&self.0).filter(|(_, peer)| peer.is_connected).map(|(id, _)| id)
+    }
+
+    /// The connected peers and this node.
+    pub(super) fn count_reachable(&self) -> usize {
+        self.connected_ids().count() + 1
+    }
+}
+
+impl std::ops::Index<NodeId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, node: NodeId) -> &Peer {
+        &self.0[node.index()]
+    }
+}
+
+impl std::ops::IndexMut<NodeId> for Peers {
+    fn index_mut(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.0[node.index()]
+    }
+}

@@ -1,0 +1,151 @@
+//! Every node's recent acks: the quorums that they form, and the heights that they claim.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::outbox::Outbox;
+use crate::ack::VerifiedAck;
+use crate::header::Tip;
+use crate::ids::{Height, LogIndex, NodeId};
+use crate::record::{Quorum, Record};
+use crate::state::{Chain, DurableState};
+
+/// Shared equally by the signers (R4). At 64 nodes it holds 400 ms of acks.
+const ACK_BUDGET_BYTES: usize = 16 << 20;
+/// One chain's entry in an ack, decoded and encoded.
+const ACK_ENTRY_BYTES: usize = 100;
+
+#[derive(Clone, Debug)]
+struct QueuedAck {
+    ack: Arc<VerifiedAck>,
+    /// A peer's ack is written to the log when a quorum first uses it.
+    index: Option<LogIndex>,
+}
+
+/// One signer's best ack for a chain.
+struct Vote {
+    tip: Tip,
+    signer_index: usize,
+    queue_index: usize,
+}
+
+/// Unproven heights of one chain, indexed by the node that claims them.
+#[derive(Clone, Debug)]
+pub(super) struct Claims {
+    pub(super) acked: Vec<Height>,
+    pub(super) delivered: Vec<Height>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Tally {
+    /// Indexed by signer, oldest first. Acks can arrive before the batches that they cover, so
+    /// with only the newest ones a distant receiver might never hold a quorum that it can link.
+    queues: Vec<VecDeque<QueuedAck>>,
+    max_queue_length: usize,
+    /// Indexed by chain.
+    claims: Vec<Claims>,
+}
+
+impl Tally {
+    pub(super) fn new(node_count: usize) -> Self {
+        let heights = vec![Height(0); node_count];
+        let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
+        Self {
+            queues: vec![VecDeque::new(); node_count],
+            max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(2, 256),
+            claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
+        }
+    }
+
+    pub(super) fn get_claims(&self, chain: NodeId) -> &Claims {
+        &self.claims[chain.index()]
+    }
+
+    pub(super) fn get_newest_ack(&self, signer: NodeId) -> Option<&Arc<VerifiedAck>> {
+        self.queues[signer.index()].back().map(|queued| &queued.ack)
+    }
+
+    /// Ignores an ack that is not its signer's newest. `index` is given if it is in the log.
+    pub(super) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) {
+        let signer = ack.signer();
+        let newest_counter = self.get_newest_ack(signer).map(|newest| newest.statement.counter);
+        // B8: acks that agree on every incarnation supersede none of each other. This node knows
+        // of no incarnation above 0.
+        if Some(ack.statement.counter) <= newest_counter || !ack.statement.incarnations.is_empty() {
+            return;
+        }
+        for (claims, tip) in self.claims.iter_mut().zip(&ack.tips) {
+            claims.acked[signer.index()] = tip.height;
+        }
+        self.insert_delivered(signer, &ack.progress.delivered);
+        let queue = &mut self.queues[signer.index()];
+        if queue.len() == self.max_queue_length {
+            queue.pop_front();
+        }
+        queue.push_back(QueuedAck { ack, index });
+    }
+
+    /// Notes heights that `node` reports as delivered or depends on (R2).
+    pub(super) fn insert_delivered(&mut self, node: NodeId, heights: &[Height]) {
+        for (claims, &height) in self.claims.iter_mut().zip(heights) {
+            let claim = &mut claims.delivered[node.index()];
+            *claim = height.max(*claim);
+        }
+    }
+
+    /// Records the quorum for the highest stored batch of `sender` that has a new one.
+    pub(super) fn certify_chain(
+        &mut self,
+        sender: NodeId,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let chain = state.get_chain(sender);
+        let Some(votes) = self.find_quorum(sender, chain, state.committee().quorum()) else {
+            return;
+        };
+        let height = votes[votes.len() - 1].tip.height;
+        let batch_count = votes[0].tip.height.count_above(chain.certified_height());
+        let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
+        let mut acks = Vec::with_capacity(votes.len());
+        for vote in votes {
+            let QueuedAck { ack, index } = &mut self.queues[vote.signer_index][vote.queue_index];
+            let append_ack = || outbox.append_record(state, Record::Ack(Arc::clone(ack)));
+            acks.push(*index.get_or_insert_with(append_ack));
+        }
+        outbox
+            .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
+    }
+
+    /// The `quorum` highest votes of one sender incarnation (B8), highest first.
+    fn find_quorum(&self, sender: NodeId, chain: &Chain, quorum: usize) -> Option<Vec<Vote>> {
+        let certified_height = chain.certified_height();
+        let acked = &self.get_claims(sender).acked;
+        // Most calls end here, after a scan of contiguous memory.
+        if chain.stored_height() <= certified_height
+            || acked.iter().filter(|&&height| height > certified_height).count() < quorum
+        {
+            return None;
+        }
+        let mut votes: Vec<_> =
+            (0..acked.len()).filter_map(|index| self.find_vote(index, sender, chain)).collect();
+        // Incarnations never fall along a chain, so this order also groups them.
+        votes.sort_by_key(|vote| Reverse(vote.tip.height));
+        let start = (votes.windows(quorum))
+            .position(|votes| votes[0].tip.incarnation == votes[quorum - 1].tip.incarnation)?;
+        Some(votes.drain(start..start + quorum).collect())
+    }
+
+    /// The signer's newest ack whose tip is a stored, uncertified batch of `chain`.
+    fn find_vote(&self, signer_index: usize, sender: NodeId, chain: &Chain) -> Option<Vote> {
+        let certified_height = chain.certified_height();
+        let tips = self.queues[signer_index].iter().map(|queued| queued.ack.tips[sender.index()]);
+        (tips.enumerate().rev())
+            .take_while(|(_, tip)| tip.height > certified_height)
+            .find(|(_, tip)| {
+                chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == *tip)
+            })
+            .map(|(queue_index, tip)| Vote { tip, signer_index, queue_index })
+    }
+}

@@ -1,0 +1,217 @@
+//! One sender's chain above its delivered tip: what is stored, acked and certified.
+//!
+//! A node stores one branch per chain, the first that it sees. Only a certificate replaces it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::batch::VerifiedBatch;
+use crate::crypto::Digest;
+use crate::header::{Evidence, Header, SignedHeader, Tip};
+use crate::ids::{Height, LogIndex, Sequence};
+use crate::names::ProducerName;
+use crate::summary::Summary;
+
+/// A batch that is in the log and not yet delivered. Its body is not in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PendingBatch {
+    pub(crate) header: SignedHeader,
+    pub(crate) index: LogIndex,
+    pub(super) summary: Arc<Summary>,
+    pub(super) fingerprints: Arc<[Digest]>,
+    /// The body bytes of the whole chain up to and including this batch.
+    total_bytes: u64,
+    /// With `is_reuse_found`, saves repeating checks while the batch waits. A sender could
+    /// otherwise make every step of this node cost a batch's worth of look-ups.
+    #[serde(skip)]
+    pub(super) met_requirement_count: usize,
+    #[serde(skip)]
+    pub(super) is_reuse_found: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct CertifiedBatch {
+    digest: Digest,
+    proof: LogIndex,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    delivered: Option<SignedHeader>,
+    delivered_bytes: u64,
+    /// Both queues start one height above `delivered`, and agree where they overlap.
+    pending: VecDeque<PendingBatch>,
+    certified: VecDeque<CertifiedBatch>,
+    acked: Tip,
+    /// B4: the lowest acked header that a certificate contradicts, until that height is delivered.
+    contradicted: Option<SignedHeader>,
+    /// Each producer's highest number among the acked batches in `pending`.
+    acked_numbers: BTreeMap<ProducerName, u64>,
+    pub(crate) evidence: Option<Evidence>,
+    pub(crate) conflict_count: u64,
+}
+
+impl Chain {
+    pub(crate) fn delivered_header(&self) -> Option<&Header> {
+        self.delivered.as_deref()
+    }
+
+    pub(crate) fn delivered_height(&self) -> Height {
+        self.delivered_header().map_or(Height(0), |header| header.height)
+    }
+
+    pub(crate) fn delivered_sequence(&self) -> Sequence {
+        self.delivered_header().map_or(Sequence(0), |header| header.last_sequence())
+    }
+
+    /// The highest stored header, delivered or not.
+    pub(crate) fn stored_header(&self) -> Option<&Header> {
+        self.pending.back().map(|batch| &*batch.header).or(self.delivered_header())
+    }
+
+    pub(crate) fn stored_height(&self) -> Height {
+        self.delivered_height() + self.pending.len()
+    }
+
+    pub(crate) fn certified_height(&self) -> Height {
+        self.delivered_height() + self.certified.len()
+    }
+
+    pub(crate) fn acked_tip(&self) -> Tip {
+        self.acked
+    }
+
+    pub(crate) fn pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(crate) fn pending_bytes(&self) -> usize {
+        self.pending.back().map_or(0, |batch| self.count_pending_bytes_through(batch))
+    }
+
+    pub(super) fn count_pending_bytes_through(&self, batch: &PendingBatch) -> usize {
+        (batch.total_bytes - self.delivered_bytes) as usize
+    }
+
+    pub(crate) fn get_pending(&self, height: Height) -> Option<&PendingBatch> {
+        self.pending.get(self.get_queue_index(height)?)
+    }
+
+    pub(super) fn get_pending_mut(&mut self, height: Height) -> Option<&mut PendingBatch> {
+        self.pending.get_mut(self.get_queue_index(height)?)
+    }
+
+    fn get_queue_index(&self, height: Height) -> Option<usize> {
+        height.count_above(self.delivered_height()).checked_sub(1)
+    }
+
+    pub(crate) fn pending_batches(&self) -> impl Iterator<Item = &PendingBatch> {
+        self.pending.iter()
+    }
+
+    pub(crate) fn uncertified_batches(&self) -> impl Iterator<Item = &PendingBatch> {
+        self.pending.iter().skip(self.certified.len())
+    }
+
+    pub(super) fn get_acked_number(&self, producer: &ProducerName) -> u64 {
+        self.acked_numbers.get(producer).copied().unwrap_or(0)
+    }
+
+    /// The stored child of the acked tip, unless B4 or B7 has stopped acks on this chain.
+    pub(super) fn get_next_unacked(&self) -> Option<&PendingBatch> {
+        let batch = self.get_pending(self.acked.height.next())?;
+        (self.evidence.is_none() && batch.header.parent == self.acked.digest).then_some(batch)
+    }
+
+    /// The child of the delivered tip and its proof, if it is both stored and certified.
+    pub(super) fn get_next_certified(&self) -> Option<(&PendingBatch, LogIndex)> {
+        Some((self.pending.front()?, self.certified.front()?.proof))
+    }
+
+    /// Whether `header` names the stored tip as its parent, and no certificate contradicts it.
+    pub(crate) fn is_extended_by(&self, header: &Header) -> bool {
+        let certified = self.certified.get(self.pending.len());
+        header.parent == Tip::from_header(self.stored_header()).digest
+            && certified.is_none_or(|certified| certified.digest == header.digest())
+    }
+
+    /// B7: compares `header` with the signed headers that this chain still has in memory.
+    pub(crate) fn find_equivocation(&self, header: &SignedHeader) -> Option<Evidence> {
+        let pending = self.get_pending(header.height).map(|batch| &batch.header);
+        let mut known = pending.into_iter().chain(&self.delivered).chain(&self.contradicted);
+        known.find_map(|known| Evidence::new(known, header))
+    }
+
+    pub(super) fn append(&mut self, batch: &VerifiedBatch, index: LogIndex) {
+        self.pending.push_back(PendingBatch {
+            header: batch.signed_header().clone(),
+            index,
+            summary: Arc::clone(&batch.summary),
+            fingerprints: Arc::clone(&batch.fingerprints),
+            total_bytes: self.delivered_bytes + (self.pending_bytes() + batch.body().len()) as u64,
+            met_requirement_count: 0,
+            is_reuse_found: false,
+        });
+    }
+
+    /// Moves the acked tip to its stored child.
+    pub(super) fn ack_next(&mut self) {
+        let index = self.acked.height.count_above(self.delivered_height());
+        let batch = &self.pending[index];
+        assert_eq!(batch.header.parent, self.acked.digest, "an ack extends the acked tip");
+        self.acked = batch.header.tip();
+        let runs = batch.summary.runs.iter();
+        self.acked_numbers.extend(runs.map(|run| (run.producer.clone(), run.last_number())));
+    }
+
+    /// Certifies the stored batches up to `height`.
+    pub(super) fn certify_stored(&mut self, height: Height, proof: LogIndex) {
+        while self.certified_height() < height {
+            self.certify_next(self.pending[self.certified.len()].header.digest(), proof);
+        }
+    }
+
+    /// Certifies `digest` at the next height. A stored branch that differs can never be
+    /// certified, so it is dropped.
+    pub(super) fn certify_next(&mut self, digest: Digest, proof: LogIndex) {
+        let index = self.certified.len();
+        if let Some(batch) = self.pending.get(index).filter(|batch| batch.header.digest() != digest)
+        {
+            if batch.header.height <= self.acked.height {
+                self.contradicted.get_or_insert_with(|| batch.header.clone());
+            }
+            self.pending.truncate(index);
+        }
+        self.certified.push_back(CertifiedBatch { digest, proof });
+    }
+
+    pub(super) fn deliver_next(&mut self) -> PendingBatch {
+        let batch = self.pending.pop_front().expect("a delivered batch is stored");
+        let certified = self.certified.pop_front().expect("a delivered batch is certified");
+        assert_eq!(
+            batch.header.digest(),
+            certified.digest,
+            "the stored batch is the certified one"
+        );
+        self.delivered = Some(batch.header.clone());
+        self.delivered_bytes = batch.total_bytes;
+        for run in &batch.summary.runs {
+            if self.get_acked_number(&run.producer) <= run.last_number() {
+                self.acked_numbers.remove(&run.producer);
+            }
+        }
+        self.follow_delivered_tip(batch.header.tip());
+        batch
+    }
+
+    /// B4: the acked tip leaves its branch only once the first batch that differs is delivered.
+    fn follow_delivered_tip(&mut self, delivered: Tip) {
+        let contradicted = self.contradicted.take_if(|header| header.height == delivered.height);
+        if contradicted.is_some() || self.acked.height < delivered.height {
+            self.acked = delivered;
+            self.acked_numbers.clear();
+        }
+    }
+}
