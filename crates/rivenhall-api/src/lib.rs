@@ -1,1 +1,29 @@
-//! What Rivenhall's nodes and clients share: the gRPC schema and the committee file.
+//! What Rivenhall's nodes and clients share: the gRPC schema, the committee file, client profiles and TLS identities.
+
+mod address;
+mod committee_file;
+mod connector;
+mod convert;
+mod file;
+mod profile;
+pub mod tls;
+mod transport;
+
+pub use address::{InvalidAddress, validate_address};
+pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
+pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
+pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
+pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
+pub use profile::{NodeEndpoint, Profile};
+pub use transport::{
+    COMMITTEE_DIGEST_KEY, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_DEPENDENCY_TIMEOUT,
+    MAX_HTTP2_FRAME_BYTES, MAX_SUBJECT_PATTERNS, STREAM_WINDOW_BYTES, get_max_request_bytes,
+};
+
+/// The code generated from `proto/rivenhall/v1`.
+pub mod proto {
+    tonic::include_proto!("rivenhall.v1");
+
+    /// The encoded descriptors of the schema, for server reflection.
+    pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}

@@ -1,0 +1,189 @@
+//! `committee.toml`: the public description of a consortium, identical for all its members.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::path::Path;
+
+use rivenhall_protocol::{Committee, CommitteeError, Limits, Member, NodeId, PublicKey};
+use rustls::RootCertStore;
+use serde::{Deserialize, Serialize};
+
+use crate::address::{InvalidAddress, validate_address};
+use crate::file::{FileError, load_toml, save_toml};
+use crate::tls::parse_certificates;
+
+/// The contents of `committee.toml`. The committee digest covers the limits and each node's firm
+/// and key. Addresses, regions and certificates can change without it (B6).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitteeFile {
+    #[serde(default)]
+    pub limits: Limits,
+    pub firms: Vec<FirmEntry>,
+    /// Indexed by node ID. The file may list them in any order.
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FirmEntry {
+    pub name: String,
+    /// The firm's certificate authority in PEM format. Several certificates allow a rotation.
+    pub ca_certificate: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub firm: String,
+    pub region: String,
+    /// The `HOST:PORT` at which other nodes reach this one.
+    pub peer_address: String,
+    /// Verifies the node's batch headers and acks.
+    pub public_key: PublicKey,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CommitteeFileError {
+    #[error("two [[nodes]] entries have id = {0}; give each node its own ID")]
+    DuplicateNodeId(NodeId),
+    #[error("expected a [[nodes]] entry with id = {0}; number the nodes from 0 without gaps")]
+    MissingNodeId(usize),
+    #[error("node {node} has firm = {firm:?}, which no [[firms]] entry names; add that entry")]
+    UnknownFirm { node: NodeId, firm: String },
+    #[error("node {0} has an empty region; name the region or data center that it runs in")]
+    EmptyRegion(NodeId),
+    #[error("peer_address of node {node}: {cause}")]
+    InvalidAddress { node: NodeId, cause: InvalidAddress },
+    #[error("nodes {first} and {second} have the same peer_address {address:?}; change one")]
+    DuplicateAddress { first: NodeId, second: NodeId, address: String },
+    #[error("two [[firms]] entries have name = {0:?}; remove or rename one")]
+    DuplicateFirm(String),
+    #[error("firm {0:?} has no node; add one or remove the [[firms]] entry")]
+    FirmWithoutNodes(String),
+    #[error("ca_certificate of firm {firm:?} is not an X.509 certificate in PEM format: {reason}")]
+    InvalidAuthority { firm: String, reason: String },
+    #[error(
+        "firms {first:?} and {second:?} have the same key in ca_certificate, so each could \
+         publish as the other; give each firm its own certificate authority"
+    )]
+    SharedAuthority { first: String, second: String },
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+}
+
+impl CommitteeFile {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        Self::load_with_committee(path).map(|(file, _)| file)
+    }
+
+    /// Like [`Self::load`], and also returns the committee that the file describes.
+    pub fn load_with_committee(path: impl AsRef<Path>) -> Result<(Self, Committee), FileError> {
+        let path = path.as_ref();
+        let mut file: Self = load_toml(path)?;
+        file.nodes.sort_by_key(|node| node.id);
+        let committee = file.committee().map_err(|error| FileError::new_invalid(path, error))?;
+        Ok((file, committee))
+    }
+
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
+        save_toml(path, self)
+    }
+
+    /// Validates every field and returns the committee.
+    pub fn committee(&self) -> Result<Committee, CommitteeFileError> {
+        self.validate_nodes()?;
+        self.validate_firms()?;
+        let members = self
+            .nodes
+            .iter()
+            .map(|node| Member { firm: node.firm.clone(), public_key: node.public_key });
+        Ok(Committee::new(members.collect(), self.limits.clone())?)
+    }
+
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
+        self.nodes.get(node.index())
+    }
+
+    /// Returns the firm that operates `node`.
+    pub fn get_firm(&self, node: NodeId) -> Option<&FirmEntry> {
+        let name = &self.get_node(node)?.firm;
+        self.firms.iter().find(|firm| firm.name == *name)
+    }
+
+    fn validate_nodes(&self) -> Result<(), CommitteeFileError> {
+        if let Some((id, _)) = find_duplicate(self.nodes.iter().map(|node| (node.id, node.id))) {
+            return Err(CommitteeFileError::DuplicateNodeId(id));
+        }
+        for (index, entry) in self.nodes.iter().enumerate() {
+            let node = entry.id;
+            if node.index() != index {
+                return Err(CommitteeFileError::MissingNodeId(index));
+            }
+            if self.get_firm(node).is_none() {
+                return Err(CommitteeFileError::UnknownFirm { node, firm: entry.firm.clone() });
+            }
+            if entry.region.trim().is_empty() {
+                return Err(CommitteeFileError::EmptyRegion(node));
+            }
+            validate_address(&entry.peer_address)
+                .map_err(|cause| CommitteeFileError::InvalidAddress { node, cause })?;
+        }
+        let addresses = self.nodes.iter().map(|node| (node.peer_address.to_lowercase(), node));
+        find_duplicate(addresses).map_or(Ok(()), |(first, second)| {
+            let address = second.peer_address.clone();
+            Err(CommitteeFileError::DuplicateAddress {
+                first: first.id,
+                second: second.id,
+                address,
+            })
+        })
+    }
+
+    fn validate_firms(&self) -> Result<(), CommitteeFileError> {
+        if let Some((firm, _)) = find_duplicate(self.firms.iter().map(|firm| (&firm.name, firm))) {
+            return Err(CommitteeFileError::DuplicateFirm(firm.name.clone()));
+        }
+        let mut owners = HashMap::new();
+        for firm in &self.firms {
+            if !self.nodes.iter().any(|node| node.firm == firm.name) {
+                return Err(CommitteeFileError::FirmWithoutNodes(firm.name.clone()));
+            }
+            // A firm may repeat its own key: a renewed CA certificate often keeps it.
+            for authority in firm.parse_root_store()?.roots {
+                let owner = *owners.entry(authority.subject_public_key_info).or_insert(&firm.name);
+                if *owner != firm.name {
+                    let (first, second) = (owner.clone(), firm.name.clone());
+                    return Err(CommitteeFileError::SharedAuthority { first, second });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl FirmEntry {
+    /// Returns the trust anchors for the firm's nodes and clients.
+    pub fn parse_root_store(&self) -> Result<RootCertStore, CommitteeFileError> {
+        let create_error =
+            |reason| CommitteeFileError::InvalidAuthority { firm: self.name.clone(), reason };
+        // Users indent multi-line TOML strings, and PEM does not allow that.
+        let lines: Vec<_> = self.ca_certificate.lines().map(str::trim).collect();
+        let certificates = parse_certificates(&lines.join("\n"));
+        let mut store = RootCertStore::empty();
+        for certificate in certificates.map_err(|error| create_error(error.to_string()))? {
+            store.add(certificate).map_err(|_| create_error("malformed DER".to_owned()))?;
+        }
+        Ok(store)
+    }
+}
+
+/// Returns the values of the first two entries with equal keys.
+pub(crate) fn find_duplicate<K: Hash + Eq, V: Copy>(
+    mut entries: impl Iterator<Item = (K, V)>,
+) -> Option<(V, V)> {
+    let mut values = HashMap::new();
+    entries.find_map(|(key, value)| Some((values.insert(key, value)?, value)))
+}

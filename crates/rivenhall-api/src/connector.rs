@@ -1,0 +1,230 @@
+//! Opens authenticated gRPC connections to the nodes of a client profile.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, iter};
+
+use hyper_util::rt::TokioIo;
+use rivenhall_protocol::Committee;
+use rustls::ClientConfig;
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
+
+use crate::proto::broadcast_service_client::BroadcastServiceClient;
+use crate::{CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, tls, transport};
+
+/// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The maximum of HTTP/2, so that subscriptions that the application does not read cannot block
+/// receipts on the same connection. The stream windows bound the memory.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+
+/// The generated client on one connection. Clones share the connection.
+pub type GrpcClient = BroadcastServiceClient<InterceptedService<Channel, CommitteeMetadata>>;
+
+/// A client profile with its committee and credentials loaded.
+#[derive(Clone)]
+pub struct Connector {
+    committee: Arc<Committee>,
+    firm: String,
+    endpoints: Vec<NodeEndpoint>,
+    tls: TlsConnector,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("cannot connect to {endpoint}: {cause}")]
+    Unreachable { endpoint: NodeEndpoint, cause: String },
+    #[error(
+        "{endpoint} rejected the client certificate ({cause}); use an unexpired client \
+         certificate from the certificate authority of firm {firm:?}"
+    )]
+    ClientCertificateRejected { endpoint: NodeEndpoint, firm: String, cause: String },
+    #[error(
+        "{endpoint} has no valid certificate for that node from firm {firm:?} ({cause}); check \
+         that the profile has the right node ID, address and committee file"
+    )]
+    NodeCertificateRejected { endpoint: NodeEndpoint, firm: String, cause: String },
+}
+
+impl ConnectError {
+    /// Whether a later attempt can succeed without a change of configuration.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::Unreachable { .. })
+    }
+}
+
+impl Connector {
+    /// Reads the profile at `profile_path` and the files that it names.
+    pub fn load(profile_path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let profile_path = profile_path.as_ref();
+        let profile = Profile::load(profile_path)?;
+        let (committee_file, committee) = CommitteeFile::load_with_committee(&profile.committee)?;
+        let firm = find_firm(&profile, &committee_file)
+            .map_err(|reason| FileError::new_invalid(profile_path, reason))?;
+        let root_store = firm
+            .parse_root_store()
+            .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
+        let chain = tls::load_certificate_chain(&profile.certificate)?;
+        let mut config = tls::create_config_builder(ClientConfig::builder_with_provider)
+            .with_root_certificates(root_store)
+            .with_client_auth_cert(chain, tls::load_private_key(&profile.key)?)
+            .map_err(|error| {
+                let certificate = profile.certificate.display();
+                let reason = format!("it is not a usable key for {certificate}: {error}");
+                FileError::new_invalid(&profile.key, reason)
+            })?;
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(Self {
+            committee: Arc::new(committee),
+            firm: firm.name.clone(),
+            endpoints: profile.endpoints,
+            tls: Arc::new(config).into(),
+        })
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// The firm of the client and of all its endpoints.
+    pub fn firm(&self) -> &str {
+        &self.firm
+    }
+
+    /// The profile's endpoints, at least one.
+    pub fn endpoints(&self) -> &[NodeEndpoint] {
+        &self.endpoints
+    }
+
+    /// Opens a new connection to `endpoint`.
+    pub async fn connect(&self, endpoint: &NodeEndpoint) -> Result<GrpcClient, ConnectError> {
+        let channel = self.open_channel(endpoint).await?;
+        let digest = self.committee.digest().to_string().parse().expect("hex is ASCII");
+        Ok(BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
+            .max_decoding_message_size(transport::get_max_request_bytes(&self.committee)))
+    }
+
+    /// Opens a new connection to `endpoint` for any of its services, such as the health service.
+    pub async fn open_channel(&self, endpoint: &NodeEndpoint) -> Result<Channel, ConnectError> {
+        let (tls, target) = (self.tls.clone(), endpoint.clone());
+        let connector = tower::service_fn(move |_| open_tls_stream(tls.clone(), target.clone()));
+        // tonic would add its own TLS layer to an https endpoint, so only the origin has that scheme.
+        let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
+        Endpoint::from_static("http://rivenhall")
+            .origin(origin.parse().expect("a node's TLS name is a URI authority"))
+            .initial_stream_window_size(transport::STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
+            .http2_keep_alive_interval(transport::KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(transport::KEEPALIVE_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .connect_with_connector(connector)
+            .await
+            .map_err(|error| self.classify_error(endpoint.clone(), &error))
+    }
+
+    fn classify_error(
+        &self,
+        endpoint: NodeEndpoint,
+        error: &(dyn Error + 'static),
+    ) -> ConnectError {
+        let tls_error = iterate_causes(error)
+            .find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+        let cause = iterate_causes(error).last().unwrap_or(error).to_string();
+        let firm = self.firm.clone();
+        match tls_error {
+            Some(rustls::Error::AlertReceived(_)) => {
+                ConnectError::ClientCertificateRejected { endpoint, firm, cause }
+            }
+            Some(rustls::Error::InvalidCertificate(_)) => {
+                ConnectError::NodeCertificateRejected { endpoint, firm, cause }
+            }
+            _ => ConnectError::Unreachable { endpoint, cause },
+        }
+    }
+}
+
+/// Adds the client's committee digest to every call.
+#[derive(Clone, Debug)]
+pub struct CommitteeMetadata {
+    digest: AsciiMetadataValue,
+}
+
+impl Interceptor for CommitteeMetadata {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(transport::COMMITTEE_DIGEST_KEY, self.digest.clone());
+        Ok(request)
+    }
+}
+
+/// Formats `error` with its causes, since tonic's own text is only "transport error".
+pub fn describe_error(error: &(dyn Error + 'static)) -> String {
+    let mut descriptions: Vec<_> = iterate_causes(error)
+        .map(|cause| match cause.downcast_ref::<Status>() {
+            Some(status) => status.message().to_owned(),
+            None => cause.to_string(),
+        })
+        .collect();
+    descriptions.dedup_by(|cause, effect| effect.contains(cause.as_str()));
+    descriptions.join(": ")
+}
+
+fn iterate_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    iter::successors(Some(error), |&error| error.source())
+}
+
+/// Returns the one firm that operates all endpoints of `profile`.
+fn find_firm<'a>(profile: &Profile, file: &'a CommitteeFile) -> Result<&'a FirmEntry, String> {
+    let get_firm = |endpoint: &NodeEndpoint| {
+        file.get_firm(endpoint.node).ok_or_else(|| {
+            let (path, last_id) = (profile.committee.display(), file.nodes.len() - 1);
+            format!("{endpoint} is not in {path}, which has the nodes 0 to {last_id}")
+        })
+    };
+    let first_firm = get_firm(&profile.endpoints[0])?;
+    for endpoint in &profile.endpoints {
+        let name = &get_firm(endpoint)?.name;
+        if *name != first_firm.name {
+            return Err(format!(
+                "{endpoint} belongs to firm {name:?}, but the first endpoint belongs to {:?}; \
+                 list only nodes of the client's firm",
+                first_firm.name
+            ));
+        }
+    }
+    Ok(first_firm)
+}
+
+async fn open_tls_stream(
+    connector: TlsConnector,
+    endpoint: NodeEndpoint,
+) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+    let handshake = async {
+        let socket = TcpStream::connect(&endpoint.address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream =
+            connector.connect(tls::get_node_server_name(endpoint.node), socket).await?;
+        // In TLS 1.3 the client's handshake ends before the server checks the client certificate.
+        // Wait for the server's HTTP/2 settings, so that a rejection is reported with its alert.
+        if stream.fill_buf().await?.is_empty() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        Ok(TokioIo::new(stream))
+    };
+    tokio::time::timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
+        Err(io::Error::other(format!("the handshake timed out after {CONNECT_TIMEOUT:?}")))
+    })
+}

@@ -1,0 +1,70 @@
+//! `client.toml`: the nodes that a client connects to, and its credentials.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use rivenhall_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::address::validate_address;
+use crate::committee_file::find_duplicate;
+use crate::file::{FileError, load_toml, resolve_path, save_toml};
+
+/// The contents of `client.toml`. In the file, paths are relative to its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Profile {
+    /// The committee file.
+    pub committee: PathBuf,
+    /// The client's certificate chain in PEM format.
+    pub certificate: PathBuf,
+    /// The client's private key in PEM format.
+    pub key: PathBuf,
+    /// Nodes of the client's firm.
+    pub endpoints: Vec<NodeEndpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEndpoint {
+    pub node: NodeId,
+    /// The `HOST:PORT` of the node's gRPC listener.
+    pub address: String,
+}
+
+impl Profile {
+    /// Reads and validates the file at `path`, and resolves the paths in it.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let path = path.as_ref();
+        let mut profile: Self = load_toml(path)?;
+        profile.validate_endpoints().map_err(|reason| FileError::new_invalid(path, reason))?;
+        for field in [&mut profile.committee, &mut profile.certificate, &mut profile.key] {
+            *field = resolve_path(path, field);
+        }
+        Ok(profile)
+    }
+
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
+        save_toml(path, self)
+    }
+
+    fn validate_endpoints(&self) -> Result<(), String> {
+        if self.endpoints.is_empty() {
+            return Err("endpoints is empty; list at least one node of the client's firm".into());
+        }
+        for NodeEndpoint { node, address } in &self.endpoints {
+            validate_address(address)
+                .map_err(|error| format!("address of node {node}: {error}"))?;
+        }
+        let addresses = self.endpoints.iter().map(|entry| (entry.address.to_lowercase(), entry));
+        find_duplicate(addresses).map_or(Ok(()), |(_, NodeEndpoint { address, .. })| {
+            Err(format!("two [[endpoints]] entries have address = {address:?}; remove one"))
+        })
+    }
+}
+
+impl fmt::Display for NodeEndpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "node {} at {}", self.node, self.address)
+    }
+}

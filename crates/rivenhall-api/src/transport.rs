@@ -1,0 +1,35 @@
+//! The limits and HTTP/2 settings on which both ends of a client connection agree.
+
+use std::time::Duration;
+
+use rivenhall_protocol::Committee;
+
+/// The metadata entry in which a client sends its committee's digest, in hex.
+pub const COMMITTEE_DIGEST_KEY: &str = "rivenhall-committee-digest";
+
+/// The limit on `PublishRequest.dependency_timeout_ms`. A waiting request occupies the node's queue.
+pub const MAX_DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The limit on the patterns of one subscription. Each message is matched against all of them.
+pub const MAX_SUBJECT_PATTERNS: usize = 256;
+
+/// A receiver may withhold up to half of the window before it sends an update. The other half
+/// carries 100 MB/s at a round-trip time of 20 ms.
+pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+
+/// At 100 MB/s, a frame delays the connection's other streams by 2.6 ms. HTTP/2's default of
+/// 16 KiB would take 6,000 frames a second.
+pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
+
+/// How long a connection may be silent before it is probed with a PING.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long a client waits for the answer to a PING. With the interval, it bounds the failover
+/// from a paused or unreachable node at 7 s.
+pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The limit on one encoded request, which no response exceeds either. With the default payload
+/// limit it is 4 MiB, the default of gRPC libraries.
+pub fn get_max_request_bytes(committee: &Committee) -> usize {
+    committee.limits().max_payload_bytes + (3 << 20)
+}
