@@ -1,1 +1,33 @@
 //! Rivenhall's segmented log, checkpoints and readers.
+//!
+//! The crate is synchronous and has no thread, clock or randomness, so a node and a simulation
+//! run the same code. [`open_store`] recovers a data directory and returns its one
+//! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share.
+//!
+//! `docs/storage.md` specifies the file formats and the recovery cases.
+
+mod cache;
+mod catalog;
+mod checkpoint;
+mod directory;
+mod envelope;
+mod error;
+mod file_system;
+mod identity;
+mod index;
+mod reader;
+mod recovery;
+mod scan;
+mod segment;
+mod store;
+mod summary;
+mod writer;
+
+pub use error::{Damage, StorageError};
+pub use file_system::{File, FileSystem, OsFileSystem};
+#[cfg(feature = "simulation")]
+pub use file_system::{MemoryFileSystem, UnsyncedChange};
+pub use identity::Salt;
+pub use reader::{DeliveredBatch, StoreReader, Subscription};
+pub use store::{StoreOptions, format_store, open_store};
+pub use writer::StoreWriter;

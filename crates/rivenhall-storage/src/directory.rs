@@ -1,0 +1,148 @@
+//! File names, atomic replacement, and file operations whose errors name their path.
+
+use std::fmt;
+use std::io::{self, ErrorKind, IoSlice};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rivenhall_protocol::LogIndex;
+
+use crate::error::{Result, StorageError};
+use crate::file_system::{File, FileSystem};
+
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// A segment and its index are named after the segment's first record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileName {
+    Identity,
+    Checkpoint,
+    Segment(LogIndex),
+    Index(LogIndex),
+}
+
+impl FileName {
+    fn parse(text: &str) -> Option<Self> {
+        let name = match text.split_once('.') {
+            Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
+            Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
+            None if text == "identity" => Self::Identity,
+            None if text == "checkpoint" => Self::Checkpoint,
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Identity => formatter.write_str("identity"),
+            Self::Checkpoint => formatter.write_str("checkpoint"),
+            Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),
+            Self::Index(first_index) => write!(formatter, "{:020}.index", first_index.0),
+        }
+    }
+}
+
+pub(crate) struct Directory(pub(crate) Arc<dyn FileSystem>);
+
+impl Directory {
+    pub(crate) fn get_path(&self) -> PathBuf {
+        self.0.path().to_owned()
+    }
+
+    pub(crate) fn get_file_path(&self, name: impl ToString) -> PathBuf {
+        self.0.path().join(name.to_string())
+    }
+
+    /// Lists the store's files, segments in ascending order. Other files are ignored.
+    pub(crate) fn list_files(&self) -> Result<Vec<FileName>> {
+        Ok(self.list_entries()?.iter().filter_map(|name| FileName::parse(name)).collect())
+    }
+
+    /// Returns `None` if the file does not exist.
+    pub(crate) fn open_file(&self, name: FileName) -> Result<Option<NamedFile>> {
+        let path = self.get_file_path(name);
+        match self.0.open_file(&name.to_string()) {
+            Ok(file) => Ok(Some(NamedFile { path, file })),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(StorageError::from_io("open", &path, error)),
+        }
+    }
+
+    /// Durably and atomically sets the file's content to `parts`, and returns its size in bytes.
+    pub(crate) fn replace_file(&self, name: FileName, parts: &[&[u8]]) -> Result<u64> {
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let path = self.get_file_path(&temporary_name);
+        let file = self.0.create_file(&temporary_name);
+        let file = file.map_err(|error| StorageError::from_io("create", &path, error))?;
+        let file = NamedFile { path, file };
+        file.write_at(parts.iter().copied(), 0)?;
+        file.sync_data()?;
+        file.add_context("rename", self.0.rename_file(&temporary_name, &name.to_string()))?;
+        self.sync_entries()?;
+        Ok(parts.iter().map(|part| part.len() as u64).sum())
+    }
+
+    /// Removes what an interrupted `replace_file` left.
+    pub(crate) fn remove_temporary_files(&self) -> Result<()> {
+        for name in self.list_entries()? {
+            if name.strip_suffix(TEMPORARY_SUFFIX).and_then(FileName::parse).is_some() {
+                let path = self.get_file_path(&name);
+                self.0
+                    .remove_file(&name)
+                    .map_err(|error| StorageError::from_io("remove", &path, error))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sync_entries(&self) -> Result<()> {
+        self.0.sync_directory().map_err(|error| StorageError::from_io("sync", self.0.path(), error))
+    }
+
+    fn list_entries(&self) -> Result<Vec<String>> {
+        self.0.list_files().map_err(|error| StorageError::from_io("list", self.0.path(), error))
+    }
+}
+
+pub(crate) struct NamedFile {
+    pub(crate) path: PathBuf,
+    file: Box<dyn File>,
+}
+
+impl NamedFile {
+    pub(crate) fn get_size_bytes(&self) -> Result<u64> {
+        self.add_context("read the size of", self.file.get_size_bytes())
+    }
+
+    pub(crate) fn read_at(&self, offset: u64, size_bytes: u64) -> Result<Bytes> {
+        let mut buffer = vec![0; size_bytes as usize];
+        self.add_context("read", self.file.read_exact_at(&mut buffer, offset))?;
+        Ok(buffer.into())
+    }
+
+    pub(crate) fn write_at<'a>(
+        &self,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        offset: u64,
+    ) -> Result<()> {
+        let mut slices: Vec<_> =
+            parts.into_iter().filter(|part| !part.is_empty()).map(IoSlice::new).collect();
+        self.add_context("write", self.file.write_all_at(&mut slices, offset))
+    }
+
+    pub(crate) fn truncate(&self, size_bytes: u64) -> Result<()> {
+        self.add_context("truncate", self.file.truncate(size_bytes))
+    }
+
+    pub(crate) fn sync_data(&self) -> Result<()> {
+        self.add_context("sync", self.file.sync_data())
+    }
+
+    fn add_context<T>(&self, operation: &'static str, result: io::Result<T>) -> Result<T> {
+        result.map_err(|error| StorageError::from_io(operation, &self.path, error))
+    }
+}

@@ -1,0 +1,66 @@
+//! The envelope that every file starts with: magic, format version, checksum, length and body.
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::CrcAlgorithm;
+use serde::Serialize;
+
+use crate::directory::NamedFile;
+use crate::error::{Result, StorageError};
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const PREFIX_BYTES: u64 = 24;
+
+/// The envelope of one kind of file. Its layout is the same in every format version, so that a
+/// newer file can be distinguished from a damaged one.
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope<'a> {
+    pub(crate) magic: &'static [u8; 8],
+    /// Checksummed but not stored: a file copied from another store fails verification.
+    pub(crate) salt: &'a [u8],
+}
+
+impl Envelope<'_> {
+    /// Returns the bytes that precede `body` in the file.
+    pub(crate) fn encode_prefix(self, body: &[u8]) -> Vec<u8> {
+        let mut prefix = self.magic.to_vec();
+        prefix.put_u32_le(FORMAT_VERSION);
+        prefix.put_u32_le(self.compute_checksum(FORMAT_VERSION, body));
+        prefix.put_u64_le(body.len() as u64);
+        prefix
+    }
+
+    /// Returns the body of the envelope at `offset`, or `None` if the envelope is damaged.
+    pub(crate) fn read_body(self, file: &NamedFile, offset: u64) -> Result<Option<Bytes>> {
+        let Some(available_bytes) = file.get_size_bytes()?.checked_sub(offset + PREFIX_BYTES)
+        else {
+            return Ok(None);
+        };
+        let mut prefix = file.read_at(offset, PREFIX_BYTES)?;
+        let magic = prefix.split_to(self.magic.len());
+        let (version, checksum, body_bytes) =
+            (prefix.get_u32_le(), prefix.get_u32_le(), prefix.get_u64_le());
+        if magic != self.magic[..] || body_bytes > available_bytes {
+            return Ok(None);
+        }
+        let body = file.read_at(offset + PREFIX_BYTES, body_bytes)?;
+        if checksum != self.compute_checksum(version, &body) {
+            return Ok(None);
+        }
+        if version != FORMAT_VERSION {
+            return Err(StorageError::UnsupportedVersion { path: file.path.clone(), version });
+        }
+        Ok(Some(body))
+    }
+
+    fn compute_checksum(self, version: u32, body: &[u8]) -> u32 {
+        let mut digest = crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi);
+        digest.update(self.salt);
+        digest.update(&version.to_le_bytes());
+        digest.update(body);
+        digest.finalize() as u32
+    }
+}
+
+pub(crate) fn encode_body(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard encodes every collection of known length")
+}

@@ -1,0 +1,79 @@
+//! The errors of the store.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rivenhall_protocol::{Digest, LogIndex, NodeId};
+
+use crate::envelope::FORMAT_VERSION;
+
+pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot {operation} {path}: {error}")]
+    Io { operation: &'static str, path: PathBuf, error: io::Error },
+    #[error(
+        "data directory {path} is locked by another process; stop that process or use another directory"
+    )]
+    Locked { path: PathBuf },
+    #[error(
+        "data directory {path} is not initialized; check the path, or run `rivenhall node init` if this node has never run"
+    )]
+    NotFormatted { path: PathBuf },
+    #[error(
+        "data directory {path} is already initialized; start it with `rivenhall node run`, or use an empty directory"
+    )]
+    AlreadyFormatted { path: PathBuf },
+    #[error(
+        "data directory {path} belongs to committee {stored}, but the configured committee is {expected}; use the committee file that it was initialized with"
+    )]
+    WrongCommittee { path: PathBuf, stored: Digest, expected: Digest },
+    #[error(
+        "data directory {path} belongs to node {stored}, but the configured node is {expected}; use that node's own directory"
+    )]
+    WrongNode { path: PathBuf, stored: NodeId, expected: NodeId },
+    #[error(
+        "{path} has format version {version}, but this program reads version {FORMAT_VERSION}; run the release that wrote it"
+    )]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    /// S1: data that is proven synced is unreadable. It is never truncated.
+    #[error(
+        "{path} is damaged at offset {offset}, in data that was synced: {damage}; check the disk and restore the file"
+    )]
+    Damaged { path: PathBuf, offset: u64, damage: Damage },
+    #[error("log segment {path} is missing; restore the file")]
+    MissingSegment { path: PathBuf },
+    /// The checksums match, so the cause is a defect in the program and not in the disk.
+    #[error("log record {index} is invalid: {reason}")]
+    InvalidRecord { index: LogIndex, reason: String },
+    #[error(
+        "the store accepts no writes after a failed write or sync; fix the disk and restart the node"
+    )]
+    WriterFailed,
+}
+
+/// The part of a file that failed verification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("invalid file header")]
+    FileHeader,
+    #[error("invalid header of record {0}")]
+    RecordHeader(LogIndex),
+    #[error("checksum mismatch in the metadata of record {0}")]
+    Metadata(LogIndex),
+    #[error("checksum mismatch in the payload of record {0}")]
+    Payload(LogIndex),
+    #[error("the file ends before the end of record {0}")]
+    UnexpectedEnd(LogIndex),
+}
+
+impl StorageError {
+    pub(crate) fn from_io(operation: &'static str, path: &Path, error: io::Error) -> Self {
+        Self::Io { operation, path: path.to_owned(), error }
+    }
+
+    pub(crate) fn from_record(index: LogIndex, reason: impl ToString) -> Self {
+        Self::InvalidRecord { index, reason: reason.to_string() }
+    }
+}

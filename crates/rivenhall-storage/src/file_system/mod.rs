@@ -1,0 +1,37 @@
+//! The file operations that the store needs, on one flat directory.
+
+#[cfg(feature = "simulation")]
+mod memory;
+mod os;
+
+use std::io::{self, IoSlice};
+use std::path::Path;
+
+#[cfg(feature = "simulation")]
+pub use memory::{MemoryFileSystem, UnsyncedChange};
+pub use os::OsFileSystem;
+
+/// One flat directory. A created, renamed or removed name is durable only after `sync_directory`.
+pub trait FileSystem: Send + Sync {
+    /// The directory's path, for error messages.
+    fn path(&self) -> &Path;
+    /// Returns the file names in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file, discarding any previous content under `name`.
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Atomically replaces `target` with `source`.
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file. Its content and size are durable only after `sync_data`.
+pub trait File: Send + Sync {
+    fn get_size_bytes(&self) -> io::Result<u64>;
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes the concatenation of `slices`. After an error, any prefix may have been written.
+    fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
+    fn truncate(&self, size_bytes: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+}

@@ -1,0 +1,132 @@
+//! The operating system's file system, with an exclusive lock on the data directory.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use super::{File, FileSystem};
+use crate::error::{Result, StorageError};
+
+/// A data directory that no other `OsFileSystem` can open until this one is dropped or its process ends.
+#[derive(Debug)]
+pub struct OsFileSystem {
+    path: PathBuf,
+    /// The lock is on the directory itself, so there is no lock file to delete by mistake.
+    directory: fs::File,
+}
+
+impl OsFileSystem {
+    /// Durably creates the directory and its parents where they are missing, then opens it.
+    pub fn create(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        std::path::absolute(path)
+            .and_then(|path| create_directory(&path))
+            .map_err(|error| StorageError::from_io("create", path, error))?;
+        Self::open(path)
+    }
+
+    /// Opens and locks an existing directory.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref().to_owned();
+        let directory = match fs::File::open(&path) {
+            Ok(directory) => directory,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(StorageError::NotFormatted { path });
+            }
+            Err(error) => return Err(StorageError::from_io("open", &path, error)),
+        };
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
+            Err(TryLockError::Error(error)) => Err(StorageError::from_io("lock", &path, error)),
+        }
+    }
+}
+
+impl Drop for OsFileSystem {
+    fn drop(&mut self) {
+        // Closing is not enough: a child process between fork and exec shares the lock.
+        let _ = self.directory.unlock();
+    }
+}
+
+fn create_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    // `recursive` accepts a directory that another process has just created.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl FileSystem for OsFileSystem {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(true).truncate(true).mode(0o600);
+        Ok(Box::new(OsFile(options.open(self.path.join(name))?)))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(OsFile(fs::File::options().read(true).write(true).open(self.path.join(name))?)))
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        fs::rename(self.path.join(source), self.path.join(target))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn get_size_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+        // Removes leading empty slices, so that a result of 0 bytes is an error.
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            // rustix passes at most IOV_MAX slices, which results in a partial write.
+            let written_bytes =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, slices, offset))?;
+            if written_bytes == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            offset += written_bytes as u64;
+            IoSlice::advance_slices(&mut slices, written_bytes);
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.set_len(size_bytes)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

@@ -1,0 +1,246 @@
+//! The index of one segment, in memory and as a file: record offsets and delivery records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rivenhall_protocol::{Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{Directory, FileName};
+use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
+use crate::error::Result;
+use crate::identity::Salt;
+use crate::segment::Position;
+use crate::summary::{ChainProgress, LogProgress, ProducerFilter, ProducerHash, SegmentSummary};
+
+const SUMMARY_MAGIC: &[u8; 8] = b"RVNHSMRY";
+const ENTRIES_MAGIC: &[u8; 8] = b"RVNHINDX";
+
+/// A delivery record with its own index in the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct IndexedDelivery {
+    pub(crate) index: LogIndex,
+    pub(crate) delivery: Arc<Delivery>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RunKey {
+    producer: ProducerHash,
+    first_number: u64,
+    delivery_position: u32,
+    run_position: u32,
+}
+
+/// The stored part of an index.
+#[derive(Serialize, Deserialize)]
+struct Entries {
+    first_index: LogIndex,
+    /// The offset of each record, then the end of the last one.
+    offsets: Vec<u64>,
+    deliveries: Vec<IndexedDelivery>,
+}
+
+pub(crate) struct SegmentIndex {
+    salt: Salt,
+    entries: Entries,
+    // Derived from `entries.deliveries`, to which the positions refer.
+    positions_by_chain: BTreeMap<NodeId, Vec<u32>>,
+    positions_with_duplicates: Vec<u32>,
+    runs: BTreeSet<RunKey>,
+    max_run_length: u32,
+}
+
+impl SegmentIndex {
+    pub(crate) fn new(first_index: LogIndex, salt: Salt) -> Self {
+        let offsets = vec![Position::at_segment_start(first_index).offset];
+        Self {
+            salt,
+            entries: Entries { first_index, offsets, deliveries: Vec::new() },
+            positions_by_chain: BTreeMap::new(),
+            positions_with_duplicates: Vec::new(),
+            runs: BTreeSet::new(),
+            max_run_length: 0,
+        }
+    }
+
+    pub(crate) fn add_record(&mut self, record_bytes: u64, delivery: Option<Delivery>) {
+        let Position { index, offset } = self.get_end();
+        self.entries.offsets.push(offset + record_bytes);
+        if let Some(delivery) = delivery {
+            self.add_delivery(IndexedDelivery { index, delivery: Arc::new(delivery) });
+        }
+    }
+
+    fn add_delivery(&mut self, entry: IndexedDelivery) {
+        let delivery_position = self.entries.deliveries.len() as u32;
+        self.positions_by_chain.entry(entry.delivery.chain).or_default().push(delivery_position);
+        if !entry.delivery.duplicates.is_empty() {
+            self.positions_with_duplicates.push(delivery_position);
+        }
+        for (run, run_position) in entry.delivery.producers.iter().zip(0..) {
+            let producer = ProducerHash::new(&self.salt, &run.producer);
+            self.runs.insert(RunKey {
+                producer,
+                first_number: run.first_number,
+                delivery_position,
+                run_position,
+            });
+            self.max_run_length = self.max_run_length.max(run.count);
+        }
+        self.entries.deliveries.push(entry);
+    }
+
+    pub(crate) fn first_index(&self) -> LogIndex {
+        self.entries.first_index
+    }
+
+    /// The position after the last record.
+    pub(crate) fn get_end(&self) -> Position {
+        let record_count = self.entries.offsets.len() - 1;
+        let index = LogIndex(self.first_index().0 + record_count as u64);
+        Position { index, offset: self.entries.offsets[record_count] }
+    }
+
+    pub(crate) fn find_record(&self, index: LogIndex) -> Option<Position> {
+        (self.first_index()..self.get_end().index).contains(&index).then(|| Position {
+            index,
+            offset: self.entries.offsets[(index.0 - self.first_index().0) as usize],
+        })
+    }
+
+    /// The first delivery of `chain` that satisfies the monotonic predicate `is_reached`.
+    pub(crate) fn find_delivery(
+        &self,
+        chain: NodeId,
+        is_reached: impl Fn(ChainProgress) -> bool,
+    ) -> Option<&IndexedDelivery> {
+        let positions = self.positions_by_chain.get(&chain)?;
+        let skipped_count = positions.partition_point(|&position| {
+            !is_reached(self.get_entry(position).delivery.as_ref().into())
+        });
+        positions.get(skipped_count).map(|&position| self.get_entry(position))
+    }
+
+    /// The deliveries from log index `start` on.
+    pub(crate) fn list_deliveries(&self, start: LogIndex) -> &[IndexedDelivery] {
+        let deliveries = &self.entries.deliveries;
+        &deliveries[deliveries.partition_point(|entry| entry.index < start)..]
+    }
+
+    pub(crate) fn list_deliveries_with_duplicates(&self) -> impl Iterator<Item = &Arc<Delivery>> {
+        self.positions_with_duplicates.iter().map(|&position| &self.get_entry(position).delivery)
+    }
+
+    /// The runs of `producer` that overlap `numbers`, with their batches, in delivery order.
+    pub(crate) fn find_runs(
+        &self,
+        producer: ProducerHash,
+        numbers: &RangeInclusive<u64>,
+    ) -> Vec<(LogIndex, ProducerRun)> {
+        let first_number = numbers.start().saturating_sub(self.max_run_length.into());
+        let start = RunKey { producer, first_number, delivery_position: 0, run_position: 0 };
+        let mut keys: Vec<_> = (self.runs.range(start..))
+            .take_while(|key| key.producer == producer && key.first_number <= *numbers.end())
+            .filter(|key| self.get_run(key).last_number() >= *numbers.start())
+            .collect();
+        keys.sort_by_key(|key| key.delivery_position);
+        keys.into_iter()
+            .map(|key| {
+                (self.get_entry(key.delivery_position).delivery.batch, self.get_run(key).clone())
+            })
+            .collect()
+    }
+
+    pub(crate) fn summarize(&self, progress: LogProgress) -> SegmentSummary {
+        let mut first_duplicates = BTreeMap::new();
+        for delivery in self.list_deliveries_with_duplicates() {
+            for run in &delivery.duplicates {
+                let id = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+                let first = first_duplicates.entry(id.sender).or_insert(id);
+                *first = id.min(*first);
+            }
+        }
+        let runs = self
+            .runs
+            .iter()
+            .map(|key| (key.producer, key.first_number..=self.get_run(key).last_number()));
+        SegmentSummary {
+            first_index: self.first_index(),
+            segment_bytes: self.get_end().offset,
+            progress,
+            first_duplicates: first_duplicates.into_values().collect(),
+            producers: ProducerFilter::new(runs),
+        }
+    }
+
+    pub(crate) fn estimate_memory_bytes(&self) -> usize {
+        // Twice the size of a value allows for allocator overhead and half-full tree nodes.
+        let estimate_run_bytes = |run: &ProducerRun| {
+            2 * (size_of::<ProducerRun>() + size_of::<RunKey>()) + run.producer.as_str().len()
+        };
+        let delivery_bytes =
+            self.entries.deliveries.iter().map(|IndexedDelivery { delivery, .. }| {
+                2 * size_of::<Delivery>()
+                    + delivery.duplicates.len() * size_of::<DuplicateRun>()
+                    + delivery.producers.iter().map(estimate_run_bytes).sum::<usize>()
+            });
+        size_of::<Self>() + size_of_val(&self.entries.offsets[..]) + delivery_bytes.sum::<usize>()
+    }
+
+    pub(crate) fn encode_file(&self, summary: &SegmentSummary) -> Vec<u8> {
+        let parts =
+            [(SUMMARY_MAGIC, encode_body(summary)), (ENTRIES_MAGIC, encode_body(&self.entries))]
+                .map(|(magic, body)| {
+                    [Envelope { magic, salt: &self.salt }.encode_prefix(&body), body]
+                });
+        parts.as_flattened().concat()
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    pub(crate) fn read_file(
+        directory: &Directory,
+        first_index: LogIndex,
+        salt: &Salt,
+    ) -> Result<Option<Self>> {
+        if let Some(file) = directory.open_file(FileName::Index(first_index))?
+            && let Some(summary) = (Envelope { magic: SUMMARY_MAGIC, salt }).read_body(&file, 0)?
+            && let offset = PREFIX_BYTES + summary.len() as u64
+            && let Some(body) =
+                (Envelope { magic: ENTRIES_MAGIC, salt }).read_body(&file, offset)?
+            && let Ok(entries) = postcard::from_bytes::<Entries>(&body)
+            && entries.first_index == first_index
+        {
+            let mut index = Self::new(first_index, *salt);
+            index.entries.offsets = entries.offsets;
+            entries.deliveries.into_iter().for_each(|entry| index.add_delivery(entry));
+            return Ok(Some(index));
+        }
+        Ok(None)
+    }
+
+    fn get_entry(&self, position: u32) -> &IndexedDelivery {
+        &self.entries.deliveries[position as usize]
+    }
+
+    fn get_run(&self, key: &RunKey) -> &ProducerRun {
+        &self.get_entry(key.delivery_position).delivery.producers[key.run_position as usize]
+    }
+}
+
+/// Reads only the summary of an index file, and returns it with the size of the whole file in
+/// bytes. Returns `None` if the file is missing or its summary is damaged.
+pub(crate) fn read_summary(
+    directory: &Directory,
+    first_index: LogIndex,
+    salt: &Salt,
+) -> Result<Option<(SegmentSummary, u64)>> {
+    if let Some(file) = directory.open_file(FileName::Index(first_index))?
+        && let Some(body) = (Envelope { magic: SUMMARY_MAGIC, salt }).read_body(&file, 0)?
+        && let Ok(summary) = postcard::from_bytes::<SegmentSummary>(&body)
+        && summary.first_index == first_index
+    {
+        return Ok(Some((summary, file.get_size_bytes()?)));
+    }
+    Ok(None)
+}

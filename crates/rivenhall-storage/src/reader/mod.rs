@@ -1,0 +1,157 @@
+//! The read side of a store: finding and loading indexes, records and batches.
+
+mod certificates;
+mod outgoing;
+mod receipts;
+mod subscription;
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Cursor, Delivery, Header, LogIndex, NodeId, Record, VerifiedBatch};
+
+pub use self::subscription::{DeliveredBatch, Subscription};
+use crate::directory::FileName;
+use crate::error::{Result, StorageError};
+use crate::index::SegmentIndex;
+use crate::scan::{Scanner, decode_record};
+use crate::segment::{Position, SegmentReader};
+use crate::store::Store;
+use crate::summary::{ChainProgress, LogProgress, SegmentSummary};
+
+/// Reads committed records. Methods that return a `Result` may block on the disk.
+#[derive(Clone)]
+pub struct StoreReader {
+    pub(crate) store: Arc<Store>,
+}
+
+impl StoreReader {
+    /// Covers every message whose delivery is durable.
+    pub fn get_delivered_cursor(&self) -> Cursor {
+        self.store.catalog.read().progress.to_cursor()
+    }
+
+    /// The total size of the store's files.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.store.catalog.read().get_size_bytes()
+    }
+
+    /// Returns the batch at `index` if it is in memory.
+    pub fn get_cached_batch(&self, index: LogIndex) -> Option<Arc<VerifiedBatch>> {
+        self.store.recent_batches.get(index).or_else(|| self.store.loaded_batches.get(index))
+    }
+
+    fn load_batch(&self, index: LogIndex) -> Result<Arc<VerifiedBatch>> {
+        if let Some(batch) = self.get_cached_batch(index) {
+            return Ok(batch);
+        }
+        let Record::Batch(batch) = self.load_record(index)? else {
+            return Err(StorageError::from_record(index, "expected a batch"));
+        };
+        self.store.loaded_batches.insert(index, batch.clone());
+        Ok(batch)
+    }
+
+    /// Loads the header of the batch at `index` without its payload.
+    fn load_header(&self, index: LogIndex) -> Result<Header> {
+        if let Some(batch) = self.get_cached_batch(index) {
+            return Ok(batch.header().clone());
+        }
+        let (mut reader, position) = self.open_record(index)?;
+        let (_, metadata) = reader.read_metadata(position)?;
+        Record::decode_header(&metadata).map_err(|fault| StorageError::from_record(index, fault))
+    }
+
+    fn load_record(&self, index: LogIndex) -> Result<Record> {
+        let (mut reader, position) = self.open_record(index)?;
+        let (_, encoded) = reader.read_record(position)?;
+        decode_record(index, encoded, &self.store.committee)
+    }
+
+    /// Opens the segment for each read, so that the number of open files does not grow with the log.
+    fn open_record(&self, index: LogIndex) -> Result<(SegmentReader, Position)> {
+        let (first_index, position) = self
+            .query_index_at(index, |segment| (segment.first_index(), segment.find_record(index)))?;
+        let position =
+            position.ok_or_else(|| StorageError::from_record(index, "it is not committed"))?;
+        Ok((SegmentReader::new(self.store.open_segment(first_index)?)?, position))
+    }
+
+    /// The first delivery of `chain` that satisfies the monotonic predicate `is_reached`.
+    fn find_delivery(
+        &self,
+        chain: NodeId,
+        is_reached: impl Fn(ChainProgress) -> bool,
+    ) -> Result<Option<Arc<Delivery>>> {
+        self.query_index(
+            |progress| is_reached(progress.get_chain(chain)),
+            |segment| segment.find_delivery(chain, &is_reached).map(|entry| entry.delivery.clone()),
+        )
+    }
+
+    /// The first indexes of the sealed segments that pass `filter`, then of the active segment.
+    fn list_segments(&self, filter: impl Fn(&SegmentSummary) -> bool) -> Vec<LogIndex> {
+        let catalog = self.store.catalog.read();
+        let sealed = catalog.sealed.iter().filter(|summary| filter(summary));
+        sealed.map(|summary| summary.first_index).chain([catalog.active.first_index()]).collect()
+    }
+
+    /// Like `query_index`, for the segment that holds or will hold the record at `index`.
+    fn query_index_at<T>(
+        &self,
+        index: LogIndex,
+        query: impl FnOnce(&SegmentIndex) -> T,
+    ) -> Result<T> {
+        self.query_index(|progress| progress.last_index >= index, query)
+    }
+
+    /// Runs `query` on the first sealed segment at whose end the monotonic predicate `is_reached`
+    /// holds, or else on the active one. `query` may run under the catalog's lock, so it only
+    /// copies entries out.
+    fn query_index<T>(
+        &self,
+        is_reached: impl Fn(&LogProgress) -> bool,
+        query: impl FnOnce(&SegmentIndex) -> T,
+    ) -> Result<T> {
+        let catalog = self.store.catalog.read();
+        let skipped_count =
+            catalog.sealed.partition_point(|summary| !is_reached(&summary.progress));
+        let Some(summary) = catalog.sealed.get(skipped_count).cloned() else {
+            return Ok(query(&catalog.active));
+        };
+        drop(catalog);
+        Ok(query(self.load_index(&summary)?.as_ref()))
+    }
+
+    fn load_index(&self, summary: &SegmentSummary) -> Result<Arc<SegmentIndex>> {
+        let (store, first_index) = (&self.store, summary.first_index);
+        if let Some(index) = store.indexes.get(first_index) {
+            return Ok(index);
+        }
+        let index = Arc::new(
+            match SegmentIndex::read_file(&store.directory, first_index, &store.identity.salt)? {
+                Some(index) => index,
+                None => self.rebuild_index(summary)?,
+            },
+        );
+        store.indexes.insert(first_index, index.clone());
+        Ok(index)
+    }
+
+    /// Recovery reads only summaries, so damage to the rest of an index file is found here.
+    fn rebuild_index(&self, summary: &SegmentSummary) -> Result<SegmentIndex> {
+        let (store, name) = (&self.store, FileName::Index(summary.first_index));
+        tracing::warn!(%name, "rebuilding an index that is no longer readable");
+        let mut scanner = Scanner::new(store.open_segment(summary.first_index)?, &store.committee)?;
+        let mut index = SegmentIndex::new(summary.first_index, store.identity.salt);
+        while scanner.position.index <= summary.progress.last_index {
+            let (header, delivery) = scanner.read_index_entry()?;
+            index.add_record(header.get_record_bytes(), delivery);
+        }
+        if let Some(_guard) = store.index_repair.try_lock()
+            && let Err(error) = store.directory.replace_file(name, &[&index.encode_file(summary)])
+        {
+            tracing::warn!(%error, "cannot save the rebuilt index; serving it from memory");
+        }
+        Ok(index)
+    }
+}

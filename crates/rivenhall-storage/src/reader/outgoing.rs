@@ -1,0 +1,69 @@
+//! Resolution of a replica's references to the log into messages for a peer (R1, R2, R4).
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Delivery, FetchKind, FetchResponse, Height, Outgoing, PeerMessage};
+
+use super::StoreReader;
+use crate::error::{Result, StorageError};
+
+impl StoreReader {
+    /// Returns the messages to send, in order. The records that `outgoing` names must be committed.
+    pub fn load_outgoing(&self, outgoing: Outgoing) -> Result<Vec<PeerMessage>> {
+        match outgoing {
+            Outgoing::Message(message) => Ok(vec![message]),
+            Outgoing::Batch(index) => Ok(vec![PeerMessage::Batch(self.load_batch(index)?)]),
+            Outgoing::Response(response) => {
+                let mut messages = match response.request.kind {
+                    FetchKind::Batches => self.load_batch_range(&response)?,
+                    FetchKind::Certificate => {
+                        Vec::from_iter(self.load_range_certificate(&response)?)
+                    }
+                };
+                messages.push(PeerMessage::FetchDone(response.request));
+                Ok(messages)
+            }
+        }
+    }
+
+    fn load_batch_range(&self, response: &FetchResponse) -> Result<Vec<PeerMessage>> {
+        let delivered = self.list_delivered_range(response).map(|delivery| Ok(delivery?.batch));
+        let mut messages = Vec::new();
+        let mut body_bytes = 0;
+        for index in delivered.chain(response.undelivered.iter().copied().map(Result::Ok)) {
+            let batch = self.load_batch(index?)?;
+            body_bytes += batch.body().len();
+            messages.push(PeerMessage::Batch(batch));
+            if body_bytes >= FetchResponse::MAX_BYTES {
+                break;
+            }
+        }
+        Ok(messages)
+    }
+
+    fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<PeerMessage>> {
+        let deliveries = self.list_delivered_range(response).collect::<Result<Vec<_>>>()?;
+        let Some((last, earlier)) = deliveries.split_last() else { return Ok(None) };
+        let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
+        let mut certificate = self.load_proof(last)?;
+        certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
+        let certificate = (certificate.verify(&self.store.committee))
+            .map_err(|fault| StorageError::from_record(last.proof, fault))?;
+        Ok(Some(PeerMessage::Certificate(Arc::new(certificate))))
+    }
+
+    /// At most one window, which is all that the peer can accept (B2) and keeps a certificate
+    /// within its header limit.
+    fn list_delivered_range(
+        &self,
+        response: &FetchResponse,
+    ) -> impl Iterator<Item = Result<Arc<Delivery>>> {
+        let request = response.request;
+        (request.first.0..=response.last_delivered.0)
+            .take(self.store.committee.limits().window_batches)
+            .map_while(move |height| {
+                self.find_delivery(request.chain, |chain| chain.height >= Height(height))
+                    .transpose()
+            })
+    }
+}

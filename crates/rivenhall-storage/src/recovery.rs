@@ -1,0 +1,216 @@
+//! Recovery of a data directory at start-up. Branches cite the cases of this table.
+//!
+//! | Case | Finding | Action |
+//! |---|---|---|
+//! | 1 | No file of a store | `NotFormatted` |
+//! | 2 | The identity file is missing or damaged | Rewrite it from a segment header |
+//! | 3 | Another committee's or node's identity | `WrongCommittee`, `WrongNode` |
+//! | 4 | A temporary file | Remove it |
+//! | 5 | The checkpoint is missing or damaged | Replay the whole log |
+//! | 6 | A sealed segment's index is missing or damaged | Rebuild it from the segment |
+//! | 7 | No segment starts where the log starts or a sealed segment ends | `MissingSegment` |
+//! | 8 | A segment header is damaged or from another store | `Damaged` |
+//! | 9 | An unreadable record that is proven synced (S1) | `Damaged` |
+//! | 10 | Any other unreadable record: a torn tail | Truncate the segment there |
+//! | 11 | Readable records that are not proven synced | Write them again and sync |
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId};
+
+use crate::catalog::{Catalog, FIRST_INDEX};
+use crate::checkpoint::read_checkpoint;
+use crate::directory::{Directory, FileName};
+use crate::error::{Damage, Result, StorageError};
+use crate::identity::Identity;
+use crate::index::read_summary;
+use crate::scan::Scanner;
+use crate::segment::Segment;
+
+pub(crate) struct Recovery<'a> {
+    directory: &'a Directory,
+    committee: &'a Committee,
+    pub(crate) identity: Identity,
+    pub(crate) state: DurableState,
+    pub(crate) catalog: Catalog,
+    /// The size of the records after the checkpoint.
+    pub(crate) replayed_bytes: u64,
+    /// The highest index that the checkpoint or a record header proves synced.
+    synced_index: LogIndex,
+}
+
+impl<'a> Recovery<'a> {
+    /// When this returns, every recovered record and directory entry is durable.
+    pub(crate) fn recover_directory(
+        directory: &'a Directory,
+        committee: &'a Arc<Committee>,
+        node: NodeId,
+    ) -> Result<Self> {
+        let files = directory.list_files()?;
+        let identity = recover_identity(directory, &files, committee, node)?;
+        // Case 4. A killed process may also have left entries that a power loss would revert.
+        directory.remove_temporary_files()?;
+        directory.sync_entries()?;
+
+        let mut catalog = Catalog::new(identity.salt);
+        let checkpoint = read_checkpoint(directory, &identity.salt, committee)?;
+        catalog.checkpoint_bytes =
+            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.file_bytes);
+        // Case 5
+        let state = checkpoint
+            .and_then(|checkpoint| checkpoint.state)
+            .unwrap_or_else(|| DurableState::new(committee.clone(), node));
+        let synced_index = state.last_index();
+        let mut recovery = Self {
+            directory,
+            committee,
+            identity,
+            state,
+            catalog,
+            replayed_bytes: 0,
+            synced_index,
+        };
+
+        while is_sealed(&files, recovery.catalog.active.first_index()) {
+            recovery.recover_sealed_segment()?;
+        }
+        recovery.recover_active_segment()?;
+        Ok(recovery)
+    }
+
+    /// Opens the segment that follows the recovered sealed ones.
+    pub(crate) fn open_segment(&self) -> Result<Segment> {
+        let first_index = self.catalog.active.first_index();
+        // Case 7
+        let segment = Segment::open(self.directory, first_index, self.identity.salt)?;
+        // Case 8
+        if Identity::read(self.directory, FileName::Segment(first_index))? != Some(self.identity) {
+            return Err(StorageError::Damaged {
+                path: segment.file.path,
+                offset: 0,
+                damage: Damage::FileHeader,
+            });
+        }
+        Ok(segment)
+    }
+
+    fn recover_sealed_segment(&mut self) -> Result<()> {
+        let first_index = self.catalog.active.first_index();
+        let mut scanner = Scanner::new(self.open_segment()?, self.committee)?;
+        let index_file = read_summary(self.directory, first_index, &self.identity.salt)?;
+        // A segment is sealed only when it has a record and is completely synced.
+        let last_index =
+            index_file.as_ref().map_or(first_index, |(summary, _)| summary.progress.last_index);
+        let index_file =
+            index_file.filter(|(summary, _)| summary.segment_bytes == scanner.reader.size_bytes());
+        if index_file.is_none() || last_index > self.state.last_index() {
+            // Case 9
+            self.scan_segment(&mut scanner)?;
+            check_end(&scanner, last_index)?;
+        }
+        let (summary, index_file_bytes) = match index_file {
+            Some(index_file) => index_file,
+            // Case 6
+            None => {
+                let name = FileName::Index(first_index);
+                tracing::warn!(%name, "rebuilding a missing or damaged index");
+                let (summary, content) = self.catalog.encode_active_index();
+                (summary, self.directory.replace_file(name, &[&content])?)
+            }
+        };
+        self.catalog.seal_segment(summary, index_file_bytes);
+        Ok(())
+    }
+
+    fn recover_active_segment(&mut self) -> Result<()> {
+        let mut scanner = Scanner::new(self.open_segment()?, self.committee)?;
+        let result = self.scan_segment(&mut scanner);
+        let (file, end) = (self.open_segment()?.file, scanner.position);
+        match result {
+            Ok(()) => check_end(&scanner, self.synced_index)?,
+            // Case 10
+            Err(StorageError::Damaged { .. })
+                if end.index > self.synced_index && !scanner.reader.has_sync_proof(end)? =>
+            {
+                let truncated_bytes = scanner.reader.size_bytes() - end.offset;
+                tracing::warn!(path = ?file.path, offset = end.offset, truncated_bytes, "truncating a torn log tail");
+                file.truncate(end.offset)?;
+            }
+            // Case 9, or an I/O error.
+            Err(error) => return Err(error),
+        }
+        // Case 11. A sync alone is not enough: after a failed one, Linux keeps the unwritten pages
+        // readable but marks them clean.
+        if let Some(start) = self.catalog.active.find_record(LogIndex(self.synced_index.0 + 1)) {
+            let tail = file.read_at(start.offset, end.offset - start.offset)?;
+            file.write_at([&tail[..]], start.offset)?;
+        }
+        file.sync_data()
+    }
+
+    /// Indexes every record, and replays those after the checkpoint.
+    fn scan_segment(&mut self, scanner: &mut Scanner) -> Result<()> {
+        while !scanner.is_at_end() {
+            let (header, delivery) = if scanner.position.index <= self.state.last_index() {
+                scanner.read_index_entry()?
+            } else {
+                let (header, delivery) = scanner.replay_record(&mut self.state)?;
+                self.replayed_bytes += header.get_record_bytes();
+                (header, delivery)
+            };
+            self.synced_index = self.synced_index.max(header.synced_index);
+            self.catalog.add_record(header.get_record_bytes(), delivery);
+        }
+        Ok(())
+    }
+}
+
+fn recover_identity(
+    directory: &Directory,
+    files: &[FileName],
+    committee: &Committee,
+    node: NodeId,
+) -> Result<Identity> {
+    // Case 1
+    if files.is_empty() {
+        return Err(StorageError::NotFormatted { path: directory.get_path() });
+    }
+    let first_segment = FileName::Segment(FIRST_INDEX);
+    for source in [FileName::Identity, first_segment] {
+        let Some(identity) = Identity::read(directory, source)? else { continue };
+        // Case 3
+        identity.check_owner(directory, committee, node)?;
+        // Case 2
+        if source != FileName::Identity {
+            tracing::warn!(%source, "rebuilding a missing or damaged identity file");
+            identity.create_file(directory, FileName::Identity)?;
+        }
+        return Ok(identity);
+    }
+    // Cases 7 and 8
+    let path = directory.get_file_path(first_segment);
+    Err(if files.contains(&first_segment) {
+        StorageError::Damaged { path, offset: 0, damage: Damage::FileHeader }
+    } else {
+        StorageError::MissingSegment { path }
+    })
+}
+
+/// An index file is written only after the next segment is durable, so it also reveals the loss
+/// of the newest segment.
+fn is_sealed(files: &[FileName], first_index: LogIndex) -> bool {
+    files.iter().rev().any(|&name| match name {
+        FileName::Segment(other) => other > first_index,
+        FileName::Index(other) => other >= first_index,
+        FileName::Identity | FileName::Checkpoint => false,
+    })
+}
+
+/// Case 9, for a file that was cut exactly between two records.
+fn check_end(scanner: &Scanner, synced_index: LogIndex) -> Result<()> {
+    let end = scanner.position;
+    if end.index <= synced_index {
+        return Err(scanner.reader.describe_damage(end.offset, Damage::UnexpectedEnd(end.index)));
+    }
+    Ok(())
+}

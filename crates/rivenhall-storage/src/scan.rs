@@ -1,0 +1,65 @@
+//! The sequential scan of a segment, which rebuilds its index and replays its records.
+
+use bytes::Bytes;
+use rivenhall_protocol::{Committee, Delivery, DurableState, Encoded, LogIndex, Record};
+
+use crate::error::{Result, StorageError};
+use crate::segment::{Position, RecordHeader, Segment, SegmentReader};
+
+pub(crate) struct Scanner<'a> {
+    committee: &'a Committee,
+    pub(crate) reader: SegmentReader,
+    /// The next record; after an error, the one that caused it.
+    pub(crate) position: Position,
+}
+
+impl<'a> Scanner<'a> {
+    pub(crate) fn new(segment: Segment, committee: &'a Committee) -> Result<Self> {
+        let position = Position::at_segment_start(segment.first_index);
+        Ok(Self { committee, reader: SegmentReader::new(segment)?.with_read_ahead(), position })
+    }
+
+    pub(crate) fn is_at_end(&self) -> bool {
+        self.position.offset >= self.reader.size_bytes()
+    }
+
+    /// Returns what an index holds of the next record, without verifying its payload.
+    pub(crate) fn read_index_entry(&mut self) -> Result<(RecordHeader, Option<Delivery>)> {
+        let (header, metadata) = self.reader.read_metadata(self.position)?;
+        let mut delivery = None;
+        if !header.has_payload() {
+            let encoded = Encoded { metadata, payload: Bytes::new() };
+            delivery =
+                extract_delivery(decode_record(self.position.index, encoded, self.committee)?);
+        }
+        self.position.advance(&header);
+        Ok((header, delivery))
+    }
+
+    /// Like `read_index_entry`, but verifies the whole record and applies it to `state`.
+    pub(crate) fn replay_record(
+        &mut self,
+        state: &mut DurableState,
+    ) -> Result<(RecordHeader, Option<Delivery>)> {
+        let (header, encoded) = self.reader.read_record(self.position)?;
+        let record = decode_record(self.position.index, encoded, self.committee)?;
+        state.apply(&record);
+        self.position.advance(&header);
+        Ok((header, extract_delivery(record)))
+    }
+}
+
+pub(crate) fn decode_record(
+    index: LogIndex,
+    encoded: Encoded,
+    committee: &Committee,
+) -> Result<Record> {
+    Record::decode(encoded, committee).map_err(|fault| StorageError::from_record(index, fault))
+}
+
+pub(crate) fn extract_delivery(record: Record) -> Option<Delivery> {
+    match record {
+        Record::Delivery(delivery) => Some(delivery),
+        _ => None,
+    }
+}

@@ -1,0 +1,259 @@
+//! The record format of a segment file: appending, reading, and searching past damage.
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi;
+use rivenhall_protocol::{Encoded, LogIndex};
+
+use crate::directory::{Directory, FileName, NamedFile};
+use crate::error::{Damage, Result, StorageError};
+use crate::identity::{Identity, Salt};
+
+const FIELD_BYTES: usize = 32;
+const TAG_BYTES: usize = 8;
+const HEADER_BYTES: usize = FIELD_BYTES + TAG_BYTES;
+
+/// Read-ahead of a sequential scan: one system call per several hundred control records, while
+/// a scan of metadata alone still skips most of a large payload.
+const READ_AHEAD_BYTES: u64 = 64 << 10;
+
+/// Where a record starts in its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub(crate) index: LogIndex,
+    pub(crate) offset: u64,
+}
+
+impl Position {
+    pub(crate) fn at_segment_start(first_index: LogIndex) -> Self {
+        Self { index: first_index, offset: Identity::ENCODED_BYTES }
+    }
+
+    pub(crate) fn advance(&mut self, header: &RecordHeader) {
+        self.index.0 += 1;
+        self.offset += header.get_record_bytes();
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RecordHeader {
+    index: LogIndex,
+    /// S1: every record up to this one was synced before this header was written.
+    pub(crate) synced_index: LogIndex,
+    metadata_bytes: u32,
+    payload_bytes: u32,
+    metadata_checksum: u32,
+    payload_checksum: u32,
+}
+
+impl RecordHeader {
+    fn new(index: LogIndex, synced_index: LogIndex, record: &Encoded) -> Self {
+        let get_length = |part: &[u8]| {
+            u32::try_from(part.len()).expect("committee limits keep a record below 4 GiB")
+        };
+        Self {
+            index,
+            synced_index,
+            metadata_bytes: get_length(&record.metadata),
+            payload_bytes: get_length(&record.payload),
+            metadata_checksum: crc32_iscsi(&record.metadata),
+            payload_checksum: crc32_iscsi(&record.payload),
+        }
+    }
+
+    fn encode_fields(&self, mut output: &mut [u8]) {
+        output.put_u64_le(self.index.0);
+        output.put_u64_le(self.synced_index.0);
+        output.put_u32_le(self.metadata_bytes);
+        output.put_u32_le(self.payload_bytes);
+        output.put_u32_le(self.metadata_checksum);
+        output.put_u32_le(self.payload_checksum);
+    }
+
+    fn decode_fields(mut input: &[u8]) -> Self {
+        Self {
+            index: LogIndex(input.get_u64_le()),
+            synced_index: LogIndex(input.get_u64_le()),
+            metadata_bytes: input.get_u32_le(),
+            payload_bytes: input.get_u32_le(),
+            metadata_checksum: input.get_u32_le(),
+            payload_checksum: input.get_u32_le(),
+        }
+    }
+
+    pub(crate) fn has_payload(&self) -> bool {
+        self.payload_bytes > 0
+    }
+
+    /// The size of the record, this header included.
+    pub(crate) fn get_record_bytes(&self) -> u64 {
+        HEADER_BYTES as u64 + u64::from(self.metadata_bytes) + u64::from(self.payload_bytes)
+    }
+}
+
+pub(crate) struct Segment {
+    pub(crate) file: NamedFile,
+    pub(crate) first_index: LogIndex,
+    salt: Salt,
+}
+
+impl Segment {
+    pub(crate) fn open(directory: &Directory, first_index: LogIndex, salt: Salt) -> Result<Self> {
+        let name = FileName::Segment(first_index);
+        match directory.open_file(name)? {
+            Some(file) => Ok(Self { file, first_index, salt }),
+            None => Err(StorageError::MissingSegment { path: directory.get_file_path(name) }),
+        }
+    }
+
+    /// Writes `records` at `end` without copying them, and syncs once. Everything before `end`
+    /// must already be synced.
+    pub(crate) fn append_records(
+        &self,
+        end: Position,
+        records: &[Encoded],
+    ) -> Result<Vec<RecordHeader>> {
+        let synced_index = LogIndex(end.index.0 - 1);
+        let mut headers = Vec::with_capacity(records.len());
+        let mut encoded_headers = vec![[0; HEADER_BYTES]; records.len()];
+        let mut position = end;
+        for (record, encoded_header) in records.iter().zip(&mut encoded_headers) {
+            let header = RecordHeader::new(position.index, synced_index, record);
+            let (fields, tag) = encoded_header.split_at_mut(FIELD_BYTES);
+            header.encode_fields(fields);
+            tag.copy_from_slice(&self.compute_tag(position.offset, fields));
+            position.advance(&header);
+            headers.push(header);
+        }
+        let parts = encoded_headers
+            .iter()
+            .zip(records)
+            .flat_map(|(header, record)| [&header[..], &record.metadata[..], &record.payload[..]]);
+        self.file.write_at(parts, end.offset)?;
+        self.file.sync_data()?;
+        Ok(headers)
+    }
+
+    /// Authenticates a header. The secret salt rejects imitations inside payloads; the segment's
+    /// first index and the offset reject stale records of a reused file and misdirected writes.
+    fn compute_tag(&self, offset: u64, fields: &[u8]) -> [u8; TAG_BYTES] {
+        let mut input = [0; 16 + FIELD_BYTES];
+        let mut output = &mut input[..];
+        output.put_u64_le(self.first_index.0);
+        output.put_u64_le(offset);
+        output.put_slice(fields);
+        let hash = blake3::keyed_hash(&self.salt, &input);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn verify_header(&self, offset: u64, encoded_header: &[u8]) -> Option<RecordHeader> {
+        let (fields, tag) = encoded_header.split_at(FIELD_BYTES);
+        (tag == self.compute_tag(offset, fields)).then(|| RecordHeader::decode_fields(fields))
+    }
+}
+
+/// Reads and verifies records. A failed verification is `StorageError::Damaged`.
+pub(crate) struct SegmentReader {
+    segment: Segment,
+    size_bytes: u64,
+    read_ahead_bytes: u64,
+    buffer: Bytes,
+    buffer_offset: u64,
+}
+
+impl SegmentReader {
+    pub(crate) fn new(segment: Segment) -> Result<Self> {
+        let size_bytes = segment.file.get_size_bytes()?;
+        Ok(Self {
+            segment,
+            size_bytes,
+            read_ahead_bytes: 0,
+            buffer: Bytes::new(),
+            buffer_offset: 0,
+        })
+    }
+
+    pub(crate) fn with_read_ahead(self) -> Self {
+        Self { read_ahead_bytes: READ_AHEAD_BYTES, ..self }
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Reads a record without its payload.
+    pub(crate) fn read_metadata(&mut self, position: Position) -> Result<(RecordHeader, Bytes)> {
+        let Position { index, offset } = position;
+        if offset + HEADER_BYTES as u64 > self.size_bytes {
+            return Err(self.describe_damage(offset, Damage::UnexpectedEnd(index)));
+        }
+        let encoded_header = self.read_bytes(offset, HEADER_BYTES as u64)?;
+        let header = self
+            .segment
+            .verify_header(offset, &encoded_header)
+            .filter(|header| header.index == index)
+            .ok_or_else(|| self.describe_damage(offset, Damage::RecordHeader(index)))?;
+        if offset + header.get_record_bytes() > self.size_bytes {
+            return Err(self.describe_damage(offset, Damage::UnexpectedEnd(index)));
+        }
+        let metadata =
+            self.read_bytes(offset + HEADER_BYTES as u64, header.metadata_bytes.into())?;
+        if crc32_iscsi(&metadata) != header.metadata_checksum {
+            return Err(self.describe_damage(offset, Damage::Metadata(index)));
+        }
+        Ok((header, metadata))
+    }
+
+    pub(crate) fn read_record(&mut self, position: Position) -> Result<(RecordHeader, Encoded)> {
+        let (header, metadata) = self.read_metadata(position)?;
+        let payload_offset = position.offset + (HEADER_BYTES + metadata.len()) as u64;
+        let payload = self.read_bytes(payload_offset, header.payload_bytes.into())?;
+        if crc32_iscsi(&payload) != header.payload_checksum {
+            return Err(self.describe_damage(position.offset, Damage::Payload(position.index)));
+        }
+        Ok((header, Encoded { metadata, payload }))
+    }
+
+    /// S1: whether a later header states that the record at `damaged` was synced. Lengths cannot
+    /// be trusted after damage, so every byte offset is tried.
+    pub(crate) fn has_sync_proof(&self, damaged: Position) -> Result<bool> {
+        let max_index = damaged.index.0 + self.size_bytes / HEADER_BYTES as u64;
+        for start in (damaged.offset..self.size_bytes).step_by(READ_AHEAD_BYTES as usize) {
+            let chunk_bytes =
+                (READ_AHEAD_BYTES + HEADER_BYTES as u64 - 1).min(self.size_bytes - start);
+            let chunk = self.segment.file.read_at(start, chunk_bytes)?;
+            for (offset, candidate) in (start..).zip(chunk.windows(HEADER_BYTES)) {
+                // The range check avoids a hash at nearly every offset.
+                if (damaged.index.0..=max_index).contains(&{ candidate }.get_u64_le())
+                    && let Some(header) = self.segment.verify_header(offset, candidate)
+                    && header.synced_index >= damaged.index
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    pub(crate) fn describe_damage(&self, offset: u64, damage: Damage) -> StorageError {
+        StorageError::Damaged { path: self.segment.file.path.clone(), offset, damage }
+    }
+
+    /// The range must be within the file.
+    fn read_bytes(&mut self, offset: u64, size_bytes: u64) -> Result<Bytes> {
+        if size_bytes >= self.read_ahead_bytes {
+            return self.segment.file.read_at(offset, size_bytes);
+        }
+        if offset < self.buffer_offset
+            || offset + size_bytes > self.buffer_offset + self.buffer.len() as u64
+        {
+            self.buffer = self
+                .segment
+                .file
+                .read_at(offset, self.read_ahead_bytes.min(self.size_bytes - offset))?;
+            self.buffer_offset = offset;
+        }
+        // A copy, so that a small record that stays in memory does not retain the whole buffer.
+        let start = (offset - self.buffer_offset) as usize;
+        Ok(Bytes::copy_from_slice(&self.buffer[start..][..size_bytes as usize]))
+    }
+}

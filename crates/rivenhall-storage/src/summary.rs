@@ -1,0 +1,150 @@
+//! What stays in memory for each sealed segment: enough to choose which index to load.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use rivenhall_protocol::{
+    Cursor, Delivery, Height, LogIndex, MessageId, NodeId, ProducerName, Sequence,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::Salt;
+
+/// One entry for each client connection that a node accepts by default; 96 KiB at most.
+const MAX_PRODUCER_RANGES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SegmentSummary {
+    pub(crate) first_index: LogIndex,
+    pub(crate) segment_bytes: u64,
+    /// The log's progress at the end of the segment.
+    pub(crate) progress: LogProgress,
+    /// D3: each chain's first duplicate in the segment.
+    pub(crate) first_duplicates: Vec<MessageId>,
+    pub(crate) producers: ProducerFilter,
+}
+
+/// Totals from the start of the log. They never decrease, so segments can be binary-searched.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LogProgress {
+    pub(crate) last_index: LogIndex,
+    chains: Vec<ChainProgress>,
+}
+
+/// A chain's last delivered batch and message.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ChainProgress {
+    pub(crate) height: Height,
+    pub(crate) sequence: Sequence,
+}
+
+impl From<&Delivery> for ChainProgress {
+    fn from(delivery: &Delivery) -> Self {
+        let sequence = Sequence(delivery.first_sequence.0 - 1 + u64::from(delivery.message_count));
+        Self { height: delivery.height, sequence }
+    }
+}
+
+impl LogProgress {
+    pub(crate) fn add_record(&mut self, delivery: Option<&Delivery>) {
+        self.last_index.0 += 1;
+        if let Some(delivery) = delivery {
+            let chain = delivery.chain.index();
+            self.chains.resize(self.chains.len().max(chain + 1), ChainProgress::default());
+            self.chains[chain] = delivery.into();
+        }
+    }
+
+    pub(crate) fn get_chain(&self, chain: NodeId) -> ChainProgress {
+        self.chains.get(chain.index()).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn to_cursor(&self) -> Cursor {
+        (self.chains.iter().zip(0..))
+            .map(|(chain, sender)| MessageId { sender: NodeId(sender), sequence: chain.sequence })
+            .collect()
+    }
+}
+
+/// A keyed hash of a producer name. A collision costs a read and never changes an answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProducerHash(u64);
+
+impl ProducerHash {
+    pub(crate) fn new(salt: &Salt, producer: &ProducerName) -> Self {
+        let hash = blake3::keyed_hash(salt, producer.as_str().as_bytes());
+        Self(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+    }
+}
+
+/// The lowest and highest producer sequence in a segment, by prefix of the producer hash. The
+/// prefix is shortened until the entries fit, so there are false positives but no false negatives.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProducerFilter {
+    dropped_bits: u32,
+    /// Sorted by prefix.
+    ranges: Vec<(u64, (u64, u64))>,
+}
+
+impl ProducerFilter {
+    pub(crate) fn new(runs: impl Iterator<Item = (ProducerHash, RangeInclusive<u64>)>) -> Self {
+        let mut ranges = merge_ranges(runs.map(|(hash, numbers)| (hash.0, numbers.into_inner())));
+        let mut dropped_bits = 0;
+        if ranges.len() > MAX_PRODUCER_RANGES {
+            dropped_bits = u64::BITS - MAX_PRODUCER_RANGES.ilog2();
+            ranges =
+                merge_ranges(ranges.into_iter().map(|(hash, range)| (hash >> dropped_bits, range)));
+        }
+        Self { dropped_bits, ranges }
+    }
+
+    pub(crate) fn may_contain(
+        &self,
+        producer: ProducerHash,
+        numbers: &RangeInclusive<u64>,
+    ) -> bool {
+        let prefix = producer.0 >> self.dropped_bits;
+        self.ranges.binary_search_by_key(&prefix, |&(prefix, _)| prefix).is_ok_and(|index| {
+            let (_, (lowest, highest)) = self.ranges[index];
+            lowest <= *numbers.end() && *numbers.start() <= highest
+        })
+    }
+}
+
+fn merge_ranges(ranges: impl Iterator<Item = (u64, (u64, u64))>) -> Vec<(u64, (u64, u64))> {
+    let mut merged = BTreeMap::new();
+    for (prefix, (lowest, highest)) in ranges {
+        let range = merged.entry(prefix).or_insert((lowest, highest));
+        *range = (range.0.min(lowest), range.1.max(highest));
+    }
+    merged.into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hash_producer(number: u64) -> ProducerHash {
+        ProducerHash::new(&[7; 32], &format!("producer-{number}").parse().unwrap())
+    }
+
+    #[test]
+    fn filter_is_exact_for_few_producers() {
+        let filter = ProducerFilter::new(
+            [(hash_producer(1), 10..=19), (hash_producer(1), 20..=29)].into_iter(),
+        );
+        assert!(filter.may_contain(hash_producer(1), &(1..=10)));
+        assert!(filter.may_contain(hash_producer(1), &(29..=40)));
+        assert!(!filter.may_contain(hash_producer(1), &(1..=9)));
+        assert!(!filter.may_contain(hash_producer(1), &(30..=40)));
+        assert!(!filter.may_contain(hash_producer(2), &(10..=19)));
+    }
+
+    #[test]
+    fn filter_of_many_producers_is_bounded_and_has_no_false_negative() {
+        let runs = (0..20_000).map(|number| (hash_producer(number), number..=number));
+        let filter = ProducerFilter::new(runs.clone());
+        assert!(filter.ranges.len() <= MAX_PRODUCER_RANGES);
+        assert!(runs.into_iter().all(|(producer, numbers)| filter.may_contain(producer, &numbers)));
+    }
+}
