@@ -1,1 +1,3 @@
 //! Runs Rivenhall clusters under load and faults, and checks every promise.
+
+pub mod checker;

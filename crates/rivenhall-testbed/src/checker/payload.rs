@@ -1,0 +1,123 @@
+//! The self-describing test payload.
+//!
+//! Layout: an 8-byte checksum, a [`Header`], the causal past, and pseudorandom filler. The checksum also covers the
+//! [`Envelope`], so a subscriber detects altered or misattributed content without asking the publisher.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const CHECKSUM_BYTES: usize = 8;
+/// The smallest payload: it holds the checksum and any header with an empty causal past.
+pub const MIN_PAYLOAD_BYTES: usize = 64;
+/// Producers in a causal past. 32 entries take about 130 bytes, 6% of a 2 KB payload.
+const MAX_PAST_ENTRIES: usize = 32;
+
+/// Identifies a delivered instruction. Unlike a message ID, it is equal for both copies of a retried message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub producer: u32,
+    pub producer_sequence: u64,
+}
+
+/// The latest message of each of the producers that a subscriber read most recently, newest first.
+///
+/// Recent reads are the ones that another node is most likely to lack, so they are the ones that expose reordering.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CausalPast(Vec<Position>);
+
+impl CausalPast {
+    pub(super) fn insert(&mut self, position: Position) {
+        let entries = &mut self.0;
+        match entries.iter().position(|entry| entry.producer == position.producer) {
+            Some(index) => _ = entries.remove(index),
+            None => entries.truncate(MAX_PAST_ENTRIES - 1),
+        }
+        entries.insert(0, position);
+    }
+}
+
+/// What the load generator decides about a message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instruction {
+    /// When the open-loop schedule says to send it. Latency counts from here, however late the publisher is.
+    pub send_time_us: u64,
+    pub account: u32,
+    /// The order that this instruction cancels; `None` for an order.
+    pub cancels: Option<Position>,
+}
+
+/// The fields that travel beside a payload.
+pub(super) struct Envelope<'a> {
+    pub firm: &'a str,
+    pub producer_name: &'a str,
+    pub subject: &'a str,
+}
+
+impl Envelope<'_> {
+    fn compute_checksum(&self, content: &[u8]) -> u64 {
+        [self.firm.as_bytes(), self.producer_name.as_bytes(), self.subject.as_bytes()]
+            .into_iter()
+            .fold(xxh3_64(content), |seed, field| xxh3_64_with_seed(field, seed))
+    }
+}
+
+/// The fixed fields of a payload.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    pub producer: u32,
+    pub number: u64,
+    pub instruction: Instruction,
+}
+
+/// Returns a payload of `size_bytes` (at least [`MIN_PAYLOAD_BYTES`]) and its checksum.
+///
+/// The oldest entries of `past` are left out if they do not fit.
+pub(super) fn encode_payload(
+    envelope: &Envelope,
+    header: &Header,
+    past: &CausalPast,
+    size_bytes: usize,
+) -> (Vec<u8>, u64) {
+    let mut payload = vec![0; size_bytes.max(MIN_PAYLOAD_BYTES)];
+    let (checksum_bytes, content) = payload.split_at_mut(CHECKSUM_BYTES);
+    let count_offset =
+        postcard::to_slice(header, content).expect("a header fits in MIN_PAYLOAD_BYTES").len();
+    let mut offset = count_offset + 1;
+    for position in &past.0 {
+        let Ok(encoded) = postcard::to_slice(position, &mut content[offset..]) else { break };
+        offset += encoded.len();
+        content[count_offset] += 1;
+    }
+    let (fields, filler) = content.split_at_mut(offset);
+    blake3::Hasher::new().update(&fields[..count_offset]).finalize_xof().fill(filler);
+    let checksum = envelope.compute_checksum(content);
+    checksum_bytes.copy_from_slice(&checksum.to_le_bytes());
+    (payload, checksum)
+}
+
+/// Returns the header and checksum of `payload` and replaces the contents of `past`; `None` if no publisher created
+/// this payload under `envelope`.
+pub(super) fn decode_payload(
+    envelope: &Envelope,
+    payload: &[u8],
+    past: &mut Vec<Position>,
+) -> Option<(Header, u64)> {
+    let (checksum_bytes, content) = payload.split_first_chunk::<CHECKSUM_BYTES>()?;
+    let checksum = u64::from_le_bytes(*checksum_bytes);
+    if checksum != envelope.compute_checksum(content) {
+        return None;
+    }
+    let ((header, past_count), mut remainder) =
+        postcard::take_from_bytes::<(Header, u8)>(content).ok()?;
+    past.clear();
+    for _ in 0..past_count {
+        let (position, tail) = postcard::take_from_bytes(remainder).ok()?;
+        past.push(position);
+        remainder = tail;
+    }
+    Some((header, checksum))
+}
+
+pub(super) fn hash_integers<const N: usize>(values: [u64; N]) -> u64 {
+    xxh3_64(values.map(u64::to_le_bytes).as_flattened())
+}

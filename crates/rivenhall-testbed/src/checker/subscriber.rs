@@ -1,0 +1,235 @@
+//! Checks one subscriber's stream as it arrives: integrity, uniqueness and order.
+
+use serde::{Deserialize, Serialize};
+
+use super::chain_digest::{ChainDigest, SetDigest};
+use super::payload::{CausalPast, Envelope, Header, Instruction, Position, decode_payload};
+use super::plan::{Plan, Sampler};
+use super::violation::{Promise, ViolationLog};
+
+/// A message as the subscription presented it.
+#[derive(Clone, Copy, Debug)]
+pub struct Received<'a> {
+    pub sender: u16,
+    pub sequence: u64,
+    pub firm: &'a str,
+    pub producer_name: &'a str,
+    pub producer_sequence: u64,
+    pub subject: &'a str,
+    pub payload: &'a [u8],
+}
+
+/// The decoded content of a received message, for a load generator that reacts to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Observation {
+    pub position: Position,
+    pub instruction: Instruction,
+}
+
+/// What a subscriber received from one producer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ProducerSummary {
+    pub count: u64,
+    pub digest: SetDigest,
+    /// Latencies of the sampled messages in producer order, which identifies them without a key.
+    pub latencies_us: Vec<u64>,
+}
+
+/// What [`judge_history`](super::judge_history) needs from one subscriber.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SubscriberSummary {
+    pub(super) subscriber: u32,
+    /// By producer index.
+    pub(super) producers: Vec<ProducerSummary>,
+    /// By sender.
+    pub(super) chains: Vec<ChainDigest>,
+    pub(super) violations: ViolationLog,
+}
+
+#[derive(Debug, Default)]
+struct ChainState {
+    firm: String,
+    last_sequence: u64,
+    received_count: u64,
+    digest: ChainDigest,
+}
+
+#[derive(Debug, Default)]
+struct ProducerState {
+    last_sequence: u64,
+    last_number: u64,
+    summary: ProducerSummary,
+}
+
+/// Records one unfiltered subscription from the beginning, across reconnections and changes of node.
+#[derive(Debug)]
+pub struct SubscriberRecorder {
+    subscriber: u32,
+    sampler: Sampler,
+    block_limit: usize,
+    chains: Vec<ChainState>,
+    producers: Vec<ProducerState>,
+    read_past: CausalPast,
+    /// The causal past of the current message; a field so that its allocation is reused.
+    message_past: Vec<Position>,
+    violations: ViolationLog,
+}
+
+impl SubscriberRecorder {
+    pub fn new(plan: &Plan, subscriber: u32) -> Self {
+        let create_chain =
+            |firm: &String| ChainState { firm: firm.clone(), ..ChainState::default() };
+        Self {
+            subscriber,
+            sampler: plan.create_sampler(),
+            block_limit: plan.compute_block_limit(),
+            chains: plan.node_firms.iter().map(create_chain).collect(),
+            producers: Vec::new(),
+            read_past: CausalPast::default(),
+            message_past: Vec::new(),
+            violations: ViolationLog::default(),
+        }
+    }
+
+    /// Checks and records the next message. Returns `None`, after recording a violation, if no publisher sent it.
+    pub fn record_message(
+        &mut self,
+        message: &Received,
+        receive_time_us: u64,
+    ) -> Option<Observation> {
+        let &Received { firm, producer_name, subject, producer_sequence, .. } = message;
+        if self.chains.get(usize::from(message.sender)).is_none_or(|chain| chain.firm != firm) {
+            self.report_violation(
+                Promise::P2,
+                message,
+                format_args!("whose sender is not a node of firm {firm:?}"),
+            );
+            return None;
+        }
+        self.check_chain_order(message);
+        let envelope = Envelope { firm, producer_name, subject };
+        let Some((header, checksum)) =
+            decode_payload(&envelope, message.payload, &mut self.message_past)
+        else {
+            let detail =
+                format_args!("with a payload, subject or producer name that no publisher sent");
+            self.report_violation(Promise::P2, message, detail);
+            return None;
+        };
+        let Header { producer, number, instruction } = header;
+        if producer as usize >= self.producers.len() {
+            self.producers.resize_with(producer as usize + 1, ProducerState::default);
+        }
+        self.check_causal_order(message, instruction.cancels);
+        self.check_producer_order(message, &header);
+
+        let chain = &mut self.chains[usize::from(message.sender)];
+        chain.digest.insert(message.sequence, producer_sequence, checksum, self.block_limit);
+        let summary = &mut self.producers[producer as usize].summary;
+        summary.count += 1;
+        summary.digest.merge(SetDigest::from_hash(checksum));
+        if self.sampler.is_sampled(producer, number) {
+            summary.latencies_us.push(receive_time_us.saturating_sub(instruction.send_time_us));
+        }
+        let position = Position { producer, producer_sequence };
+        self.read_past.insert(position);
+        Some(Observation { position, instruction })
+    }
+
+    /// What this subscriber has read, for the offers of the same application.
+    pub fn get_causal_past(&self) -> &CausalPast {
+        &self.read_past
+    }
+
+    /// The run has drained once, for every producer, this is equal at all subscribers and at least its certified count.
+    pub fn get_received_count(&self, producer: u32) -> u64 {
+        self.producers.get(producer as usize).map_or(0, |state| state.summary.count)
+    }
+
+    pub fn create_summary(&self) -> SubscriberSummary {
+        SubscriberSummary {
+            subscriber: self.subscriber,
+            producers: self.producers.iter().map(|state| state.summary.clone()).collect(),
+            chains: self.chains.iter().map(|chain| chain.digest.clone()).collect(),
+            violations: self.violations.clone(),
+        }
+    }
+
+    fn check_chain_order(&mut self, message: &Received) {
+        let chain = &mut self.chains[usize::from(message.sender)];
+        let previous = chain.last_sequence;
+        if message.sequence <= previous {
+            let detail =
+                format_args!("again or out of order: that chain was at sequence {previous}");
+            return self.report_violation(Promise::P3, message, detail);
+        }
+        chain.last_sequence = message.sequence;
+        chain.received_count += 1;
+        if message.sequence == previous + 1 {
+            return;
+        }
+        // D3: a message is skipped only if its duplicate, from another chain of the firm, was shown before.
+        let own_count = chain.received_count;
+        let firm_chains = self.chains.iter().filter(|chain| chain.firm == message.firm);
+        let sibling_count = firm_chains.map(|chain| chain.received_count).sum::<u64>() - own_count;
+        if message.sequence - own_count > sibling_count {
+            let detail = format_args!(
+                "directly after sequence {previous}, and duplicates cannot explain the gap"
+            );
+            self.report_violation(Promise::P4, message, detail);
+        }
+    }
+
+    fn check_causal_order(&mut self, message: &Received, cancels: Option<Position>) {
+        let is_missing = |position: &Position| {
+            let state = self.producers.get(position.producer as usize);
+            state.is_none_or(|state| state.last_sequence < position.producer_sequence)
+        };
+        let missing = match cancels.filter(is_missing) {
+            Some(order) => Some((order, "it cancels")),
+            None => self
+                .message_past
+                .iter()
+                .copied()
+                .find(is_missing)
+                .map(|read| (read, "its publisher had read")),
+        };
+        if let Some((Position { producer, producer_sequence }, relation)) = missing {
+            let detail = format_args!(
+                "before sequence {producer_sequence} of producer {producer}, which {relation}"
+            );
+            self.report_violation(Promise::P4, message, detail);
+        }
+    }
+
+    fn check_producer_order(
+        &mut self,
+        message: &Received,
+        &Header { producer, number, .. }: &Header,
+    ) {
+        let state = &mut self.producers[producer as usize];
+        let (sequence, last_sequence, last_number) =
+            (message.producer_sequence, state.last_sequence, state.last_number);
+        state.last_sequence = last_sequence.max(sequence);
+        state.last_number = last_number.max(number);
+        if last_sequence.checked_add(1) != Some(sequence) || number <= last_number {
+            let detail = format_args!(
+                "with sequence {sequence} (offer {number}) of producer {producer} \
+                 after sequence {last_sequence} (offer {last_number})"
+            );
+            self.report_violation(Promise::P6, message, detail);
+        }
+    }
+
+    fn report_violation(
+        &mut self,
+        promise: Promise,
+        message: &Received,
+        detail: std::fmt::Arguments,
+    ) {
+        self.violations.report(
+            promise,
+            format_args!("received {}:{} {detail}", message.sender, message.sequence),
+        );
+    }
+}

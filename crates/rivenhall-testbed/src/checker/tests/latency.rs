@@ -1,0 +1,94 @@
+//! The definition of completion and receipt latency.
+
+use super::history::History;
+use crate::checker::*;
+
+/// One message every 100 ms for 10 s.
+fn create_history() -> History {
+    let mut history = History::new();
+    for index in 0..100 {
+        history.instruction.send_time_us = u64::from(index) * 100_000;
+        history.publish_messages([index % 4]);
+    }
+    history
+}
+
+#[test]
+fn completion_ends_at_the_last_subscriber() {
+    let mut history = create_history();
+    history.streams[1][15].receive_time_us += 5000;
+    history.streams[2][35].receive_time_us += 7000;
+    let verdict = history.assert_correct();
+    assert_eq!(
+        verdict.completion,
+        Percentiles { sample_count: 100, p50_ms: 2.0, p99_ms: 7.0, max_ms: 9.0 }
+    );
+    assert_eq!(
+        verdict.receipt,
+        Percentiles { sample_count: 100, p50_ms: 1.0, p99_ms: 1.0, max_ms: 1.0 }
+    );
+    let maxima: Vec<_> =
+        verdict.windows.iter().map(|window| (window.start_ms, window.completion.max_ms)).collect();
+    assert_eq!(maxima[..4], [(0, 2.0), (1000, 7.0), (2000, 2.0), (3000, 9.0)]);
+}
+
+#[test]
+fn warmup_counts_only_in_its_window() {
+    let mut history = create_history();
+    history.streams[0][0].receive_time_us = 50_000;
+    history.options.warmup_us = 1_000_000;
+    let Verdict { completion, windows, .. } = history.assert_correct();
+    assert_eq!(
+        (completion.sample_count, completion.max_ms, windows[0].completion.max_ms),
+        (90, 2.0, 50.0)
+    );
+}
+
+#[test]
+fn refused_and_undelivered_messages_are_infinite() {
+    let mut history = History::new();
+    history.refuse_offer(2);
+    history.instruction.send_time_us = 1_000_000;
+    history.publish_messages([2]);
+    history.instruction.send_time_us = 2_000_000;
+    history.append_offer(2);
+    let verdict = history.assert_correct();
+    let maxima_ms: Vec<_> = verdict.windows.iter().map(|window| window.completion.max_ms).collect();
+    assert_eq!(maxima_ms, [f64::INFINITY, 2.0, f64::INFINITY]);
+    assert_eq!(verdict.receipt.p50_ms, f64::INFINITY);
+}
+
+#[test]
+fn outage_excludes_only_its_subscriber_and_period() {
+    let mut history = create_history();
+    history.options.outages.push(Outage { subscriber: 1, start_us: 2_001_000, end_us: 5_000_000 });
+    history.streams[1][20..50].iter_mut().for_each(|message| message.receive_time_us = 5_001_000);
+    assert_eq!(history.assert_correct().completion.max_ms, 2.0);
+    history.streams[2][30].receive_time_us += 1000;
+    assert_eq!(history.assert_correct().completion.max_ms, 3.0);
+    history.streams[1][50].receive_time_us += 2000;
+    assert_eq!(history.assert_correct().completion.max_ms, 4.0);
+    history.streams[1][19].receive_time_us += 3000;
+    assert_eq!(history.assert_correct().completion.max_ms, 5.0);
+}
+
+#[test]
+fn outage_of_every_subscriber_excludes_none() {
+    let mut history = create_history();
+    history.options.outages.extend((0..3).map(|subscriber| Outage {
+        subscriber,
+        start_us: 0,
+        end_us: u64::MAX,
+    }));
+    history.streams[1][99].receive_time_us += 8000;
+    assert_eq!(history.assert_correct().completion.max_ms, 10.0);
+}
+
+#[test]
+fn outage_does_not_exempt_from_delivery() {
+    let mut history = create_history();
+    history.options.outages.push(Outage { subscriber: 1, start_us: 0, end_us: u64::MAX });
+    history.streams[1].pop();
+    history.assert_violates(&[Promise::P1, Promise::P5], "subscriber 1");
+    assert_eq!(history.compute_verdict().completion.max_ms, f64::INFINITY);
+}

@@ -1,0 +1,6 @@
+//! Tests of the checker on synthetic histories.
+
+mod history;
+mod latency;
+mod promises;
+mod scale;
