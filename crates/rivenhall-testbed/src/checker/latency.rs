@@ -20,15 +20,15 @@ pub struct Outage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyOptions {
-    /// Messages with an earlier send time count in their window, but not in the overall percentiles.
-    pub warmup_us: u64,
+    /// The start of each load phase, in ascending order.
+    pub phase_starts_us: Vec<u64>,
     pub window_us: u64,
     pub outages: Vec<Outage>,
 }
 
 impl Default for LatencyOptions {
     fn default() -> Self {
-        Self { warmup_us: 0, window_us: 1_000_000, outages: Vec::new() }
+        Self { phase_starts_us: vec![0], window_us: 1_000_000, outages: Vec::new() }
     }
 }
 
@@ -61,9 +61,34 @@ pub struct Window {
     pub completion: Percentiles,
 }
 
-pub(super) struct Latency {
+/// The latency of the messages whose send time is in one load phase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct PhaseLatency {
     pub completion: Percentiles,
     pub receipt: Percentiles,
+}
+
+impl PhaseLatency {
+    fn from_measurements<'a>(measurements: impl Iterator<Item = &'a Measurement>) -> Self {
+        let (completions_ms, receipts_ms) = measurements
+            .map(|measurement| (measurement.completion_ms, measurement.receipt_ms))
+            .unzip();
+        Self {
+            completion: Percentiles::from_latencies(completions_ms),
+            receipt: Percentiles::from_latencies(receipts_ms),
+        }
+    }
+}
+
+struct Measurement {
+    send_time_us: u64,
+    completion_ms: f64,
+    receipt_ms: f64,
+}
+
+pub(super) struct Latency {
+    pub overall: PhaseLatency,
+    pub phases: Vec<PhaseLatency>,
     pub windows: Vec<Window>,
 }
 
@@ -82,42 +107,61 @@ pub(super) fn measure_latency(
         .map(|(summary, index)| Receiver { summary, outages: find_outages(index) })
         .collect();
 
-    let (mut completions_ms, mut receipts_ms) = (Vec::new(), Vec::new());
-    let mut windows = BTreeMap::<u64, Vec<f64>>::new();
-    for publisher in publishers {
-        let mut deliverable_count = 0;
-        for sample in &publisher.samples {
-            let send_time_us = sample.send_time_us;
-            let mut completion_us = None;
-            if sample.outcome != SampleOutcome::Refused {
-                completion_us = compute_completion_us(
-                    &receivers,
-                    publisher.producer,
-                    deliverable_count,
-                    send_time_us,
-                );
-                deliverable_count += 1;
-            }
-            let window_start_us = send_time_us - send_time_us % options.window_us.max(1);
-            windows.entry(window_start_us).or_default().push(convert_to_ms(completion_us));
-            if send_time_us >= options.warmup_us {
-                completions_ms.push(convert_to_ms(completion_us));
-                receipts_ms.push(convert_to_ms(match sample.outcome {
-                    SampleOutcome::Certified { latency_us } => Some(latency_us),
-                    SampleOutcome::Refused | SampleOutcome::Unknown => None,
-                }));
-            }
-        }
-    }
-    let create_window = |(start_us, latencies_ms)| Window {
-        start_ms: start_us / 1000,
-        completion: Percentiles::from_latencies(latencies_ms),
+    let mut measurements: Vec<_> =
+        publishers.iter().flat_map(|publisher| measure_samples(publisher, &receivers)).collect();
+    measurements.sort_unstable_by_key(|measurement| measurement.send_time_us);
+
+    let create_phase = |(index, &start_us): (usize, &u64)| {
+        let period_us =
+            start_us..options.phase_starts_us.get(index + 1).copied().unwrap_or(u64::MAX);
+        PhaseLatency::from_measurements(
+            measurements.iter().filter(|measurement| period_us.contains(&measurement.send_time_us)),
+        )
+    };
+    let window_us = options.window_us.max(1);
+    let get_window_start_us =
+        |measurement: &Measurement| measurement.send_time_us / window_us * window_us;
+    let create_window = |members: &[Measurement]| Window {
+        start_ms: get_window_start_us(&members[0]) / 1000,
+        completion: PhaseLatency::from_measurements(members.iter()).completion,
     };
     Latency {
-        completion: Percentiles::from_latencies(completions_ms),
-        receipt: Percentiles::from_latencies(receipts_ms),
-        windows: windows.into_iter().map(create_window).collect(),
+        overall: PhaseLatency::from_measurements(measurements.iter()),
+        phases: options.phase_starts_us.iter().enumerate().map(create_phase).collect(),
+        windows: measurements
+            .chunk_by(|left, right| get_window_start_us(left) == get_window_start_us(right))
+            .map(create_window)
+            .collect(),
     }
+}
+
+fn measure_samples(
+    publisher: &PublisherSummary,
+    receivers: &[Receiver],
+) -> impl Iterator<Item = Measurement> {
+    let mut deliverable_count = 0;
+    publisher.samples.iter().map(move |sample| {
+        let send_time_us = sample.send_time_us;
+        let mut completion_us = None;
+        if sample.outcome != SampleOutcome::Refused {
+            completion_us = compute_completion_us(
+                receivers,
+                publisher.producer,
+                deliverable_count,
+                send_time_us,
+            );
+            deliverable_count += 1;
+        }
+        let receipt_us = match sample.outcome {
+            SampleOutcome::Certified { latency_us } => Some(latency_us),
+            SampleOutcome::Refused | SampleOutcome::Unknown => None,
+        };
+        Measurement {
+            send_time_us,
+            completion_ms: convert_to_ms(completion_us),
+            receipt_ms: convert_to_ms(receipt_us),
+        }
+    })
 }
 
 struct Receiver<'a> {

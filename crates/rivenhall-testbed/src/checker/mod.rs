@@ -17,7 +17,7 @@ mod tests;
 mod verdict;
 mod violation;
 
-pub use latency::{LatencyOptions, Outage, Percentiles, Window};
+pub use latency::{LatencyOptions, Outage, Percentiles, PhaseLatency, Window};
 pub use payload::{CausalPast, Instruction, MIN_PAYLOAD_BYTES, Position};
 pub use plan::Plan;
 pub use publisher::{Offer, Outcome, PublisherRecorder, PublisherSummary};

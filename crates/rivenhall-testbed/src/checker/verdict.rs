@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::chain_digest::{ChainDigest, Fork, SetDigest, compare_digests};
-use super::latency::{Latency, LatencyOptions, Percentiles, Window, measure_latency};
+use super::latency::{Latency, LatencyOptions, Percentiles, PhaseLatency, Window, measure_latency};
 use super::plan::Plan;
 use super::publisher::PublisherSummary;
 use super::subscriber::SubscriberSummary;
@@ -32,6 +32,8 @@ pub struct Verdict {
     pub completion: Percentiles,
     /// From the intended send time to the receipt. Infinite for a message without one.
     pub receipt: Percentiles,
+    /// One per entry of [`LatencyOptions::phase_starts_us`].
+    pub phases: Vec<PhaseLatency>,
     pub windows: Vec<Window>,
 }
 
@@ -57,7 +59,7 @@ pub fn judge_history(
     let completed_count =
         publishers.iter().map(|publisher| check_producer(publisher, &indexed, &mut log)).sum();
     let partially_compared_block_count = check_chains(plan, publishers, subscribers, &mut log);
-    let Latency { completion, receipt, windows } = measure_latency(publishers, &indexed, options);
+    let Latency { overall, phases, windows } = measure_latency(publishers, &indexed, options);
 
     let offered_count = publishers.iter().map(|publisher| publisher.offered_count).sum();
     let certified_count = publishers.iter().map(|publisher| publisher.certified_count).sum();
@@ -73,8 +75,9 @@ pub fn judge_history(
         unknown_count,
         completed_count,
         partially_compared_block_count,
-        completion,
-        receipt,
+        completion: overall.completion,
+        receipt: overall.receipt,
+        phases,
         windows,
     }
 }

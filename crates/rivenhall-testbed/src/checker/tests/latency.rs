@@ -33,15 +33,14 @@ fn completion_ends_at_the_last_subscriber() {
 }
 
 #[test]
-fn warmup_counts_only_in_its_window() {
+fn phases_split_the_sample_by_send_time() {
     let mut history = create_history();
-    history.streams[0][0].receive_time_us = 50_000;
-    history.options.warmup_us = 1_000_000;
-    let Verdict { completion, windows, .. } = history.assert_correct();
-    assert_eq!(
-        (completion.sample_count, completion.max_ms, windows[0].completion.max_ms),
-        (90, 2.0, 50.0)
-    );
+    history.streams[0][9].receive_time_us += 500_000;
+    history.options.phase_starts_us = vec![0, 1_000_000, 20_000_000];
+    let completions = history.assert_correct().phases.into_iter().map(|phase| phase.completion);
+    let figures: Vec<_> =
+        completions.map(|completion| (completion.sample_count, completion.max_ms)).collect();
+    assert_eq!(figures, [(10, 502.0), (90, 2.0), (0, 0.0)]);
 }
 
 #[test]
