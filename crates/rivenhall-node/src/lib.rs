@@ -1,3 +1,26 @@
-//! Rivenhall's node runtime: peer transport, gRPC service, HTTP and configuration.
+//! Rivenhall's node runtime: it connects the protocol's state machine to disks, sockets and clocks.
+//!
+//! ```text
+//! peers   <-> peer (a reader and a writer task each) <-> engine (one task) -> log thread -> disk
+//! clients <-> grpc (a task per stream)               <->
+//! ```
+//!
+//! Hashing, signature verification, TLS and reads from the store run in the connections' tasks, so
+//! the engine handles only verified messages and references to the log.
 
+mod config;
+mod engine;
+mod error;
+mod grpc;
+mod http;
+mod identity;
+mod listener;
+mod node;
+mod peer;
 pub mod process;
+pub mod provision;
+mod supervisor;
+
+pub use config::{ListenAddresses, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
+pub use error::NodeError;
+pub use node::{Node, init_node};

@@ -1,0 +1,172 @@
+//! `node.toml`: one node's private settings.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use rivenhall_api::{FileError, load_toml, resolve_path, save_toml};
+use rivenhall_protocol::{InvalidInput, NodeId, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{NodeError, Result};
+
+/// A smaller value is a mistake in the unit.
+const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(1);
+
+/// An interval adds to every message's latency, so a larger value is a mistake in the unit.
+const MAX_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub node_id: NodeId,
+    /// The committee file.
+    pub committee: PathBuf,
+    /// The file with the node's Ed25519 seed, as 64 hexadecimal digits.
+    pub signing_key: PathBuf,
+    pub listen: ListenAddresses,
+    pub tls: TlsFiles,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub protocol: ProtocolConfig,
+}
+
+/// Behind a proxy or address translation, these differ from the addresses that others dial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListenAddresses {
+    pub peer: SocketAddr,
+    pub grpc: SocketAddr,
+    pub http: SocketAddr,
+}
+
+/// PEM files that identify the node to peers and to clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    pub data_directory: PathBuf,
+    /// At this log size, the node refuses publishes and stores no new batch.
+    #[serde(with = "size_text")]
+    pub disk_budget: ByteSize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { data_directory: "data".into(), disk_budget: ByteSize::gib(20) }
+    }
+}
+
+/// Fixed values for intervals that the replica otherwise adapts; see [`Settings`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtocolConfig {
+    #[serde(with = "interval_text")]
+    pub batch_interval: Option<Duration>,
+    #[serde(with = "interval_text")]
+    pub ack_interval: Option<Duration>,
+}
+
+impl ProtocolConfig {
+    pub(crate) fn to_settings(self) -> Settings {
+        let Self { batch_interval, ack_interval } = self;
+        Settings { batch_interval, ack_interval, ..Settings::default() }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`. Its paths, which are relative to its directory,
+    /// become absolute.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let mut config: Self = load_toml(path)?;
+        config.validate().map_err(|error| FileError::new_invalid(path, error))?;
+        let absolute_path = std::path::absolute(path)
+            .map_err(|error| NodeError::from_io("resolve", path, error))?;
+        for field in [
+            &mut config.committee,
+            &mut config.signing_key,
+            &mut config.tls.certificate,
+            &mut config.tls.key,
+            &mut config.storage.data_directory,
+        ] {
+            *field = resolve_path(&absolute_path, field);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
+        Ok(save_toml(path, self)?)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), InvalidInput> {
+        let disk_budget = self.storage.disk_budget;
+        if disk_budget < MIN_DISK_BUDGET {
+            let rule = format!("expected at least {MIN_DISK_BUDGET}, with a unit as in \"20GiB\"");
+            return Err(InvalidInput::new("storage.disk_budget", disk_budget, rule));
+        }
+        for (parameter, interval) in [
+            ("protocol.batch_interval", self.protocol.batch_interval),
+            ("protocol.ack_interval", self.protocol.ack_interval),
+        ] {
+            if let Some(interval) = interval.filter(|&interval| interval > MAX_INTERVAL) {
+                let rule = format!("expected at most {MAX_INTERVAL:?}");
+                return Err(InvalidInput::new(
+                    parameter,
+                    humantime::format_duration(interval),
+                    rule,
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Serde adapter. `ByteSize`'s own serialization rounds, and its error does not show the syntax.
+mod size_text {
+    use bytesize::{ByteSize, GIB, MIB};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(
+        size: &ByteSize,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let mut units = [(GIB, "GiB"), (MIB, "MiB")].into_iter();
+        let exact_unit = units.find(|&(unit_bytes, _)| size.0.is_multiple_of(unit_bytes));
+        let (unit_bytes, unit) = exact_unit.unwrap_or((1, "B"));
+        serializer.collect_str(&format_args!("{}{unit}", size.0 / unit_bytes))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<ByteSize, D::Error> {
+        ByteSize::deserialize(deserializer)
+            .map_err(|_| D::Error::custom("expected a size such as \"20GiB\""))
+    }
+}
+
+/// Serde adapter. `humantime` alone accepts only lower-case units.
+mod interval_text {
+    use std::time::Duration;
+
+    pub(super) use humantime_serde::serialize;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer};
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Duration>, D::Error> {
+        let text = String::deserialize(deserializer).ok();
+        let interval = text.and_then(|text| humantime::parse_duration(&text.to_lowercase()).ok());
+        interval.map(Some).ok_or_else(|| D::Error::custom("expected a duration such as \"10ms\""))
+    }
+}

@@ -1,0 +1,176 @@
+//! The engine's interface for the client-facing services: publish sessions, status and readiness.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rivenhall_protocol::{RefusalReason, SessionEvent, SessionId, Status, Submission};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+/// A submission is at most one batch, so this limits queued payload to 64 batches.
+const REQUEST_QUEUE_LENGTH: usize = 64;
+
+/// Four times the submissions that a Publish stream keeps unresolved. The channel allocates on
+/// demand, so an idle session does not pay for this.
+const SESSION_EVENT_QUEUE_LENGTH: usize = 65_536;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node is stopping")]
+pub(crate) struct EngineStopped;
+
+/// Whether the node would accept a publish and, if not, the reason.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Readiness {
+    Starting,
+    Ready,
+    Refusing(RefusalReason),
+    Stopped,
+}
+
+impl Readiness {
+    pub(crate) fn is_ready(&self) -> bool {
+        *self == Self::Ready
+    }
+}
+
+impl fmt::Display for Readiness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting => write!(formatter, "not ready: the node is starting"),
+            Self::Ready => write!(formatter, "ready"),
+            Self::Refusing(reason) => write!(formatter, "not ready: {reason}"),
+            Self::Stopped => write!(formatter, "not ready: {EngineStopped}"),
+        }
+    }
+}
+
+pub(super) enum Request {
+    /// The first submission of a session carries `events`, and thereby opens the session.
+    Submit {
+        session: SessionId,
+        events: Option<mpsc::Sender<SessionEvent>>,
+        submission: Submission,
+    },
+    GetStatus(oneshot::Sender<Status>),
+}
+
+pub(super) enum SessionSignal {
+    Resume(SessionId),
+    Close(SessionId),
+}
+
+/// Signals that can neither wait for channel capacity (`Drop` cannot await) nor be lost. A session
+/// has at most one of each kind pending, which bounds the list.
+#[derive(Default)]
+pub(super) struct SessionSignals {
+    pending: Mutex<Vec<SessionSignal>>,
+    notify: Notify,
+}
+
+impl SessionSignals {
+    fn push(&self, signal: SessionSignal) {
+        self.pending.lock().push(signal);
+        self.notify.notify_one();
+    }
+
+    pub(super) async fn wait_for_signals(&self) {
+        self.notify.notified().await;
+    }
+
+    pub(super) fn take_signals(&self) -> Vec<SessionSignal> {
+        std::mem::take(&mut self.pending.lock())
+    }
+}
+
+/// The engine's ends of the channels of an [`EngineHandle`].
+pub(super) struct ClientInputs {
+    pub(super) requests: mpsc::Receiver<Request>,
+    pub(super) signals: Arc<SessionSignals>,
+}
+
+#[derive(Clone)]
+pub(crate) struct EngineHandle {
+    requests: mpsc::Sender<Request>,
+    signals: Arc<SessionSignals>,
+    next_session_id: Arc<AtomicU64>,
+    deliveries: watch::Receiver<()>,
+    readiness: watch::Receiver<Readiness>,
+}
+
+impl EngineHandle {
+    pub(super) fn new(
+        deliveries: watch::Receiver<()>,
+        readiness: watch::Receiver<Readiness>,
+    ) -> (Self, ClientInputs) {
+        let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let signals = Arc::<SessionSignals>::default();
+        let inputs = ClientInputs { requests: request_receiver, signals: signals.clone() };
+        (Self { requests, signals, next_session_id: Arc::default(), deliveries, readiness }, inputs)
+    }
+
+    pub(crate) fn open_session(&self) -> Session {
+        let (event_sender, events) = mpsc::channel(SESSION_EVENT_QUEUE_LENGTH);
+        Session {
+            id: SessionId(self.next_session_id.fetch_add(1, Ordering::Relaxed)),
+            requests: self.requests.clone(),
+            signals: self.signals.clone(),
+            event_sender: Some(event_sender),
+            events,
+        }
+    }
+
+    pub(crate) async fn get_status(&self) -> Result<Status, EngineStopped> {
+        let (reply, status) = oneshot::channel();
+        self.requests.send(Request::GetStatus(reply)).await.map_err(|_| EngineStopped)?;
+        status.await.map_err(|_| EngineStopped)
+    }
+
+    /// Changes after each commit that makes further deliveries readable from the store.
+    pub(crate) fn watch_deliveries(&self) -> watch::Receiver<()> {
+        self.deliveries.clone()
+    }
+
+    pub(crate) fn watch_ready(&self) -> watch::Receiver<Readiness> {
+        self.readiness.clone()
+    }
+}
+
+/// One Publish stream. Dropping it closes the session; its queued submissions are discarded.
+pub(crate) struct Session {
+    id: SessionId,
+    requests: mpsc::Sender<Request>,
+    signals: Arc<SessionSignals>,
+    event_sender: Option<mpsc::Sender<SessionEvent>>,
+    events: mpsc::Receiver<SessionEvent>,
+}
+
+impl Session {
+    /// Waits only for capacity in the engine's queue, never for this session's events to be read.
+    pub(crate) async fn submit(&mut self, submission: Submission) -> Result<(), EngineStopped> {
+        let permit = self.requests.reserve().await.map_err(|_| EngineStopped)?;
+        let events = self.event_sender.take();
+        permit.send(Request::Submit { session: self.id, events, submission });
+        Ok(())
+    }
+
+    /// Continues after a [`SessionEvent::Compare`] whose fingerprints were all equal.
+    pub(crate) fn resume(&self) {
+        self.signals.push(SessionSignal::Resume(self.id));
+    }
+
+    /// Returns `None` once the engine has stopped or the event queue has overflowed; the outcome of
+    /// the unresolved messages is then unknown. Cancel-safe.
+    pub(crate) async fn next_event(&mut self) -> Option<SessionEvent> {
+        self.events.recv().await
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // The signal can overtake the first submission. Closing the channel first lets the engine
+        // recognize that submission as stale.
+        self.events.close();
+        self.signals.push(SessionSignal::Close(self.id));
+    }
+}

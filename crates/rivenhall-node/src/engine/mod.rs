@@ -1,0 +1,256 @@
+//! The engine: the one task that owns the [`Replica`].
+//!
+//! Each iteration feeds it a group of inputs, advances it, hands its records to the log thread and
+//! routes its outputs. The engine waits only for input, never for the disk, a peer or a session.
+
+mod handle;
+mod log;
+
+use std::collections::HashMap;
+use std::pin::pin;
+
+use bytesize::ByteSize;
+use rivenhall_protocol::{Output, Replica, SessionEvent, SessionId};
+use rivenhall_storage::{StoreReader, StoreWriter};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+use self::handle::{ClientInputs, Request, SessionSignal};
+pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
+use self::log::Log;
+use crate::error::Result;
+use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
+use crate::supervisor::Supervisor;
+
+/// Inputs per channel and iteration: a batch and an ack from each of 128 peers share one `advance`,
+/// and neither peers nor clients can starve the other.
+const MAX_GROUP_LENGTH: usize = 256;
+
+pub(crate) struct Engine {
+    replica: Replica,
+    /// The replica's time is the duration since this instant.
+    clock_origin: Instant,
+    log: Log,
+    store: StoreReader,
+    disk_budget: ByteSize,
+    is_disk_full: bool,
+    readiness: watch::Sender<Readiness>,
+    client_inputs: ClientInputs,
+    sessions: HashMap<SessionId, mpsc::Sender<SessionEvent>>,
+    peer_inputs: PeerInputs,
+    /// Indexed by node; `None` while disconnected.
+    peers: Vec<Option<PeerSender>>,
+    last_backlogged_at: Instant,
+}
+
+impl Engine {
+    pub(crate) fn start(
+        replica: Replica,
+        writer: StoreWriter,
+        store: StoreReader,
+        disk_budget: ByteSize,
+        peer_inputs: PeerInputs,
+        supervisor: &Supervisor,
+    ) -> Result<EngineHandle> {
+        let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
+        let (deliveries, delivery_receiver) = watch::channel(());
+        let (readiness, readiness_receiver) = watch::channel(Readiness::Starting);
+        let (handle, client_inputs) = EngineHandle::new(delivery_receiver, readiness_receiver);
+        let log = Log::start(writer, replica.durable_state().last_index(), deliveries, supervisor)?;
+        let mut engine = Self {
+            replica,
+            clock_origin: Instant::now(),
+            log,
+            store,
+            disk_budget,
+            is_disk_full: false,
+            readiness,
+            client_inputs,
+            sessions: HashMap::new(),
+            peer_inputs,
+            peers,
+            last_backlogged_at: Instant::now(),
+        };
+        engine.check_disk_budget();
+        supervisor.spawn_service("engine", engine.run());
+        Ok(handle)
+    }
+
+    async fn run(mut self) {
+        let mut timer = pin!(sleep_until(self.clock_origin));
+        let (mut events, mut messages, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            let is_backlogged = self.replica.is_backlogged();
+            tokio::select! {
+                () = &mut timer => {}
+                () = self.log.wait_for_commit() => {}
+                () = self.client_inputs.signals.wait_for_signals() => {}
+                Some(request) = self.client_inputs.requests.recv() => requests.push(request),
+                Some(event) = self.peer_inputs.events.recv() => events.push(event),
+                Some(message) = self.peer_inputs.messages.recv(), if !is_backlogged => {
+                    messages.push(message);
+                }
+            }
+            if is_backlogged {
+                self.last_backlogged_at = Instant::now();
+            } else {
+                fill_group(&mut messages, &mut self.peer_inputs.messages);
+            }
+            // Events are received after the messages and handled before them, so that a message
+            // does not overtake the event that announces its connection.
+            fill_group(&mut events, &mut self.peer_inputs.events);
+            fill_group(&mut requests, &mut self.client_inputs.requests);
+
+            self.handle_commit();
+            events.drain(..).for_each(|event| self.handle_peer_event(event));
+            self.handle_peer_messages(&mut messages);
+            self.handle_client_inputs(&mut requests);
+            self.replica.advance(self.clock_origin.elapsed());
+            self.log.submit_records(&mut self.replica);
+            self.route_outputs();
+            self.publish_readiness();
+
+            let deadline = self.clock_origin + self.replica.poll_timeout();
+            if deadline != timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+        }
+    }
+
+    fn handle_commit(&mut self) {
+        if let Some(durable_index) = self.log.poll_durable_index() {
+            self.replica.handle_durable(durable_index);
+            self.check_disk_budget();
+            // What this commit released need not wait for the rest of the iteration.
+            self.route_outputs();
+        }
+    }
+
+    fn check_disk_budget(&mut self) {
+        let size_bytes = self.store.get_size_bytes();
+        let is_disk_full = size_bytes >= self.disk_budget.as_u64();
+        if is_disk_full == self.is_disk_full {
+            return;
+        }
+        self.is_disk_full = is_disk_full;
+        self.replica.handle_disk_full(is_disk_full);
+        if is_disk_full {
+            tracing::error!(
+                size_bytes,
+                "the log has reached storage.disk_budget = {}, so the node accepts no new \
+                 message; raise the budget and restart the node",
+                self.disk_budget
+            );
+        }
+    }
+
+    fn handle_peer_event(&mut self, event: PeerEvent) {
+        match event {
+            PeerEvent::Connected(peer, sender) => {
+                self.peers[peer.index()] = Some(sender);
+                self.replica.handle_connected(peer);
+            }
+            PeerEvent::Disconnected(peer) => {
+                self.peers[peer.index()] = None;
+                self.replica.handle_disconnected(peer);
+            }
+            PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
+            PeerEvent::Fault(peer) => self.replica.handle_fault(peer),
+        }
+    }
+
+    fn handle_peer_messages(&mut self, messages: &mut Vec<ReceivedMessage>) {
+        let Some(oldest) = messages.first() else { return };
+        let now = self.clock_origin.elapsed();
+        // The delay measures CPU pressure, so it excludes the time that the disk held input back.
+        let queue_delay = oldest.queued_at.max(self.last_backlogged_at).elapsed();
+        self.replica.handle_queue_delay(now, queue_delay);
+        for received in messages.drain(..) {
+            self.replica.handle_message(now, received.peer, received.message);
+        }
+    }
+
+    fn handle_client_inputs(&mut self, requests: &mut Vec<Request>) {
+        if !requests.is_empty() {
+            let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.replica.handle_wall_clock(unix_time.as_millis() as u64);
+        }
+        requests.drain(..).for_each(|request| self.handle_request(request));
+        for signal in self.client_inputs.signals.take_signals() {
+            match signal {
+                SessionSignal::Resume(session) => self.replica.resume_session(session),
+                SessionSignal::Close(session) => self.close_session(session),
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        match request {
+            Request::Submit { session, events, submission } => {
+                if let Some(events) = events.filter(|events| !events.is_closed()) {
+                    self.sessions.insert(session, events);
+                }
+                if self.sessions.contains_key(&session) {
+                    self.replica.handle_submission(session, submission);
+                }
+            }
+            Request::GetStatus(reply) => {
+                // The caller may have been cancelled.
+                let _ = reply.send(self.replica.get_status());
+            }
+        }
+    }
+
+    fn close_session(&mut self, session: SessionId) {
+        if self.sessions.remove(&session).is_some() {
+            self.replica.close_session(session);
+        }
+    }
+
+    fn route_outputs(&mut self) {
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Send(peer, outgoing) => {
+                    if let Some(sender) = &mut self.peers[peer.index()] {
+                        sender.enqueue(outgoing);
+                    }
+                }
+                Output::Broadcast(outgoing) => {
+                    for sender in self.peers.iter_mut().flatten() {
+                        sender.enqueue(outgoing.clone());
+                    }
+                }
+                Output::Session(session, event) => {
+                    // A session that loses an event must not see any later one.
+                    let events = self.sessions.get(&session);
+                    if events.is_some_and(|events| events.try_send(event).is_err()) {
+                        self.close_session(session);
+                    }
+                }
+            }
+        }
+        // Waking the writers last lets a batch and its ack share one system call.
+        self.peers.iter_mut().flatten().for_each(PeerSender::wake_writer);
+    }
+
+    fn publish_readiness(&self) {
+        let readiness = self.replica.find_outage().map_or(Readiness::Ready, Readiness::Refusing);
+        if *self.readiness.borrow() != readiness {
+            self.readiness.send_replace(readiness);
+        }
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.readiness.send_replace(Readiness::Stopped);
+    }
+}
+
+fn fill_group<T>(group: &mut Vec<T>, channel: &mut mpsc::Receiver<T>) {
+    while group.len() < MAX_GROUP_LENGTH
+        && let Ok(input) = channel.try_recv()
+    {
+        group.push(input);
+    }
+}

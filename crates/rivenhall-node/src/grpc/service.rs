@@ -1,0 +1,160 @@
+//! The entry point of each call, and the unary calls.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use rivenhall_api::proto::broadcast_service_server::BroadcastService;
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, encode_cursor, get_max_request_bytes, proto};
+use rivenhall_protocol::{Committee, Cursor, InvalidInput, MemberStatus, MessageId, NodeId};
+use rivenhall_storage::{StorageError, StoreReader};
+use tonic::{Request, Response, Status, Streaming};
+use tracing::error;
+
+use super::connection::TaskGroup;
+use super::publish::PublishStream;
+use super::subscribe::SubscribeStream;
+use crate::engine::{EngineHandle, EngineStopped};
+
+#[derive(Clone)]
+pub(super) struct NodeService {
+    pub(super) committee: Arc<Committee>,
+    pub(super) node: NodeId,
+    pub(super) engine: EngineHandle,
+    pub(super) store: StoreReader,
+    pub(super) tasks: TaskGroup,
+}
+
+impl NodeService {
+    /// Runs `read`, which may wait for the disk, on a blocking thread.
+    pub(super) async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, Status> {
+        let store = self.store.clone();
+        let result = self.tasks.spawn_blocking(move || read(&store)).await;
+        result.map_err(|error| Status::internal(error.to_string()))?.map_err(|error| {
+            error!(%error, "cannot read the log for a client");
+            Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
+        })
+    }
+
+    fn encode_member(&self, member: &MemberStatus) -> proto::MemberStatus {
+        proto::MemberStatus {
+            node: member.node.0.into(),
+            firm: self.committee.firm_name(member.node).to_owned(),
+            round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),
+            stored_height: member.stored_height.0,
+            acked_height: member.acked_height.0,
+            delivered_height: member.delivered_height.0,
+            fault_count: member.fault_count,
+            conflict_count: member.conflict_count,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl BroadcastService for NodeService {
+    type PublishStream = BoxStream<'static, Result<proto::PublishResponse, Status>>;
+    type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
+
+    async fn publish(
+        &self,
+        request: Request<Streaming<proto::PublishRequest>>,
+    ) -> Result<Response<Self::PublishStream>, Status> {
+        Ok(Response::new(PublishStream::new(self.clone(), request.into_inner()).into_responses()))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<proto::SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
+        let stream = SubscribeStream::new(self.clone(), request.get_ref()).map_err(reject_input)?;
+        Ok(Response::new(stream.into_responses()))
+    }
+
+    async fn get_status(
+        &self,
+        _request: Request<proto::GetStatusRequest>,
+    ) -> Result<Response<proto::GetStatusResponse>, Status> {
+        let status = self.engine.get_status().await?;
+        let readiness = self.engine.watch_ready().borrow().clone();
+        let list_nodes = |is_listed: fn(&MemberStatus) -> bool| {
+            let members = status.members.iter().filter(|member| is_listed(member));
+            members.map(|member| member.node.0.into()).collect::<Vec<u32>>()
+        };
+        let mut connected_peers = list_nodes(|member| member.is_connected);
+        connected_peers.retain(|&node| node != u32::from(self.node.0));
+        Ok(Response::new(proto::GetStatusResponse {
+            node: self.node.0.into(),
+            firm: self.committee.firm_name(self.node).to_owned(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            committee_digest: self.committee.digest().0.to_vec().into(),
+            committee_size: self.committee.size() as u32,
+            quorum: self.committee.quorum() as u32,
+            ready: readiness.is_ready(),
+            not_ready_reason: if readiness.is_ready() {
+                String::new()
+            } else {
+                readiness.to_string()
+            },
+            has_quorum: status.has_quorum,
+            connected_peers,
+            // The store has only durable deliveries (B5), unlike `status`.
+            delivered: encode_cursor(&self.store.get_delivered_cursor()),
+            equivocating_nodes: list_nodes(|member| member.has_equivocated),
+            store_size_bytes: self.store.get_size_bytes(),
+            queued_bytes: status.queued_bytes as u64,
+            max_payload_bytes: self.committee.limits().max_payload_bytes as u64,
+            max_request_bytes: get_max_request_bytes(&self.committee) as u64,
+            members: status.members.iter().map(|member| self.encode_member(member)).collect(),
+        }))
+    }
+
+    async fn get_certificate(
+        &self,
+        request: Request<proto::GetCertificateRequest>,
+    ) -> Result<Response<proto::GetCertificateResponse>, Status> {
+        let id = request.get_ref().id.ok_or_else(|| Status::invalid_argument("id is required"))?;
+        let id = MessageId::try_from(id).map_err(reject_input)?;
+        Cursor::from_iter([id]).validate(&self.committee).map_err(reject_input)?;
+        let Some(certificate) = self.read_store(move |store| store.get_certificate(id)).await?
+        else {
+            let count = self.store.get_delivered_cursor().get(id.sender);
+            return Err(Status::not_found(format!(
+                "node {} has not delivered message {id}; it has {count} messages of sender {}",
+                self.node, id.sender
+            )));
+        };
+        Ok(Response::new(proto::GetCertificateResponse {
+            certificate: certificate.encode().into(),
+            certificate_json: serde_json::to_string(&certificate)
+                .map_err(|error| Status::internal(error.to_string()))?,
+        }))
+    }
+}
+
+/// Rejects a call that names another committee than the one with `digest`. Its cursors and message
+/// IDs would silently refer to other messages.
+pub(super) fn check_committee(request: Request<()>, digest: &str) -> Result<Request<()>, Status> {
+    match request.metadata().get(COMMITTEE_DIGEST_KEY).map(|value| value.as_bytes()) {
+        Some(value) if !value.eq_ignore_ascii_case(digest.as_bytes()) => {
+            let rule = format!(
+                "the node belongs to another committee, with digest {digest}; give the client the \
+                 node's committee file"
+            );
+            let error = InvalidInput::new("committee digest", String::from_utf8_lossy(value), rule);
+            Err(Status::failed_precondition(error.to_string()))
+        }
+        _ => Ok(request),
+    }
+}
+
+fn reject_input(error: InvalidInput) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+impl From<EngineStopped> for Status {
+    fn from(error: EngineStopped) -> Self {
+        Self::unavailable(error.to_string())
+    }
+}

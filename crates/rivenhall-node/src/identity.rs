@@ -1,0 +1,82 @@
+//! A node's committee and keys, loaded and checked against each other before anything starts.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use hex::FromHex;
+use rivenhall_api::tls::{load_certificate_chain, load_private_key};
+use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
+use rustls::ServerConfig;
+
+use crate::config::NodeConfig;
+use crate::error::{NodeError, Result};
+use crate::grpc;
+use crate::peer::PeerTls;
+
+pub(crate) struct Identity {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) peer_addresses: Vec<String>,
+    pub(crate) signing_key: SigningKey,
+    pub(crate) peer_tls: PeerTls,
+    pub(crate) grpc_tls: Arc<ServerConfig>,
+}
+
+impl Identity {
+    pub(crate) fn load(config: &NodeConfig) -> Result<Self> {
+        let node = config.node_id;
+        let (committee_file, committee) = CommitteeFile::load_with_committee(&config.committee)?;
+        let committee = Arc::new(committee);
+        let Some(own_firm) = committee_file.get_firm(node) else {
+            let rule = format!(
+                "{} has only nodes 0 to {}",
+                config.committee.display(),
+                committee.size() - 1
+            );
+            return Err(InvalidInput::new("node_id", node, rule).into());
+        };
+
+        let signing_key = load_signing_key(&config.signing_key)?;
+        let (actual, expected) = (signing_key.public_key(), committee.public_key(node));
+        if actual != expected {
+            let reason = format!(
+                "its public key is {actual}, but the committee lists {expected} for node_id = \
+                 {node}; use that node's key"
+            );
+            return Err(NodeError::from_credential("signing_key", &config.signing_key, reason));
+        }
+
+        let chain = load_certificate_chain(&config.tls.certificate)?;
+        let key = load_private_key(&config.tls.key)?;
+        let create_key_error = |error| {
+            let reason = format!("expected the private key of tls.certificate: {error}");
+            NodeError::from_credential("tls.key", &config.tls.key, reason)
+        };
+        let firm_roots = (committee_file.firms.iter())
+            .map(|firm| Ok((firm.name.clone(), firm.parse_root_store()?)))
+            .collect::<Result<_>>()?;
+        let peer_tls = PeerTls::new(committee.clone(), firm_roots, chain.clone(), key.clone_key())
+            .map_err(create_key_error)?;
+        peer_tls.verify_node(node, &chain).map_err(|error| {
+            let reason = format!(
+                "expected a certificate for node {node} from the CA of firm {:?}: {error}",
+                own_firm.name
+            );
+            NodeError::from_credential("tls.certificate", &config.tls.certificate, reason)
+        })?;
+        let grpc_tls = grpc::create_tls_config(own_firm.parse_root_store()?, chain, key)
+            .map_err(create_key_error)?;
+
+        let peer_addresses =
+            committee_file.nodes.into_iter().map(|entry| entry.peer_address).collect();
+        Ok(Self { committee, peer_addresses, signing_key, peer_tls, grpc_tls })
+    }
+}
+
+fn load_signing_key(path: &Path) -> Result<SigningKey> {
+    // The error omits the content, which may be most of a secret.
+    let seed = FromHex::from_hex(read_text(path)?.trim()).map_err(|_| {
+        NodeError::from_credential("signing_key", path, "expected 64 hexadecimal digits")
+    })?;
+    Ok(SigningKey::from_seed(seed))
+}

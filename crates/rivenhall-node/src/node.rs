@@ -1,0 +1,94 @@
+//! Initializing, starting and stopping a node.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rivenhall_protocol::{Committee, NodeId, Replica};
+use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store};
+use tokio_util::sync::DropGuard;
+
+use crate::config::NodeConfig;
+use crate::engine::{Engine, EngineHandle};
+use crate::error::{NodeError, Result};
+use crate::grpc::{self, GrpcContext};
+use crate::http::serve_http;
+use crate::identity::Identity;
+use crate::listener::bind_listener;
+use crate::peer::{TransportConfig, start_transport};
+use crate::supervisor::Supervisor;
+
+/// Formats the node's data directory. Fails if that directory is already initialized.
+pub fn init_node(config: &NodeConfig) -> Result<()> {
+    let identity = Identity::load(config)?;
+    format_data_directory(&config.storage.data_directory, &identity.committee, config.node_id)
+}
+
+pub(crate) fn format_data_directory(
+    path: &Path,
+    committee: &Committee,
+    node: NodeId,
+) -> Result<()> {
+    Ok(format_store(Arc::new(OsFileSystem::create(path)?), committee, node, rand::random())?)
+}
+
+/// A node that runs on the current Tokio runtime. Dropping it stops it in the background.
+pub struct Node {
+    supervisor: Supervisor,
+    engine: EngineHandle,
+    _stop_guard: DropGuard,
+}
+
+impl Node {
+    /// Returns once the log is recovered and all three ports listen.
+    pub async fn start(config: NodeConfig) -> Result<Self> {
+        let NodeConfig { node_id: node, listen, protocol, .. } = config;
+        let disk_budget = config.storage.disk_budget;
+        // The store is opened before the ports, so that a second process with the same
+        // configuration reports the directory lock.
+        let recovery = tokio::task::spawn_blocking(move || -> Result<_> {
+            let identity = Identity::load(&config)?;
+            let file_system = Arc::new(OsFileSystem::open(&config.storage.data_directory)?);
+            let committee = identity.committee.clone();
+            Ok((identity, open_store(file_system, committee, node, StoreOptions::default())?))
+        });
+        let (identity, (state, writer, store)) =
+            recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
+        let Identity { committee, peer_addresses, signing_key, peer_tls, grpc_tls } = identity;
+        let peer_listener = bind_listener("listen.peer", listen.peer)?;
+        let grpc_listener = bind_listener("listen.grpc", listen.grpc)?;
+        let http_listener = bind_listener("listen.http", listen.http)?;
+
+        let supervisor = Supervisor::default();
+        let stop_token = supervisor.stop_token().clone();
+        let _stop_guard = stop_token.clone().drop_guard();
+
+        let transport =
+            TransportConfig { committee: committee.clone(), node, peer_addresses, tls: peer_tls };
+        let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
+        let replica = Replica::new(state, signing_key, protocol.to_settings());
+        let engine =
+            Engine::start(replica, writer, store.clone(), disk_budget, peer_inputs, &supervisor)?;
+        let context = GrpcContext { committee, node, engine: engine.clone(), store, tls: grpc_tls };
+        supervisor.spawn_graceful_service("gRPC", grpc::serve(grpc_listener, context, stop_token));
+        supervisor
+            .spawn_service("HTTP", serve_http(http_listener, engine.clone(), supervisor.clone()));
+
+        tracing::info!(%node, peer = %listen.peer, grpc = %listen.grpc, http = %listen.http, "started");
+        Ok(Self { supervisor, engine, _stop_guard })
+    }
+
+    /// Returns once the node would accept publishes, or has failed.
+    pub async fn wait_until_ready(&self) {
+        let _ = self.engine.watch_ready().wait_for(|readiness| readiness.is_ready()).await;
+    }
+
+    /// Returns once the node has failed; [`Self::shutdown`] then returns the cause. Cancel-safe.
+    pub async fn wait(&self) {
+        self.supervisor.stop_token().cancelled().await;
+    }
+
+    /// Stops the node, and returns once its ports and its data directory are released.
+    pub async fn shutdown(self) -> Result<()> {
+        self.supervisor.shutdown().await
+    }
+}

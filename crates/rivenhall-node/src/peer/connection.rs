@@ -1,0 +1,72 @@
+//! One established connection: its reader task, writer task and ping timer.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rivenhall_protocol::NodeId;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
+
+use super::error::ConnectionError;
+use super::heartbeat::{Heartbeat, PING_INTERVAL};
+use super::send_queue::{LiveQueue, PeerSender};
+use super::tls::PeerStream;
+use super::{PeerEvent, Transport, reader, writer};
+use crate::error::NodeError;
+
+/// What the tasks of one connection share.
+pub(super) struct Connection {
+    pub(super) transport: Arc<Transport>,
+    pub(super) peer: NodeId,
+    pub(super) live: Arc<LiveQueue>,
+    pub(super) heartbeat: Mutex<Heartbeat>,
+}
+
+/// Announces the connection to the engine, and serves it until it fails or this future is dropped.
+pub(super) async fn run_connection(
+    transport: &Arc<Transport>,
+    peer: NodeId,
+    byte_share: Arc<Semaphore>,
+    stream: PeerStream,
+) -> ConnectionError {
+    let live = Arc::<LiveQueue>::default();
+    // An honest peer has at most one request per chain and kind outstanding.
+    let (response_sender, responses) = mpsc::channel(2 * transport.config.committee.size());
+    let sender = PeerSender::new(transport.config.node, live.clone(), response_sender);
+    transport.send_event(PeerEvent::Connected(peer, sender)).await;
+
+    let connection = Arc::new(Connection {
+        transport: transport.clone(),
+        peer,
+        live,
+        heartbeat: Mutex::default(),
+    });
+    // Two tasks, so that an outgoing ack does not wait while an incoming batch is hashed.
+    let (read_half, write_half) = tokio::io::split(stream);
+    let supervisor = &transport.supervisor;
+    let reader =
+        supervisor.spawn_child(reader::read_frames(connection.clone(), read_half, byte_share));
+    let writer =
+        supervisor.spawn_child(writer::write_frames(connection.clone(), write_half, responses));
+    let joined = tokio::select! {
+        joined = reader => joined,
+        joined = writer => joined,
+        result = send_pings(&connection) => Ok(result),
+    };
+    match joined {
+        Ok(Err(error)) => error,
+        Err(_) => {
+            supervisor.report_failure(NodeError::Panicked("peer connection"));
+            ConnectionError::Stopping
+        }
+    }
+}
+
+async fn send_pings(connection: &Connection) -> Result<Infallible, ConnectionError> {
+    loop {
+        let nonce = connection.heartbeat.lock().handle_tick(Instant::now())?;
+        connection.live.send_ping(nonce);
+        sleep(PING_INTERVAL).await;
+    }
+}

@@ -1,0 +1,99 @@
+//! The handshake that turns a socket into a stream from an authenticated, compatible member.
+//!
+//! After TLS, the dialer sends a hello and the acceptor answers with its own. A hello is the wire
+//! version (`u32`), the committee digest (32 bytes) and the node ID (`u16`), big-endian. That
+//! layout is the same in every wire version, so that both sides can report a mismatch.
+
+use std::io;
+use std::time::Duration;
+
+use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::TransportConfig;
+use super::error::ConnectionError;
+use super::tls::PeerStream;
+
+/// TCP, TLS and the hellos take three round trips, 1 s between the most distant regions. The rest
+/// is for retransmissions.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Hello {
+    wire_version: u32,
+    committee_digest: Digest,
+    node: NodeId,
+}
+
+pub(super) async fn dial_peer(
+    config: &TransportConfig,
+    peer: NodeId,
+) -> Result<PeerStream, ConnectionError> {
+    run_with_timeout(async {
+        let socket = TcpStream::connect(&config.peer_addresses[peer.index()]).await?;
+        let mut stream = config.tls.connect(peer, socket).await?;
+        write_hello(&mut stream, config).await?;
+        let hello = read_hello(&mut stream).await?;
+        check_compatibility(&hello, config)?;
+        if hello.node != peer {
+            return Err(ConnectionError::UnexpectedNode(hello.node));
+        }
+        Ok(stream)
+    })
+    .await
+}
+
+/// The returned node is a member with a lower ID than this node's.
+pub(super) async fn accept_peer(
+    config: &TransportConfig,
+    socket: TcpStream,
+) -> Result<(NodeId, PeerStream), ConnectionError> {
+    run_with_timeout(async {
+        let mut stream = config.tls.accept(socket).await?;
+        let hello = read_hello(&mut stream).await?;
+        let peer = hello.node;
+        if peer >= config.node {
+            return Err(ConnectionError::UnexpectedNode(peer));
+        }
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let verified = config.tls.verify_node(peer, chain);
+        verified.map_err(|error| ConnectionError::Certificate(peer, error))?;
+        // An incompatible member still gets the hello, so that it can log the cause too.
+        write_hello(&mut stream, config).await?;
+        check_compatibility(&hello, config)?;
+        Ok((peer, stream))
+    })
+    .await
+}
+
+async fn run_with_timeout<T>(
+    handshake: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    result.unwrap_or(Err(ConnectionError::Timeout(HANDSHAKE_TIMEOUT)))
+}
+
+fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), ConnectionError> {
+    if hello.wire_version != WIRE_VERSION {
+        return Err(ConnectionError::WireVersion(hello.wire_version));
+    }
+    let expected = config.committee.digest();
+    if hello.committee_digest != expected {
+        return Err(ConnectionError::Committee { actual: hello.committee_digest, expected });
+    }
+    Ok(())
+}
+
+async fn write_hello(stream: &mut PeerStream, config: &TransportConfig) -> io::Result<()> {
+    let fields: [&[u8]; 3] =
+        [&WIRE_VERSION.to_be_bytes(), &config.committee.digest().0, &config.node.0.to_be_bytes()];
+    stream.write_all(&fields.concat()).await?;
+    stream.flush().await
+}
+
+async fn read_hello(stream: &mut PeerStream) -> io::Result<Hello> {
+    let wire_version = stream.read_u32().await?;
+    let mut committee_digest = Digest::default();
+    stream.read_exact(&mut committee_digest.0).await?;
+    Ok(Hello { wire_version, committee_digest, node: NodeId(stream.read_u16().await?) })
+}

@@ -1,0 +1,170 @@
+//! One task per peer that keeps it connected. The node with the lower ID dials; the other accepts,
+//! and lets a new connection replace the old one, which a restarted peer has left half-open.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rivenhall_protocol::NodeId;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::connection::run_connection;
+use super::error::ConnectionError;
+use super::handshake::{accept_peer, dial_peer};
+use super::log_limiter::LogLimiter;
+use super::tls::PeerStream;
+use super::{PeerEvent, Transport};
+use crate::listener::accept_connections;
+
+/// The delay between dials doubles from the minimum to the maximum. A restarted node waits for its
+/// lower peers to dial, so the maximum adds to its recovery time; a refused dial costs two packets.
+const MIN_DIAL_DELAY: Duration = Duration::from_millis(20);
+const MAX_DIAL_DELAY: Duration = Duration::from_millis(400);
+
+/// Longer than a restart, and than the spread of start times in one cluster.
+const UNREACHABLE_WARNING_DELAY: Duration = Duration::from_secs(30);
+
+/// Pending handshakes allowed beyond one per member. Strangers must open this many connections
+/// within one handshake's duration to abort a member's.
+const EXTRA_HANDSHAKE_COUNT: usize = 256;
+
+pub(super) fn start_links(transport: Arc<Transport>, listener: TcpListener) {
+    let supervisor = transport.supervisor.clone();
+    let mut inbound_links = Vec::new();
+    for peer in transport.config.committee.node_ids() {
+        let link = Link::new(transport.clone(), peer);
+        if peer < transport.config.node {
+            let (stream_sender, streams) = mpsc::channel(1);
+            inbound_links.push(stream_sender);
+            supervisor.spawn_service("peer link", link.run_inbound(streams));
+        } else if peer > transport.config.node {
+            supervisor.spawn_service("peer link", link.run_outbound());
+        }
+    }
+    let max_handshake_count = inbound_links.len() + EXTRA_HANDSHAKE_COUNT;
+    let acceptor = Arc::new(Acceptor { transport, inbound_links, log_limiter: Mutex::default() });
+    let handle_socket = move |socket, address| acceptor.clone().handle_socket(socket, address);
+    let accept_loop =
+        accept_connections(listener, max_handshake_count, supervisor.clone(), handle_socket);
+    supervisor.spawn_service("peer listener", accept_loop);
+}
+
+struct Acceptor {
+    transport: Arc<Transport>,
+    /// Indexed by node, for the nodes below this one.
+    inbound_links: Vec<mpsc::Sender<PeerStream>>,
+    log_limiter: Mutex<LogLimiter>,
+}
+
+impl Acceptor {
+    async fn handle_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        match accept_peer(&self.transport.config, socket).await {
+            Ok((peer, stream)) => {
+                // This fails only while the node stops.
+                let _ = self.inbound_links[peer.index()].send(stream).await;
+            }
+            // TCP health checks end here.
+            Err(error) if error.is_transient() => {}
+            Err(error) => {
+                if let Some(suppressed_count) = self.log_limiter.lock().admit_line(Instant::now()) {
+                    tracing::warn!(%address, suppressed_count, "rejected a peer: {error}");
+                }
+            }
+        }
+    }
+}
+
+struct Link {
+    transport: Arc<Transport>,
+    peer: NodeId,
+    /// Outlives connections, so that reconnecting gains a peer no memory.
+    byte_share: Arc<Semaphore>,
+    log_limiter: LogLimiter,
+    is_failure_logged: bool,
+}
+
+impl Link {
+    fn new(transport: Arc<Transport>, peer: NodeId) -> Self {
+        // One frame of the largest size can arrive while another waits for the engine.
+        let byte_share = Arc::new(Semaphore::new(2 * transport.config.committee.max_frame_bytes()));
+        Self {
+            transport,
+            peer,
+            byte_share,
+            log_limiter: LogLimiter::default(),
+            is_failure_logged: false,
+        }
+    }
+
+    async fn run_outbound(mut self) {
+        let mut dial_delay = MIN_DIAL_DELAY;
+        let mut disconnected_at = Instant::now();
+        loop {
+            match dial_peer(&self.transport.config, self.peer).await {
+                Ok(stream) => {
+                    let connected_at = Instant::now();
+                    let error = self.serve_stream(stream).await;
+                    self.handle_disconnect(error).await;
+                    disconnected_at = Instant::now();
+                    // A peer that accepts and closes at once must not reset the backoff.
+                    if connected_at.elapsed() > MAX_DIAL_DELAY {
+                        dial_delay = MIN_DIAL_DELAY;
+                    }
+                }
+                Err(error) => {
+                    let is_overdue = disconnected_at.elapsed() > UNREACHABLE_WARNING_DELAY;
+                    if is_overdue || !error.is_transient() {
+                        self.log_failure("cannot connect to a peer", &error);
+                    }
+                }
+            }
+            tokio::time::sleep(dial_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            dial_delay = MAX_DIAL_DELAY.min(2 * dial_delay);
+        }
+    }
+
+    async fn run_inbound(mut self, mut streams: mpsc::Receiver<PeerStream>) {
+        let mut next_stream = streams.recv().await;
+        while let Some(stream) = next_stream.take() {
+            let error = tokio::select! {
+                biased;
+                error = self.serve_stream(stream) => error,
+                Some(replacement) = streams.recv() => {
+                    next_stream = Some(replacement);
+                    ConnectionError::Replaced
+                }
+            };
+            self.handle_disconnect(error).await;
+            if next_stream.is_none() {
+                next_stream = streams.recv().await;
+            }
+        }
+    }
+
+    async fn serve_stream(&mut self, stream: PeerStream) -> ConnectionError {
+        if std::mem::take(&mut self.is_failure_logged) {
+            tracing::info!(peer = %self.peer, "connected to a peer");
+        }
+        run_connection(&self.transport, self.peer, self.byte_share.clone(), stream).await
+    }
+
+    async fn handle_disconnect(&mut self, error: ConnectionError) {
+        self.log_failure("lost the connection to a peer", &error);
+        if error.is_peer_fault() {
+            self.transport.send_event(PeerEvent::Fault(self.peer)).await;
+        }
+        self.transport.send_event(PeerEvent::Disconnected(self.peer)).await;
+    }
+
+    fn log_failure(&mut self, summary: &str, error: &ConnectionError) {
+        if !matches!(error, ConnectionError::Stopping)
+            && let Some(suppressed_count) = self.log_limiter.admit_line(Instant::now())
+        {
+            let address = &self.transport.config.peer_addresses[self.peer.index()];
+            tracing::warn!(peer = %self.peer, address, suppressed_count, "{summary}: {error}");
+            self.is_failure_logged = true;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The peer transport: one TCP connection with mutual TLS 1.3 per pair of nodes.
+//!
+//! The engine sees only [`PeerInputs`] and [`PeerSender`], so another transport can replace this
+//! module. The transport may drop any message; the protocol's repair fetches it again (R4).
+
+mod connection;
+mod error;
+mod frame;
+mod handshake;
+mod heartbeat;
+mod link;
+mod log_limiter;
+mod reader;
+mod send_queue;
+mod tls;
+mod writer;
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Committee, NodeId, PeerMessage};
+use rivenhall_storage::StoreReader;
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Duration, Instant};
+
+pub(crate) use self::send_queue::PeerSender;
+pub(crate) use self::tls::PeerTls;
+use crate::supervisor::Supervisor;
+
+/// Several ack intervals of traffic from 63 peers. Each peer's byte share bounds the memory.
+const INPUT_QUEUE_LENGTH: usize = 1024;
+
+/// The transport's input to the engine. Events have their own channel, because the engine stops
+/// reading messages while its disk is backlogged.
+pub(crate) struct PeerInputs {
+    pub(crate) events: mpsc::Receiver<PeerEvent>,
+    pub(crate) messages: mpsc::Receiver<ReceivedMessage>,
+}
+
+/// A `Disconnected` separates any two `Connected` events of one peer.
+pub(crate) enum PeerEvent {
+    Connected(NodeId, PeerSender),
+    Disconnected(NodeId),
+    RoundTrip(NodeId, Duration),
+    /// The peer sent a frame that no honest node produces.
+    Fault(NodeId),
+}
+
+pub(crate) struct ReceivedMessage {
+    pub(crate) peer: NodeId,
+    pub(crate) message: PeerMessage,
+    pub(crate) queued_at: Instant,
+    /// Returns the frame's size to the peer's byte share once the engine has taken the message.
+    _byte_permit: OwnedSemaphorePermit,
+}
+
+pub(crate) struct TransportConfig {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) node: NodeId,
+    /// `HOST:PORT`, indexed by node.
+    pub(crate) peer_addresses: Vec<String>,
+    pub(crate) tls: PeerTls,
+}
+
+/// What all tasks of the transport share.
+struct Transport {
+    config: TransportConfig,
+    store: StoreReader,
+    events: mpsc::Sender<PeerEvent>,
+    messages: mpsc::Sender<ReceivedMessage>,
+    supervisor: Supervisor,
+}
+
+impl Transport {
+    async fn send_event(&self, event: PeerEvent) {
+        // This fails only while the node stops, which also ends the calling task.
+        let _ = self.events.send(event).await;
+    }
+}
+
+pub(crate) fn start_transport(
+    config: TransportConfig,
+    listener: TcpListener,
+    store: StoreReader,
+    supervisor: &Supervisor,
+) -> PeerInputs {
+    let (events, event_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
+    let (messages, message_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
+    let transport = Transport { config, store, events, messages, supervisor: supervisor.clone() };
+    link::start_links(Arc::new(transport), listener);
+    PeerInputs { events: event_receiver, messages: message_receiver }
+}

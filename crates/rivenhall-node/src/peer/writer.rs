@@ -1,0 +1,94 @@
+//! A connection's writer. It loads a payload from the store only once the socket has taken the
+//! previous one, so a stalled peer holds one live batch and one fetch response in memory.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use rivenhall_protocol::{FetchResponse, Outgoing, PeerMessage};
+use tokio::io::{AsyncWriteExt, BufWriter, WriteHalf};
+use tokio::sync::mpsc;
+
+use super::Transport;
+use super::connection::Connection;
+use super::error::ConnectionError;
+use super::frame::{FrameHeader, write_header, write_message};
+use super::tls::PeerStream;
+use crate::error::NodeError;
+
+/// Frames are copied into this buffer to share TLS records and system calls. It equals the amount
+/// that rustls encrypts per call; larger payloads bypass it.
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+
+type BufferedStream = BufWriter<WriteHalf<PeerStream>>;
+
+pub(super) async fn write_frames(
+    connection: Arc<Connection>,
+    stream: WriteHalf<PeerStream>,
+    mut responses: mpsc::Receiver<FetchResponse>,
+) -> Result<Infallible, ConnectionError> {
+    let mut stream = BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream);
+    // A response loads in the background, so that live frames do not wait for the disk.
+    let mut response_load = pin!(Fuse::terminated());
+    loop {
+        tokio::select! {
+            () = connection.live.wait_for_frames() => {
+                write_live_frames(&connection, &mut stream).await?;
+            }
+            Some(response) = responses.recv(), if response_load.is_terminated() => {
+                let response = Outgoing::Response(response);
+                response_load.set(load_messages(&connection.transport, response).fuse());
+            }
+            messages = &mut response_load => {
+                // Live traffic waits for at most one frame of a response, and cannot starve it.
+                for message in messages? {
+                    write_live_frames(&connection, &mut stream).await?;
+                    write_message(&mut stream, &message).await?;
+                }
+            }
+        }
+        stream.flush().await?;
+    }
+}
+
+async fn write_live_frames(
+    connection: &Connection,
+    stream: &mut BufferedStream,
+) -> Result<(), ConnectionError> {
+    let frames = connection.live.take_frames();
+    if let Some(nonce) = frames.pong_nonce {
+        write_header(stream, FrameHeader::Pong { nonce }).await?;
+    }
+    if let Some(nonce) = frames.ping_nonce {
+        write_header(stream, FrameHeader::Ping { nonce }).await?;
+    }
+    for outgoing in frames.messages {
+        if let Outgoing::Message(message) = &outgoing {
+            write_message(stream, message).await?;
+        } else if let Outgoing::Batch(index) = outgoing
+            && let Some(batch) = connection.transport.store.get_cached_batch(index)
+        {
+            write_message(stream, &PeerMessage::Batch(batch)).await?;
+        } else {
+            for message in load_messages(&connection.transport, outgoing).await? {
+                write_message(stream, &message).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Reads from the store on the blocking pool. A storage failure stops the node.
+async fn load_messages(
+    transport: &Transport,
+    outgoing: Outgoing,
+) -> Result<Vec<PeerMessage>, ConnectionError> {
+    let store = transport.store.clone();
+    let load = transport.supervisor.spawn_blocking(move || Ok(store.load_outgoing(outgoing)?));
+    load.await.unwrap_or(Err(NodeError::Panicked("store read"))).map_err(|error| {
+        transport.supervisor.report_failure(error);
+        ConnectionError::Stopping
+    })
+}

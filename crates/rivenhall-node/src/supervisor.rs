@@ -1,0 +1,109 @@
+//! The lifetime of a node's tasks and threads: the first failure stops all of them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use crate::error::{NodeError, Result};
+
+#[derive(Clone, Default)]
+pub(crate) struct Supervisor {
+    tracker: TaskTracker,
+    stop_token: CancellationToken,
+    first_failure: Arc<Mutex<Option<NodeError>>>,
+}
+
+impl Supervisor {
+    pub(crate) fn stop_token(&self) -> &CancellationToken {
+        &self.stop_token
+    }
+
+    pub(crate) fn report_failure(&self, error: NodeError) {
+        self.first_failure.lock().get_or_insert(error);
+        self.stop_token.cancel();
+    }
+
+    /// Runs `service` until the node stops, and then drops it.
+    pub(crate) fn spawn_service(
+        &self,
+        name: &'static str,
+        service: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let service = self.stop_token.clone().run_until_cancelled_owned(service);
+        self.spawn_graceful_service(name, service.map(drop));
+    }
+
+    /// Runs `service`, which watches the stop token itself, to its end.
+    pub(crate) fn spawn_graceful_service(
+        &self,
+        name: &'static str,
+        service: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let supervisor = self.clone();
+        self.tracker.spawn(async move {
+            if AssertUnwindSafe(service).catch_unwind().await.is_err() {
+                supervisor.report_failure(NodeError::Panicked(name));
+            }
+        });
+    }
+
+    /// Runs `task` until its handle is dropped.
+    pub(crate) fn spawn_child<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        AbortOnDropHandle::new(self.tracker.spawn(task))
+    }
+
+    pub(crate) fn spawn_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.tracker.spawn_blocking(task)
+    }
+
+    pub(crate) fn spawn_thread(
+        &self,
+        name: &'static str,
+        body: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (supervisor, tracker_token) = (self.clone(), self.tracker.token());
+        let run_body = move || {
+            let result = catch_unwind(AssertUnwindSafe(body));
+            if let Err(error) = result.unwrap_or(Err(NodeError::Panicked(name))) {
+                supervisor.report_failure(error);
+            }
+            drop(tracker_token);
+        };
+        let spawned = thread::Builder::new().name(name.to_owned()).spawn(run_body);
+        spawned.map(drop).map_err(|error| NodeError::Thread { name, error })
+    }
+
+    /// Returns the first failure, if any, once every task and thread has released its resources.
+    pub(crate) async fn shutdown(&self) -> Result<()> {
+        self.stop_token.cancel();
+        self.tracker.close();
+        self.tracker.wait().await;
+        self.first_failure.lock().take().map_or(Ok(()), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn panic_stops_the_other_services_and_is_reported() {
+        let supervisor = Supervisor::default();
+        supervisor.spawn_service("idle", std::future::pending());
+        supervisor.spawn_service("broken", async { panic!("broken invariant") });
+        supervisor.stop_token().cancelled().await;
+        assert!(matches!(supervisor.shutdown().await, Err(NodeError::Panicked("broken"))));
+    }
+}

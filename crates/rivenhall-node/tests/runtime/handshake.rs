@@ -1,0 +1,101 @@
+//! Who may become a peer.
+
+use std::fs;
+use std::path::Path;
+
+use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
+use rivenhall_api::Profile;
+use rivenhall_api::tls::get_node_tls_name;
+use rivenhall_node::TlsFiles;
+use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::cluster::Cluster;
+use crate::mock_peer::{MockPeer, TESTED_NODE, get_tested_address, wait_until_closed};
+
+/// Issues a certificate with the name of `node` from the CA of `firm`.
+fn issue_certificate(cluster: &Cluster, firm: &str, node: u16, expiry_year: i32) -> TlsFiles {
+    let directory = cluster.layout.firm_directory(firm);
+    let ca_key = KeyPair::from_pem(&fs::read_to_string(directory.join("ca.key")).unwrap()).unwrap();
+    let mut ca_params = CertificateParams::default();
+    ca_params.distinguished_name.push(DnType::CommonName, format!("Rivenhall CA of {firm}"));
+    let mut params = CertificateParams::new([get_node_tls_name(NodeId(node))]).unwrap();
+    params.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+    let key = KeyPair::generate().unwrap();
+    let certificate = params.signed_by(&key, &Issuer::new(ca_params, ca_key)).unwrap();
+    let path = directory.join(format!("issued-{expiry_year}.pem"));
+    fs::write(&path, certificate.pem() + &key.serialize_pem()).unwrap();
+    TlsFiles { certificate: path.clone(), key: path }
+}
+
+fn load_client_credentials(profile_path: &Path) -> TlsFiles {
+    let Profile { certificate, key, .. } = Profile::load(profile_path).unwrap();
+    TlsFiles { certificate, key }
+}
+
+/// Variations of `node`, each with a description and whether it must be accepted.
+fn create_cases(
+    cluster: &Cluster,
+    other_cluster: &Cluster,
+    node: u16,
+) -> Vec<(&'static str, MockPeer, bool)> {
+    let member = MockPeer::new(cluster, node);
+    let firm = cluster.committee.firm_name(NodeId(node));
+    let with_tls = |tls| MockPeer { tls, ..member.clone() };
+    let client_credentials = load_client_credentials(&cluster.layout.firm_profile_path(firm));
+    vec![
+        ("non-member", with_tls(other_cluster.load_config(node).tls), false),
+        ("client certificate", with_tls(client_credentials), false),
+        ("another node's certificate", with_tls(cluster.load_config(3).tls), false),
+        ("another firm's CA", with_tls(issue_certificate(cluster, "firm-3", node, 3000)), false),
+        ("another node's name", with_tls(issue_certificate(cluster, firm, 3, 3001)), false),
+        ("expired certificate", with_tls(issue_certificate(cluster, firm, node, 2000)), false),
+        ("wire version", MockPeer { wire_version: WIRE_VERSION + 1, ..member.clone() }, false),
+        ("committee", MockPeer { committee_digest: Digest([7; 32]), ..member.clone() }, false),
+        ("the tested node's ID", MockPeer::new(cluster, TESTED_NODE), false),
+        ("unknown node ID", MockPeer { node: u16::MAX, ..member.clone() }, false),
+        ("renewed certificate", with_tls(issue_certificate(cluster, firm, node, 3000)), true),
+        ("member", member, true),
+    ]
+}
+
+#[tokio::test]
+async fn acceptor_admits_only_compatible_members() {
+    let (cluster, other_cluster) = (Cluster::generate(), Cluster::generate());
+    let node = cluster.start_node(TESTED_NODE).await;
+    for (description, peer, is_accepted) in create_cases(&cluster, &other_cluster, 0) {
+        assert_eq!(peer.dial_node(&cluster).await.is_ok(), is_accepted, "{description}");
+    }
+    node.shutdown().await.unwrap();
+}
+
+#[tokio::test]
+async fn dialer_admits_only_compatible_members() {
+    let (cluster, other_cluster) = (Cluster::generate(), Cluster::generate());
+    let cases = create_cases(&cluster, &other_cluster, 2);
+    let listener = TcpListener::bind(cluster.load_config(2).listen.peer).await.unwrap();
+    let node = cluster.start_node(TESTED_NODE).await;
+    for (description, peer, is_accepted) in cases {
+        assert_eq!(peer.accept_node(&listener).await.is_ok(), is_accepted, "{description}");
+    }
+    node.shutdown().await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
+    let cluster = Cluster::generate();
+    let node = cluster.start_node(TESTED_NODE).await;
+    let address = get_tested_address(&cluster);
+    let mut sockets = Vec::new();
+    // More than the limit on pending handshakes.
+    for _ in 0..270 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    sockets.last_mut().unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
+    for mut socket in sockets {
+        wait_until_closed(&mut socket).await;
+    }
+    node.shutdown().await.unwrap();
+}

@@ -1,0 +1,9 @@
+//! Tests of the runtime with in-process nodes on loopback ports.
+
+mod cluster;
+mod configuration;
+mod connection;
+mod handshake;
+mod lifecycle;
+mod mock_peer;
+mod provision;
