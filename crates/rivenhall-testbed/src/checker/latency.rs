@@ -1,7 +1,5 @@
 //! Completion and receipt latency of the common sample.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::publisher::{PublisherSummary, SampleOutcome};
