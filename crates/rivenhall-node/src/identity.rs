@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hex::FromHex;
-use rivenhall_api::tls::{load_certificate_chain, load_private_key};
+use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_private_key};
 use rivenhall_api::{CommitteeFile, read_text};
 use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
 use rustls::ServerConfig;
@@ -59,7 +59,8 @@ impl Identity {
             .map_err(create_key_error)?;
         peer_tls.verify_node(node, &chain).map_err(|error| {
             let reason = format!(
-                "expected a certificate for node {node} from the CA of firm {:?}: {error}",
+                "expected a certificate for {} from the CA of firm {:?}: {error}",
+                get_node_tls_name(node),
                 own_firm.name
             );
             NodeError::from_credential("tls.certificate", &config.tls.certificate, reason)

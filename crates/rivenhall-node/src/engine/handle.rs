@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rivenhall_protocol::{RefusalReason, SessionEvent, SessionId, Status, Submission};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-/// A submission is at most one batch, so this limits queued payload to 64 batches.
+/// A submission holds at most one Publish request, so this also bounds the queued payload.
 const REQUEST_QUEUE_LENGTH: usize = 64;
 
 /// Four times the submissions that a Publish stream keeps unresolved. The channel allocates on

@@ -5,7 +5,6 @@ use rivenhall_storage::StoreWriter;
 use tokio::sync::{mpsc, watch};
 
 use crate::error::Result;
-use crate::supervisor::Supervisor;
 
 /// One write per engine iteration. While the queue is full, records stay in the replica, whose
 /// backlog limit bounds their bytes in both places.
@@ -33,24 +32,21 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub(super) fn start(
+    pub(super) fn new(
         writer: StoreWriter,
         durable_index: LogIndex,
         deliveries: watch::Sender<()>,
-        supervisor: &Supervisor,
-    ) -> Result<Self> {
+    ) -> (Self, LogThread) {
         let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
         let (progress_sender, progress) =
             watch::channel(Progress { durable_index, is_checkpoint_due: false });
-        supervisor.spawn_thread("log", move || {
-            commit_writes(writer, write_receiver, &progress_sender, &deliveries)
-        })?;
-        Ok(Self {
+        let log = Self {
             writes,
             progress,
             reported_index: durable_index,
             last_checkpoint_index: LogIndex(0),
-        })
+        };
+        (log, LogThread { writer, writes: write_receiver, progress: progress_sender, deliveries })
     }
 
     /// Hands the replica's new records to the thread, with a checkpoint if one is due.
@@ -81,25 +77,34 @@ impl Log {
     }
 }
 
-fn commit_writes(
-    mut writer: StoreWriter,
-    mut writes: mpsc::Receiver<Write>,
-    progress: &watch::Sender<Progress>,
-    deliveries: &watch::Sender<()>,
-) -> Result<()> {
-    while let Some(Write { records, last_index, checkpoint }) = receive_merged_write(&mut writes) {
-        let has_delivery = records.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
-        writer.commit(records)?;
-        let is_checkpoint_due = checkpoint.is_none() && writer.is_checkpoint_due();
-        progress.send_replace(Progress { durable_index: last_index, is_checkpoint_due });
-        if has_delivery {
-            deliveries.send_replace(());
+pub(crate) struct LogThread {
+    writer: StoreWriter,
+    writes: mpsc::Receiver<Write>,
+    progress: watch::Sender<Progress>,
+    deliveries: watch::Sender<()>,
+}
+
+impl LogThread {
+    /// Blocks until the engine has stopped or the store has failed.
+    pub(crate) fn run(self) -> Result<()> {
+        let Self { mut writer, mut writes, progress, deliveries } = self;
+        while let Some(Write { records, last_index, checkpoint }) =
+            receive_merged_write(&mut writes)
+        {
+            let has_delivery =
+                records.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
+            writer.commit(records)?;
+            let is_checkpoint_due = checkpoint.is_none() && writer.is_checkpoint_due();
+            progress.send_replace(Progress { durable_index: last_index, is_checkpoint_due });
+            if has_delivery {
+                deliveries.send_replace(());
+            }
+            if let Some(state) = checkpoint {
+                writer.write_checkpoint(last_index, &state)?;
+            }
         }
-        if let Some(state) = checkpoint {
-            writer.write_checkpoint(last_index, &state)?;
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Group commit: merges everything that was queued during the previous sync. A checkpoint ends the

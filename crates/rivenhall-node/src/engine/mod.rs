@@ -5,6 +5,8 @@
 
 mod handle;
 mod log;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -17,10 +19,8 @@ use tokio::time::{Instant, sleep_until};
 
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
-use self::log::Log;
-use crate::error::Result;
+use self::log::{Log, LogThread};
 use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
-use crate::supervisor::Supervisor;
 
 /// Inputs per channel and iteration: a batch and an ack from each of 128 peers share one `advance`,
 /// and neither peers nor clients can starve the other.
@@ -44,19 +44,19 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn start(
+    /// The caller runs the engine as a task and the log on a thread of its own.
+    pub(crate) fn new(
         replica: Replica,
         writer: StoreWriter,
         store: StoreReader,
         disk_budget: ByteSize,
         peer_inputs: PeerInputs,
-        supervisor: &Supervisor,
-    ) -> Result<EngineHandle> {
+    ) -> (Self, LogThread, EngineHandle) {
         let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
         let (deliveries, delivery_receiver) = watch::channel(());
         let (readiness, readiness_receiver) = watch::channel(Readiness::Starting);
         let (handle, client_inputs) = EngineHandle::new(delivery_receiver, readiness_receiver);
-        let log = Log::start(writer, replica.durable_state().last_index(), deliveries, supervisor)?;
+        let (log, log_thread) = Log::new(writer, replica.durable_state().last_index(), deliveries);
         let mut engine = Self {
             replica,
             clock_origin: Instant::now(),
@@ -72,11 +72,10 @@ impl Engine {
             last_backlogged_at: Instant::now(),
         };
         engine.check_disk_budget();
-        supervisor.spawn_service("engine", engine.run());
-        Ok(handle)
+        (engine, log_thread, handle)
     }
 
-    async fn run(mut self) {
+    pub(crate) async fn run(mut self) {
         let mut timer = pin!(sleep_until(self.clock_origin));
         let (mut events, mut messages, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         loop {

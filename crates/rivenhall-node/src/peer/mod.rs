@@ -51,7 +51,7 @@ pub(crate) struct ReceivedMessage {
     pub(crate) message: PeerMessage,
     pub(crate) queued_at: Instant,
     /// Returns the frame's size to the peer's byte share once the engine has taken the message.
-    _byte_permit: OwnedSemaphorePermit,
+    pub(crate) _byte_permit: OwnedSemaphorePermit,
 }
 
 pub(crate) struct TransportConfig {

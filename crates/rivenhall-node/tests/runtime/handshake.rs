@@ -8,6 +8,7 @@ use rivenhall_api::Profile;
 use rivenhall_api::tls::get_node_tls_name;
 use rivenhall_node::TlsFiles;
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -84,6 +85,9 @@ async fn dialer_admits_only_compatible_members() {
 
 #[tokio::test]
 async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
+    // Both ends of every socket are in this process, whose soft limit may be 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let cluster = Cluster::generate();
     let node = cluster.start_node(TESTED_NODE).await;
     let address = get_tested_address(&cluster);

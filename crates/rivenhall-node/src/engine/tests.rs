@@ -1,0 +1,153 @@
+//! One engine on an in-memory disk. Its peers count as connected and never answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_protocol::{
+    Committee, Cursor, Fetch, FetchKind, Height, Limits, Member, MessageId, NodeId, PeerMessage,
+    Settings, SigningKey, Status, SubmissionBuilder,
+};
+use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, format_store, open_store};
+use tokio::sync::Semaphore;
+
+use super::*;
+use crate::NodeError;
+use crate::supervisor::Supervisor;
+
+const NODE: NodeId = NodeId(0);
+
+struct Fixture {
+    committee: Arc<Committee>,
+    disk: Arc<MemoryFileSystem>,
+    engine: EngineHandle,
+    peer_messages: mpsc::Sender<ReceivedMessage>,
+    supervisor: Supervisor,
+}
+
+impl Fixture {
+    /// The disk is stalled until the returned log thread runs.
+    fn start_stalled() -> (Self, LogThread) {
+        let create_key = |index| SigningKey::from_seed([index; 32]);
+        let members = (0..4).map(|index| Member {
+            firm: format!("firm-{index}"),
+            public_key: create_key(index).public_key(),
+        });
+        let committee = Arc::new(
+            Committee::new(
+                members.collect(),
+                Limits { window_bytes: 64 << 20, ..Limits::default() },
+            )
+            .unwrap(),
+        );
+        let disk = Arc::new(MemoryFileSystem::new());
+        format_store(disk.clone(), &committee, NODE, [0; 32]).unwrap();
+        let options = StoreOptions { checkpoint_interval_bytes: 1 << 20, ..Default::default() };
+        let (state, writer, store) =
+            open_store(disk.clone(), committee.clone(), NODE, options).unwrap();
+        let mut replica = Replica::new(state, create_key(0), Settings::default());
+        (1..4).for_each(|peer| replica.handle_connected(NodeId(peer)));
+
+        let (peer_messages, messages) = mpsc::channel(1);
+        let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
+        let (engine_task, log_thread, engine) =
+            Engine::new(replica, writer, store, ByteSize::gib(1), peer_inputs);
+        let supervisor = Supervisor::default();
+        supervisor.spawn_service("engine", engine_task.run());
+        (Self { committee, disk, engine, peer_messages, supervisor }, log_thread)
+    }
+
+    fn start() -> Self {
+        let (fixture, log_thread) = Self::start_stalled();
+        fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+        fixture
+    }
+
+    async fn submit_message(&self, session: &mut Session, number: u64, after: Cursor) {
+        let (producer, timeout) = ("payments".parse().unwrap(), Duration::from_secs(3600));
+        let mut builder =
+            SubmissionBuilder::new(&self.committee, NODE, producer, number, after, timeout)
+                .unwrap();
+        builder.push("order", Vec::new(), &vec![0; 1 << 20]).unwrap();
+        session.submit(builder.finish().unwrap()).await.unwrap();
+    }
+
+    async fn wait_until(&self, condition: impl Fn(Status) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !condition(self.engine.get_status().await.unwrap()) {
+            assert!(Instant::now() < deadline, "timed out");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+fn create_unsatisfied_cursor() -> Cursor {
+    Cursor::from_iter(["1:1".parse::<MessageId>().unwrap()])
+}
+
+#[tokio::test]
+async fn dropped_session_releases_its_queued_messages() {
+    let fixture = Fixture::start();
+    let mut session = fixture.engine.open_session();
+    fixture.submit_message(&mut session, 1, create_unsatisfied_cursor()).await;
+    fixture.wait_until(|status| status.queued_bytes > 0).await;
+    drop(session);
+    fixture.wait_until(|status| status.queued_bytes == 0).await;
+}
+
+#[tokio::test]
+async fn backlog_holds_peer_messages_but_not_client_requests() {
+    let (fixture, log_thread) = Fixture::start_stalled();
+    let mut session = fixture.engine.open_session();
+    for number in 1..=32 {
+        fixture.submit_message(&mut session, number, Cursor::default()).await;
+    }
+    fixture.wait_until(|status| status.members[0].stored_height == Height(32)).await;
+
+    let request =
+        Fetch { kind: FetchKind::Batches, chain: NODE, first: Height(1), last: Height(1) };
+    let message = ReceivedMessage {
+        peer: NodeId(1),
+        message: PeerMessage::Fetch(request),
+        queued_at: Instant::now(),
+        _byte_permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+    };
+    fixture.peer_messages.send(message).await.unwrap();
+    fixture.engine.get_status().await.unwrap();
+    assert_eq!(fixture.peer_messages.capacity(), 0, "a backlogged engine took a peer message");
+
+    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+    fixture.wait_until(|_| fixture.peer_messages.capacity() == 1).await;
+}
+
+#[tokio::test]
+async fn checkpoints_written_under_load_restore_the_state() {
+    let fixture = Fixture::start();
+    let mut session = fixture.engine.open_session();
+    let has_checkpoint = || fixture.disk.list_files().unwrap().concat().contains("checkpoint");
+    let mut height = Height(0);
+    while height < Height(8) || !has_checkpoint() {
+        height = height.next();
+        fixture.submit_message(&mut session, height.0, Cursor::default()).await;
+        fixture.wait_until(|status| status.members[0].stored_height == height).await;
+    }
+    fixture.supervisor.shutdown().await.unwrap();
+
+    let (state, ..) =
+        open_store(fixture.disk, fixture.committee, NODE, StoreOptions::default()).unwrap();
+    let replica = Replica::new(state, SigningKey::from_seed([0; 32]), Settings::default());
+    assert_eq!(replica.get_status().members[0].stored_height, height);
+}
+
+#[tokio::test]
+async fn storage_failure_stops_the_engine_and_ends_its_sessions() {
+    let (fixture, log_thread) = Fixture::start_stalled();
+    let mut session = fixture.engine.open_session();
+    fixture.submit_message(&mut session, 1, Cursor::default()).await;
+    fixture.disk.fail_after_operations(0);
+    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+
+    assert_eq!(session.next_event().await, None);
+    assert!(fixture.engine.get_status().await.is_err());
+    assert_eq!(*fixture.engine.watch_ready().borrow(), Readiness::Stopped);
+    assert!(matches!(fixture.supervisor.shutdown().await, Err(NodeError::Storage(_))));
+}
