@@ -1,1 +1,47 @@
-//! Rivenhall's producer and subscriber, with retry and failover.
+//! Rivenhall's producer and subscriber, with retry and failover among the nodes of one firm.
+//!
+//! A [`Client`] creates [`Producer`]s and [`Subscriber`]s. Every publish ends in one of three
+//! [`Outcome`]s. All handles are owned, `Send` and free of lifetimes, and need a Tokio runtime.
+//!
+//! ```no_run
+//! use rivenhall_client::{Client, ProducerOptions, Publication, SubscribeOptions};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect("cluster/firm-0/client.toml").await?;
+//! let producer = client.create_producer(ProducerOptions::default())?;
+//! let pending = producer.publish(Publication::new("settlement.order", "pay 100")).await;
+//! let receipt = pending.await.into_result()?.receipt;
+//!
+//! let mut subscriber = client.subscribe(SubscribeOptions::default())?;
+//! while subscriber.read_message().await?.fingerprint() != receipt.fingerprint {}
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod observed;
+mod outcome;
+mod producer;
+mod publication;
+mod selector;
+mod subscriber;
+
+pub use bytes::Bytes;
+pub use client::Client;
+pub use error::Error;
+pub use outcome::{Certified, Failure, FailureReason, Outcome, PendingOutcome, PublishError};
+pub use producer::{Producer, ProducerCounters, ProducerOptions};
+pub use publication::Publication;
+pub use rivenhall_api::Profile;
+pub use rivenhall_api::proto::{GetStatusResponse as NodeStatus, RefusalReason};
+pub use rivenhall_protocol::{
+    Committee, Cursor, Digest, InvalidInput, MessageCertificate, MessageId, NodeId, ProducerName,
+    Receipt, Requirement, Sequence, SubjectPattern,
+};
+pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
+
+/// Compiles the example in the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client.md")]
+struct Manual;

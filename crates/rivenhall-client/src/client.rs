@@ -1,0 +1,121 @@
+//! The entry point: a loaded profile, from which producers and subscribers are created.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rivenhall_api::{Connector, GrpcClient, proto};
+use rivenhall_protocol::{Committee, Cursor, MessageCertificate, MessageId, NodeId};
+use tokio::time::Instant;
+use tonic::{Response, Status};
+
+use crate::observed::ObservedCursor;
+use crate::selector::{NodeSelector, compute_deadline};
+use crate::{Error, NodeStatus, Producer, ProducerOptions, SubscribeOptions, Subscriber};
+
+/// One application's access to the nodes of its firm.
+///
+/// A client remembers what its subscribers have read and what its producers have had certified,
+/// and by default every later publish is delivered after those messages. Clones share that state.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) connector: Arc<Connector>,
+    pub(crate) observed: ObservedCursor,
+    /// For unary calls. Each producer and subscriber has its own connections.
+    selector: Arc<Mutex<NodeSelector>>,
+}
+
+impl Client {
+    /// Loads the profile at `profile_path`, and checks its certificate and committee with a node.
+    ///
+    /// Unreachable nodes are not an error here, since each operation retries under its own timeout.
+    pub async fn connect(profile_path: impl AsRef<Path>) -> Result<Self, Error> {
+        let connector = Connector::load(profile_path).map_err(Arc::new).map_err(Error::Profile)?;
+        let connector = Arc::new(connector);
+        let selector = Arc::new(Mutex::new(NodeSelector::new(connector.clone(), None)?));
+        let client = Self { connector, observed: ObservedCursor::default(), selector };
+        match client.call_any_node(Duration::ZERO, request_status).await {
+            Err(error) if !error.is_temporary() => Err(error),
+            _ => Ok(client),
+        }
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.connector.committee()
+    }
+
+    pub fn firm(&self) -> &str {
+        self.connector.firm()
+    }
+
+    /// The profile's nodes, in failover order.
+    pub fn node_ids(&self) -> Vec<NodeId> {
+        self.connector.endpoints().iter().map(|endpoint| endpoint.node).collect()
+    }
+
+    /// The cursor that covers everything that this client has read or received a receipt for.
+    pub fn get_observed_cursor(&self) -> Cursor {
+        self.observed.get_snapshot()
+    }
+
+    /// Starts a producer on the current Tokio runtime. It connects at its first publish.
+    pub fn create_producer(&self, options: ProducerOptions) -> Result<Producer, Error> {
+        Producer::start(self.clone(), options)
+    }
+
+    /// Starts a subscription on the current Tokio runtime.
+    pub fn subscribe(&self, options: SubscribeOptions) -> Result<Subscriber, Error> {
+        Subscriber::start(self, options)
+    }
+
+    /// Returns the status of the first node that responds. Each node is tried once.
+    pub async fn get_status(&self) -> Result<NodeStatus, Error> {
+        let (_, status) = self.call_any_node(Duration::MAX, request_status).await?;
+        Ok(status)
+    }
+
+    /// Returns the certificate of message `id`, verified against the committee, from the first
+    /// node that has delivered the message. Each node is tried once.
+    pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
+        Cursor::from_iter([id]).validate(self.committee())?;
+        let request_certificate = move |mut connection: GrpcClient| async move {
+            connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await
+        };
+        let (node, response) = self.call_any_node(Duration::MAX, request_certificate).await?;
+        verify_certificate(&response.certificate, id, self.committee())
+            .map_err(|cause| Error::new_invalid_response(node, cause))
+    }
+
+    async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        timeout: Duration,
+        call: impl Fn(GrpcClient) -> F,
+    ) -> Result<(NodeId, T), Error> {
+        // A copy, so that concurrent calls do not wait for each other.
+        let mut selector = self.selector.lock().clone();
+        let result = selector.call_any_node(compute_deadline(Instant::now(), timeout), &call).await;
+        let node = selector.endpoint().node;
+        *self.selector.lock() = selector;
+        Ok((node, result?))
+    }
+}
+
+async fn request_status(mut connection: GrpcClient) -> Result<Response<NodeStatus>, Status> {
+    connection.get_status(proto::GetStatusRequest {}).await
+}
+
+/// Decodes a certificate, and checks that a quorum of `committee` signed it for message `id`.
+pub(crate) fn verify_certificate(
+    encoding: &[u8],
+    id: MessageId,
+    committee: &Committee,
+) -> Result<MessageCertificate, String> {
+    let certificate = MessageCertificate::decode(encoding)
+        .and_then(|certificate| certificate.verify(committee).map(|()| certificate))
+        .map_err(|error| format!("the certificate of message {id} is not valid: {error}"))?;
+    if certificate.id != id {
+        return Err(format!("the certificate is for message {}; expected {id}", certificate.id));
+    }
+    Ok(certificate)
+}

@@ -1,0 +1,228 @@
+//! One Publish stream to one node: sends the window from its start, and checks the responses.
+
+use std::time::Duration;
+
+use rivenhall_api::{GrpcClient, NodeEndpoint, proto};
+use rivenhall_protocol::{ProducerName, Receipt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Response, Status, Streaming};
+
+use super::Shared;
+use super::retry::Progress;
+use crate::client::verify_certificate;
+use crate::error::require_response;
+use crate::selector::{MIN_CALL_TIMEOUT, compute_deadline};
+use crate::{Certified, Error};
+
+/// A stream that the node has accepted. Nothing is sent before that, so a node that is paused or
+/// belongs to another committee cannot make an outcome unknown.
+pub(super) struct PublishStream {
+    requests: mpsc::Sender<proto::PublishRequest>,
+    responses: Streaming<proto::PublishResponse>,
+}
+
+impl PublishStream {
+    pub(super) async fn open(mut connection: GrpcClient) -> Result<Response<Self>, Status> {
+        // With one slot, messages accumulate in the window while the connection is busy, and then
+        // leave in one request. That batches under load without any timer.
+        let (requests, receiver) = mpsc::channel(1);
+        let response = connection.publish(ReceiverStream::new(receiver)).await?;
+        Ok(response.map(|responses| Self { requests, responses }))
+    }
+}
+
+pub(super) enum AttemptEnd {
+    /// The stream is no longer needed, or failed while it had nothing to send.
+    Idle,
+    /// The node refused the window's first message.
+    Refused(proto::Refusal),
+    /// No receipt arrived for this long.
+    Stalled(Duration),
+    Failed(Error),
+}
+
+pub(super) struct Attempt<'a> {
+    pub(super) shared: &'a Shared,
+    pub(super) endpoint: &'a NodeEndpoint,
+    pub(super) node_count: usize,
+    pub(super) progress: &'a mut Progress,
+}
+
+enum Event<'a> {
+    Response(Result<proto::PublishResponse, Error>),
+    Writable(mpsc::Permit<'a, proto::PublishRequest>),
+    WindowChanged,
+    Timeout,
+}
+
+impl Attempt<'_> {
+    pub(super) async fn run(mut self, stream: PublishStream) -> AttemptEnd {
+        let end = self.exchange_messages(stream).await.unwrap_or_else(AttemptEnd::Failed);
+        self.shared.window.lock().end_attempt();
+        end
+    }
+
+    async fn exchange_messages(&mut self, stream: PublishStream) -> Result<AttemptEnd, Error> {
+        let PublishStream { requests, mut responses } = stream;
+        let start_time = Instant::now();
+        let name = self.shared.window.lock().name().clone();
+        let mut refusal = None;
+        loop {
+            let (is_idle, can_send) = {
+                let window = self.shared.window.lock();
+                if *window.name() != name || (window.is_closed && window.is_empty()) {
+                    return Ok(AttemptEnd::Idle);
+                }
+                // A refusal can overtake the receipts of earlier messages.
+                if let Some(refusal) = refusal.take_if(|_| window.in_flight_count() == 0) {
+                    return Ok(AttemptEnd::Refused(refusal));
+                }
+                (window.is_empty(), refusal.is_none() && window.has_unsent_messages())
+            };
+            let wait_start_time = start_time.max(self.progress.time);
+            let deadline = self.compute_stall_deadline(start_time, wait_start_time);
+            let event = tokio::select! {
+                biased;
+                item = responses.message() => Event::Response(require_response(self.endpoint, item)),
+                Ok(permit) = requests.reserve(), if can_send => Event::Writable(permit),
+                () = self.shared.changed.notified(), if !can_send => Event::WindowChanged,
+                () = sleep_until(deadline), if !is_idle => Event::Timeout,
+            };
+            if is_idle {
+                *self.progress = Progress::new();
+            }
+            match event {
+                Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
+                Event::Response(response) => {
+                    self.handle_response(response?, &name, &mut refusal).await?;
+                }
+                // Checked on every event, so that constant publishing cannot starve the timer.
+                _ if !is_idle && deadline <= Instant::now() => {
+                    return Ok(AttemptEnd::Stalled(wait_start_time.elapsed()));
+                }
+                Event::Writable(permit) => permit.send(self.build_request()),
+                Event::WindowChanged | Event::Timeout => {}
+            }
+        }
+    }
+
+    fn build_request(&self) -> proto::PublishRequest {
+        let Shared { client, options, window, .. } = self.shared;
+        let dependency_timeout = options.compute_dependency_timeout(self.node_count);
+        let mut window = window.lock();
+        // Read under the window's lock, so that it covers what preceded each queued message.
+        let observed = client.get_observed_cursor();
+        proto::PublishRequest {
+            dependency_timeout_ms: dependency_timeout.as_millis().max(1) as u32,
+            include_certificates: options.request_certificates,
+            ..window.take_request(&observed, options.attach_observed)
+        }
+    }
+
+    fn compute_stall_deadline(&self, start_time: Instant, wait_start_time: Instant) -> Instant {
+        let options = &self.shared.options;
+        let deadline = self.progress.compute_deadline(options).max(start_time + MIN_CALL_TIMEOUT);
+        if self.node_count == 1 {
+            return deadline;
+        }
+        // Doubling keeps a slow cluster from being sent every message once per node.
+        let factor = 2_u32.saturating_pow(self.progress.stall_count);
+        let mut timeout = options.failover_timeout.saturating_mul(factor);
+        if self.shared.has_unproven_dependency() {
+            // Leaving before the node can refuse would make the outcome unknown.
+            timeout = timeout.saturating_add(options.compute_dependency_timeout(self.node_count));
+        }
+        deadline.min(compute_deadline(wait_start_time, timeout))
+    }
+
+    async fn handle_response(
+        &mut self,
+        response: proto::PublishResponse,
+        name: &ProducerName,
+        stream_refusal: &mut Option<proto::Refusal>,
+    ) -> Result<(), Error> {
+        use proto::publish_response::Result::{Certified, Refused};
+        let node = self.endpoint.node;
+        let to_error = |cause| Error::new_invalid_response(node, cause);
+        match response.result {
+            Some(Certified(proto::ReceiptBatch { receipts })) if !receipts.is_empty() => {
+                let mut results = self.decode_receipts(&receipts).map_err(to_error)?;
+                if self.shared.options.request_certificates {
+                    results = self.verify_certificates(name, results, receipts).await?;
+                }
+                self.shared.client.observed.extend(results.iter().map(|result| result.receipt.id));
+                self.shared.window.lock().handle_receipts(results);
+                *self.progress = Progress::new();
+            }
+            Some(Refused(refusal)) => {
+                let mut window = self.shared.window.lock();
+                window.handle_refusal(&refusal).map_err(to_error)?;
+                window.counters.temporary_refusal_count +=
+                    u64::from(refusal.retry_delay_ms.is_some());
+                let has_no_quorum = refusal.reason() == proto::RefusalReason::NoQuorum;
+                if has_no_quorum && self.node_count > 1 && window.in_flight_count() > 0 {
+                    // This node cannot certify the earlier messages either.
+                    let description = format!("{}: {}", self.endpoint, refusal.description);
+                    return Err(Error::Unavailable(description));
+                }
+                self.progress.record_refusal(node, &refusal);
+                *stream_refusal = Some(refusal);
+            }
+            // A newer node may send kinds of response that this client does not know.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that `receipts` are for the first messages in flight.
+    fn decode_receipts(&self, receipts: &[proto::Receipt]) -> Result<Vec<Certified>, String> {
+        let mut in_flight = {
+            let window = self.shared.window.lock();
+            (window.first_sequence()..).take(window.in_flight_count())
+        };
+        let decode_receipt = |receipt: &proto::Receipt| {
+            let receipt = Receipt::try_from(receipt).map_err(|error| error.to_string())?;
+            let Receipt { id, producer_sequence, .. } = receipt;
+            if in_flight.next() != Some(producer_sequence) {
+                return Err(format!(
+                    "unexpected receipt for producer sequence {producer_sequence}"
+                ));
+            }
+            if !self.shared.client.committee().contains(id.sender) {
+                return Err(format!("the sender of message {id} is not in the committee"));
+            }
+            Ok(Certified { receipt, certificate: None })
+        };
+        receipts.iter().map(decode_receipt).collect()
+    }
+
+    /// Adds each receipt's certificate to its result, if a quorum certified what was sent.
+    async fn verify_certificates(
+        &self,
+        name: &ProducerName,
+        results: Vec<Certified>,
+        receipts: Vec<proto::Receipt>,
+    ) -> Result<Vec<Certified>, Error> {
+        let (client, name) = (self.shared.client.clone(), name.clone());
+        let publications: Vec<_> =
+            self.shared.window.lock().publications().take(results.len()).cloned().collect();
+        let verification = tokio::task::spawn_blocking(move || {
+            let mut results = results;
+            for (index, Certified { receipt, certificate }) in results.iter_mut().enumerate() {
+                let encoding = &receipts[index].certificate;
+                let verified = verify_certificate(encoding, receipt.id, client.committee())?;
+                let message = publications[index].to_message(&name, receipt.producer_sequence);
+                let expected = message.compute_fingerprint(client.firm());
+                if verified.fingerprint != expected || receipt.fingerprint != expected {
+                    return Err(format!("message {} is not the message that was sent", receipt.id));
+                }
+                *certificate = Some(Box::new(verified));
+            }
+            Ok(results)
+        });
+        (verification.await.map_err(|_| Error::Shutdown)?)
+            .map_err(|cause| Error::new_invalid_response(self.endpoint.node, cause))
+    }
+}

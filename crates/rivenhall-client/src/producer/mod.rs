@@ -1,0 +1,129 @@
+//! The application's side of a producer. `window` decides numbers and outcomes, `retry` decides
+//! where and whether to send again, and `attempt` runs one Publish stream.
+
+mod attempt;
+mod options;
+mod retry;
+mod window;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use rivenhall_protocol::ProducerName;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+pub use self::options::ProducerOptions;
+use self::retry::RetryLoop;
+use self::window::Window;
+use crate::selector::NodeSelector;
+use crate::{Client, Error, PendingOutcome, Publication};
+
+/// Numbers messages consecutively, and retries each under its number until it has an outcome.
+///
+/// The first refused or unknown message **stops** the producer: every later message fails too, until
+/// [`Producer::resume`]. So the certified messages are always a prefix of the published ones.
+///
+/// Dropping a producer does not cancel the messages that it has accepted.
+pub struct Producer {
+    shared: Arc<Shared>,
+    /// One permit per byte of `window_bytes`. A message holds its permits until it has an outcome.
+    capacity: Arc<Semaphore>,
+}
+
+/// The state that a [`Producer`] shares with its task.
+struct Shared {
+    client: Client,
+    options: ProducerOptions,
+    window: Mutex<Window>,
+    /// Wakes the task when a message is queued or the producer is dropped.
+    changed: Notify,
+}
+
+/// Totals since the producer was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProducerCounters {
+    pub certified_count: u64,
+    pub refused_count: u64,
+    pub unknown_count: u64,
+    /// Transmissions of a message after its first.
+    pub retry_count: u64,
+    /// Refusals with a retry delay. One refusal covers all later messages of its stream.
+    pub temporary_refusal_count: u64,
+    /// Changes of node.
+    pub failover_count: u64,
+}
+
+impl Producer {
+    pub(crate) fn start(client: Client, options: ProducerOptions) -> Result<Self, Error> {
+        options.validate()?;
+        let selector = NodeSelector::new(client.connector.clone(), options.preferred_node)?;
+        let (committee, firm) = (client.committee().clone(), client.firm().to_owned());
+        let window = Mutex::new(Window::new(committee, firm, &options, get_unix_time()));
+        let capacity = Arc::new(Semaphore::new(options.window_bytes));
+        let shared = Arc::new(Shared { client, options, window, changed: Notify::new() });
+        tokio::spawn(RetryLoop::new(shared.clone(), selector).run());
+        Ok(Self { shared, capacity })
+    }
+
+    /// Gives `publication` the next number and queues it. This waits only for space in the window;
+    /// await the result for the outcome.
+    ///
+    /// Cancel-safe: a message is queued only if this future completes.
+    pub async fn publish(&self, publication: Publication) -> PendingOutcome {
+        let unix_time = get_unix_time();
+        let must_drain = self.shared.window.lock().is_name_overdue(unix_time);
+        let size_bytes = if must_drain { usize::MAX } else { publication.estimate_size_bytes() };
+        let permit = self.acquire_capacity(size_bytes).await;
+        let pending = self.shared.window.lock().push(publication, permit, unix_time);
+        self.shared.changed.notify_one();
+        pending
+    }
+
+    /// Waits until every queued message has an outcome. Concurrent publishes wait meanwhile.
+    pub async fn flush(&self) {
+        drop(self.acquire_capacity(usize::MAX).await);
+    }
+
+    /// Whether a message has failed since the last [`Self::resume`].
+    pub fn is_stopped(&self) -> bool {
+        self.shared.window.lock().is_stopped()
+    }
+
+    /// Flushes, lets a stopped producer publish again, and returns its next number.
+    ///
+    /// A named producer continues at its lowest number without a receipt. A number with an unknown
+    /// outcome accepts only the same content again. An unnamed producer continues under a new name,
+    /// so publishing an unknown message again may deliver it twice.
+    pub async fn resume(&self) -> u64 {
+        let _permit = self.acquire_capacity(usize::MAX).await;
+        self.shared.window.lock().resume(get_unix_time())
+    }
+
+    /// The current name. That of an unnamed producer changes over time.
+    pub fn name(&self) -> ProducerName {
+        self.shared.window.lock().name().clone()
+    }
+
+    pub fn get_counters(&self) -> ProducerCounters {
+        self.shared.window.lock().counters
+    }
+
+    /// A `size_bytes` above `window_bytes` waits for an empty window.
+    async fn acquire_capacity(&self, size_bytes: usize) -> OwnedSemaphorePermit {
+        let permit_count = size_bytes.min(self.shared.options.window_bytes) as u32;
+        let permit = self.capacity.clone().acquire_many_owned(permit_count).await;
+        permit.expect("the semaphore is never closed")
+    }
+}
+
+impl Drop for Producer {
+    fn drop(&mut self) {
+        self.shared.window.lock().is_closed = true;
+        self.shared.changed.notify_one();
+    }
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

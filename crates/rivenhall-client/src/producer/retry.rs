@@ -1,0 +1,210 @@
+//! A producer's task: after each attempt it decides whether to try again, and on which node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_api::proto::{self, RefusalReason};
+use rivenhall_protocol::NodeId;
+use tokio::time::Instant;
+
+use super::attempt::{Attempt, AttemptEnd, PublishStream};
+use super::{ProducerOptions, Shared};
+use crate::selector::{NodeSelector, compute_deadline};
+use crate::{Error, FailureReason};
+
+pub(super) struct RetryLoop {
+    shared: Arc<Shared>,
+    selector: NodeSelector,
+    previous_node: Option<NodeId>,
+}
+
+/// What has happened since the last receipt, or since the window was last empty.
+pub(super) struct Progress {
+    pub(super) time: Instant,
+    pub(super) stall_count: u32,
+    /// A refusal explains a timeout better than the connection errors that follow it.
+    last_refusal: Option<FailureReason>,
+    /// The nodes that would give the same answer again, although another node might not.
+    exhausted_nodes: BTreeMap<NodeId, FinalFailure>,
+}
+
+#[derive(Clone)]
+struct FinalFailure {
+    reason: FailureReason,
+    next_free_sequence: Option<u64>,
+}
+
+enum RetryPolicy {
+    /// On any node until the timeout, and on this one after the delay.
+    UntilTimeout(Duration),
+    OncePerNode,
+    Never,
+}
+
+impl RetryLoop {
+    pub(super) fn new(shared: Arc<Shared>, selector: NodeSelector) -> Self {
+        Self { shared, selector, previous_node: None }
+    }
+
+    pub(super) async fn run(mut self) {
+        while self.wait_for_messages().await {
+            if let Err(FinalFailure { reason, next_free_sequence }) = self.send_until_idle().await {
+                self.shared.window.lock().fail_all(reason, next_free_sequence);
+            }
+        }
+    }
+
+    /// Returns false once the producer is dropped and every message has an outcome.
+    async fn wait_for_messages(&self) -> bool {
+        loop {
+            {
+                let window = self.shared.window.lock();
+                if !window.is_empty() || window.is_closed {
+                    return !window.is_empty();
+                }
+            }
+            self.shared.changed.notified().await;
+        }
+    }
+
+    async fn send_until_idle(&mut self) -> Result<(), FinalFailure> {
+        let Self { shared, selector, previous_node } = self;
+        let options = &shared.options;
+        let mut progress = Progress::new();
+        let mut last_reason = None;
+        loop {
+            let deadline = progress.compute_deadline(options);
+            let stream = match selector.call_until(deadline, PublishStream::open).await {
+                Ok(stream) => stream,
+                Err(error) if error.is_temporary() => {
+                    return Err(progress.into_timeout(options, error.into()));
+                }
+                Err(error) => return Err(FinalFailure::new(error)),
+            };
+            let (endpoint, node_count) = (selector.endpoint(), selector.node_count());
+            let node = endpoint.node;
+            // Nodes are tried in a cycle, so each other node is exhausted too, or unavailable.
+            if let Some(failure) = progress.exhausted_nodes.remove(&node) {
+                return Err(failure);
+            }
+            if let Some(reason) = last_reason.take_if(|_| deadline <= Instant::now()) {
+                return Err(progress.into_timeout(options, reason));
+            }
+            if previous_node.replace(node).is_some_and(|previous| previous != node) {
+                shared.window.lock().counters.failover_count += 1;
+            }
+
+            let attempt = Attempt { shared, endpoint, node_count, progress: &mut progress };
+            let (failure, policy) = match attempt.run(stream).await {
+                AttemptEnd::Idle => return Ok(()),
+                AttemptEnd::Refused(refusal) => {
+                    (FinalFailure::from_refusal(node, &refusal), shared.select_policy(&refusal))
+                }
+                AttemptEnd::Stalled(duration) => {
+                    progress.stall_count += 1;
+                    let error = Error::new_unresponsive(endpoint, duration);
+                    (FinalFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
+                }
+                AttemptEnd::Failed(error) if error.is_temporary() => {
+                    (FinalFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
+                }
+                AttemptEnd::Failed(error) => (FinalFailure::new(error), RetryPolicy::OncePerNode),
+            };
+            tracing::debug!(reason = %failure.reason, "a publish attempt ended");
+            last_reason = Some(failure.reason.clone());
+            match policy {
+                RetryPolicy::Never => return Err(failure),
+                RetryPolicy::UntilTimeout(_) if progress.time.elapsed() >= options.timeout => {
+                    return Err(progress.into_timeout(options, failure.reason));
+                }
+                RetryPolicy::UntilTimeout(retry_delay) => selector.skip_node(retry_delay),
+                RetryPolicy::OncePerNode => {
+                    progress.exhausted_nodes.insert(node, failure);
+                    selector.skip_node(Duration::ZERO);
+                }
+            }
+        }
+    }
+}
+
+/// Gives every message an outcome even if the runtime is shut down.
+impl Drop for RetryLoop {
+    fn drop(&mut self) {
+        let mut window = self.shared.window.lock();
+        window.is_closed = true;
+        window.end_attempt();
+        window.fail_all(Error::Shutdown.into(), None);
+    }
+}
+
+impl Shared {
+    /// `refusal` is for the window's first message.
+    fn select_policy(&self, refusal: &proto::Refusal) -> RetryPolicy {
+        use RefusalReason::{MissingMessage, MissingRequirement, SequenceGap};
+        if let Some(retry_delay_ms) = refusal.retry_delay_ms {
+            return RetryPolicy::UntilTimeout(Duration::from_millis(retry_delay_ms.into()));
+        }
+        match refusal.reason() {
+            MissingRequirement => RetryPolicy::OncePerNode,
+            MissingMessage if self.has_unproven_after() => RetryPolicy::OncePerNode,
+            SequenceGap if self.has_unproven_predecessor() => RetryPolicy::OncePerNode,
+            // The client has seen what is missing, so the node is only behind (P1).
+            MissingMessage | SequenceGap => RetryPolicy::UntilTimeout(Duration::ZERO),
+            _ => RetryPolicy::Never,
+        }
+    }
+
+    /// Whether the window's first message depends on something that may not exist.
+    pub(super) fn has_unproven_dependency(&self) -> bool {
+        let has_requirement = (self.window.lock().publications().next())
+            .is_some_and(|publication| !publication.requires.is_empty());
+        has_requirement || self.has_unproven_after() || self.has_unproven_predecessor()
+    }
+
+    fn has_unproven_after(&self) -> bool {
+        (self.window.lock().publications().next())
+            .is_some_and(|publication| !self.client.observed.covers_all(&publication.after))
+    }
+
+    fn has_unproven_predecessor(&self) -> bool {
+        let first_sequence = self.window.lock().first_sequence();
+        first_sequence > 1 && first_sequence == self.options.first_sequence
+    }
+}
+
+impl Progress {
+    pub(super) fn new() -> Self {
+        let exhausted_nodes = BTreeMap::new();
+        Self { time: Instant::now(), stall_count: 0, last_refusal: None, exhausted_nodes }
+    }
+
+    pub(super) fn compute_deadline(&self, options: &ProducerOptions) -> Instant {
+        compute_deadline(self.time, options.timeout)
+    }
+
+    pub(super) fn record_refusal(&mut self, node: NodeId, refusal: &proto::Refusal) {
+        self.last_refusal = Some(FinalFailure::from_refusal(node, refusal).reason);
+    }
+
+    fn into_timeout(self, options: &ProducerOptions, last_reason: FailureReason) -> FinalFailure {
+        let cause = Arc::new(self.last_refusal.unwrap_or(last_reason));
+        FinalFailure::new(FailureReason::Timeout { timeout: options.timeout, cause })
+    }
+}
+
+impl FinalFailure {
+    fn new(reason: impl Into<FailureReason>) -> Self {
+        Self { reason: reason.into(), next_free_sequence: None }
+    }
+
+    fn from_refusal(node: NodeId, refusal: &proto::Refusal) -> Self {
+        let (reason, description) = (refusal.reason(), refusal.description.clone());
+        let has_wrong_sequence =
+            matches!(reason, RefusalReason::SequenceConflict | RefusalReason::SequenceGap);
+        Self {
+            reason: FailureReason::NodeRefusal { node, reason, description },
+            next_free_sequence: has_wrong_sequence.then_some(refusal.next_producer_sequence),
+        }
+    }
+}

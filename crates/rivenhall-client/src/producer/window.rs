@@ -1,0 +1,304 @@
+//! The messages of one producer that have no outcome yet. This module alone assigns numbers and
+//! decides between refused and unknown. It has no I/O, and time is an argument.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_api::{encode_cursor, proto};
+use rivenhall_protocol::{Committee, Cursor, Digest, ProducerName};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::{ProducerCounters, ProducerOptions};
+use crate::{Certified, Failure, FailureReason, Outcome, PendingOutcome, Publication};
+
+/// A request stops growing at this size: about 100 messages of 2 KB share its fixed cost, and a
+/// node can start on it while the next one is in transit.
+const TARGET_REQUEST_BYTES: usize = 256 << 10;
+
+/// A generated name is replaced at this age, as soon as the window is empty.
+const NAME_RENEWAL_AGE: Duration = Duration::from_secs(3600);
+
+/// A busy window is never empty, so at this age it is drained. Nodes refuse a name after 24 hours
+/// (D1); the other half is left for clock skew.
+const NAME_OVERDUE_AGE: Duration = Duration::from_secs(12 * 3600);
+
+pub(super) struct Window {
+    committee: Arc<Committee>,
+    firm: String,
+    name: ProducerName,
+    /// The Unix time at which `name` was generated; `None` if the application chose it.
+    name_creation_time: Option<Duration>,
+    /// Consecutive messages. The first has the number `first_sequence`.
+    entries: VecDeque<Entry>,
+    /// The lowest number without a receipt.
+    first_sequence: u64,
+    /// How many of the first entries the current attempt has sent and not had refused.
+    in_flight_count: usize,
+    /// How many of the first entries any attempt has sent.
+    sent_count: usize,
+    /// Numbers below this may be delivered whatever the current attempt is told.
+    unknown_below: u64,
+    /// The fingerprints of unknown messages, for the numbers that follow the last entry.
+    reserved_fingerprints: VecDeque<Digest>,
+    /// What new messages are refused with while the producer is stopped.
+    stop_failure: Option<Failure>,
+    /// The producer was dropped or its task has ended, so no new message can be sent.
+    pub(super) is_closed: bool,
+    pub(super) counters: ProducerCounters,
+}
+
+struct Entry {
+    publication: Publication,
+    outcome: oneshot::Sender<Outcome>,
+    _capacity: OwnedSemaphorePermit,
+}
+
+impl Window {
+    pub(super) fn new(
+        committee: Arc<Committee>,
+        firm: String,
+        options: &ProducerOptions,
+        unix_time: Duration,
+    ) -> Self {
+        Self {
+            committee,
+            firm,
+            name: options.name.clone().unwrap_or_else(|| generate_name(unix_time)),
+            name_creation_time: options.name.is_none().then_some(unix_time),
+            entries: VecDeque::new(),
+            first_sequence: options.first_sequence,
+            in_flight_count: 0,
+            sent_count: 0,
+            unknown_below: 0,
+            reserved_fingerprints: VecDeque::new(),
+            stop_failure: None,
+            is_closed: false,
+            counters: ProducerCounters::default(),
+        }
+    }
+
+    /// Changes only while the window is empty.
+    pub(super) fn name(&self) -> &ProducerName {
+        &self.name
+    }
+
+    pub(super) fn first_sequence(&self) -> u64 {
+        self.first_sequence
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn is_stopped(&self) -> bool {
+        self.stop_failure.is_some()
+    }
+
+    pub(super) fn in_flight_count(&self) -> usize {
+        self.in_flight_count
+    }
+
+    pub(super) fn has_unsent_messages(&self) -> bool {
+        self.in_flight_count < self.entries.len()
+    }
+
+    /// In order, from `first_sequence` on.
+    pub(super) fn publications(&self) -> impl Iterator<Item = &Publication> {
+        self.entries.iter().map(|entry| &entry.publication)
+    }
+
+    pub(super) fn is_name_overdue(&self, unix_time: Duration) -> bool {
+        self.name_creation_time.is_some_and(|time| time + NAME_OVERDUE_AGE <= unix_time)
+    }
+
+    /// Queues `publication` under the next number, or refuses it and stops the producer.
+    pub(super) fn push(
+        &mut self,
+        publication: Publication,
+        capacity: OwnedSemaphorePermit,
+        unix_time: Duration,
+    ) -> PendingOutcome {
+        let is_due =
+            self.name_creation_time.is_some_and(|time| time + NAME_RENEWAL_AGE <= unix_time);
+        if is_due && self.is_empty() && !self.is_stopped() {
+            self.renew_name(unix_time);
+        }
+        let (outcome, receiver) = oneshot::channel();
+        let producer_sequence = match self.assign_sequence(&publication) {
+            Ok(sequence) => {
+                self.entries.push_back(Entry { publication, outcome, _capacity: capacity });
+                Some(sequence)
+            }
+            Err(failure) => {
+                self.report_outcome(outcome, Outcome::Refused(failure));
+                None
+            }
+        };
+        PendingOutcome { receiver, producer_sequence }
+    }
+
+    fn assign_sequence(&mut self, publication: &Publication) -> Result<u64, Failure> {
+        if let Some(failure) = &self.stop_failure {
+            return Err(failure.clone());
+        }
+        let sequence = self.first_sequence + self.entries.len() as u64;
+        if let Err(reason) = self.validate_publication(publication, sequence) {
+            let failure = Failure { reason, expected_sequence: sequence };
+            self.stop_after(&failure);
+            return Err(failure);
+        }
+        self.reserved_fingerprints.pop_front();
+        Ok(sequence)
+    }
+
+    fn validate_publication(
+        &self,
+        publication: &Publication,
+        sequence: u64,
+    ) -> Result<(), FailureReason> {
+        let message = publication.to_message(&self.name, sequence);
+        message.validate(&self.committee)?;
+        publication.after.iter().copied().collect::<Cursor>().validate(&self.committee)?;
+        match self.reserved_fingerprints.front() {
+            Some(&expected) if message.compute_fingerprint(&self.firm) != expected => {
+                Err(FailureReason::SequenceReserved(sequence))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Puts the next unsent messages, at least one, in flight. `observed` covers only messages
+    /// that are known to exist, and is part of the request if `attach_observed` is set.
+    pub(super) fn take_request(
+        &mut self,
+        observed: &Cursor,
+        attach_observed: bool,
+    ) -> proto::PublishRequest {
+        let mut after = if attach_observed { observed.clone() } else { Cursor::default() };
+        let (mut messages, mut size_bytes) = (Vec::new(), 0);
+        for Entry { publication, .. } in self.entries.range(self.in_flight_count..) {
+            size_bytes += publication.estimate_size_bytes();
+            // `after` applies to a whole request, and an ID that may never exist must not get the
+            // preceding messages refused.
+            let can_share_after =
+                publication.after.iter().all(|&id| observed.covers(id) || after.covers(id));
+            if !messages.is_empty() && (size_bytes > TARGET_REQUEST_BYTES || !can_share_after) {
+                break;
+            }
+            after.extend(publication.after.iter().copied());
+            messages.push(publication.to_proto());
+        }
+        let start_index = self.in_flight_count;
+        self.in_flight_count += messages.len();
+        self.counters.retry_count += messages.len().min(self.sent_count - start_index) as u64;
+        self.sent_count = self.sent_count.max(self.in_flight_count);
+        proto::PublishRequest {
+            producer: self.name.as_str().to_owned(),
+            first_producer_sequence: self.first_sequence + start_index as u64,
+            messages,
+            after: encode_cursor(&after),
+            ..Default::default()
+        }
+    }
+
+    /// Resolves the first messages. The caller has checked that `results` are for messages in flight.
+    pub(super) fn handle_receipts(&mut self, results: Vec<Certified>) {
+        self.first_sequence += results.len() as u64;
+        self.in_flight_count -= results.len();
+        self.sent_count -= results.len();
+        for certified in results {
+            let entry = self.entries.pop_front().expect("each message in flight has an entry");
+            self.report_outcome(entry.outcome, Outcome::Certified(certified));
+        }
+    }
+
+    /// Takes the messages that `refusal` covers out of flight.
+    pub(super) fn handle_refusal(&mut self, refusal: &proto::Refusal) -> Result<(), String> {
+        use proto::RefusalReason::{InvalidInput, SequenceConflict};
+        let sequence = refusal.first_producer_sequence;
+        let accepted_count = (sequence.checked_sub(self.first_sequence))
+            .filter(|&count| count < self.in_flight_count as u64)
+            .ok_or_else(|| format!("refused producer sequence {sequence} is not in flight"))?;
+        self.in_flight_count = accepted_count as usize;
+        // The node knows that the numbers below its next one are used, perhaps by an earlier
+        // process with the same content, and it refused without comparing them.
+        if !matches!(refusal.reason(), InvalidInput | SequenceConflict) {
+            self.unknown_below = self.unknown_below.max(refusal.next_producer_sequence);
+        }
+        Ok(())
+    }
+
+    /// Whatever is still in flight may be delivered, and no later refusal changes that.
+    pub(super) fn end_attempt(&mut self) {
+        let end_sequence = self.first_sequence + std::mem::take(&mut self.in_flight_count) as u64;
+        self.unknown_below = self.unknown_below.max(end_sequence);
+    }
+
+    /// Gives up on all messages, between attempts, and stops the producer. `next_free_sequence` is
+    /// the number that a node asked for instead of `first_sequence`.
+    pub(super) fn fail_all(&mut self, reason: FailureReason, next_free_sequence: Option<u64>) {
+        let expected_sequence = next_free_sequence
+            .filter(|_| self.unknown_below <= self.first_sequence)
+            .unwrap_or(self.first_sequence);
+        let failure = Failure { reason, expected_sequence };
+        let later_failure = self.stop_after(&failure).clone();
+        let mut fingerprints = VecDeque::new();
+        for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
+            let outcome = if sequence < self.unknown_below {
+                let message = entry.publication.to_message(&self.name, sequence);
+                fingerprints.push_back(message.compute_fingerprint(&self.firm));
+                Outcome::Unknown(failure.clone())
+            } else if sequence == self.first_sequence {
+                Outcome::Refused(failure.clone())
+            } else {
+                Outcome::Refused(later_failure.clone())
+            };
+            self.report_outcome(entry.outcome, outcome);
+        }
+        fingerprints.append(&mut self.reserved_fingerprints);
+        self.reserved_fingerprints = fingerprints;
+        self.sent_count = 0;
+    }
+
+    /// Requires an empty window. Returns the next number.
+    pub(super) fn resume(&mut self, unix_time: Duration) -> u64 {
+        let was_stopped = self.stop_failure.take_if(|_| !self.is_closed).is_some();
+        if was_stopped && self.name_creation_time.is_some() {
+            self.renew_name(unix_time);
+        }
+        self.first_sequence
+    }
+
+    /// Returns the failure of the messages that follow the one with `failure`.
+    fn stop_after(&mut self, failure: &Failure) -> &Failure {
+        let reason = FailureReason::EarlierFailure(Arc::new(failure.reason.clone()));
+        self.stop_failure.insert(Failure { reason, expected_sequence: failure.expected_sequence })
+    }
+
+    fn renew_name(&mut self, unix_time: Duration) {
+        self.name = generate_name(unix_time);
+        self.name_creation_time = Some(unix_time);
+        self.first_sequence = 1;
+        self.unknown_below = 0;
+        self.reserved_fingerprints.clear();
+    }
+
+    fn report_outcome(&mut self, sender: oneshot::Sender<Outcome>, outcome: Outcome) {
+        match outcome {
+            Outcome::Certified(_) => self.counters.certified_count += 1,
+            Outcome::Refused(_) => self.counters.refused_count += 1,
+            Outcome::Unknown(_) => self.counters.unknown_count += 1,
+        }
+        // The application may have dropped its `PendingOutcome`.
+        let _ = sender.send(outcome);
+    }
+}
+
+fn generate_name(unix_time: Duration) -> ProducerName {
+    ProducerName::new_unnamed(unix_time.as_millis() as u64, rand::random())
+}
+
+#[cfg(test)]
+#[path = "window_tests.rs"]
+mod tests;

@@ -1,0 +1,76 @@
+//! A message as the application hands it to a producer.
+
+use bytes::Bytes;
+use rivenhall_api::proto;
+use rivenhall_protocol::{Cursor, Message, MessageId, ProducerName, Requirement};
+
+/// Above both the protobuf framing and the bookkeeping of one message or requirement, so that
+/// byte limits also hold for empty payloads.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Publication {
+    /// Dot-separated tokens, such as `settlement.order`.
+    pub subject: String,
+    pub payload: Bytes,
+    /// Messages that every node delivers first, even if the publishing node lies (D5).
+    pub requires: Vec<Requirement>,
+    /// Messages that the publishing node must have delivered first. Not part of the content, so a
+    /// retry may change it.
+    pub after: Vec<MessageId>,
+}
+
+impl Publication {
+    pub fn new(subject: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        let (subject, payload) = (subject.into(), payload.into());
+        Self { subject, payload, requires: Vec::new(), after: Vec::new() }
+    }
+
+    #[must_use]
+    pub fn with_requirement(mut self, requirement: Requirement) -> Self {
+        self.requires.push(requirement);
+        self
+    }
+
+    #[must_use]
+    pub fn with_after(mut self, id: MessageId) -> Self {
+        self.after.push(id);
+        self
+    }
+
+    /// Orders the message after everything that `cursor` covers.
+    #[must_use]
+    pub fn with_after_cursor(mut self, cursor: &Cursor) -> Self {
+        self.after.extend(cursor.entries());
+        self
+    }
+
+    /// An upper bound on the encoded size, without `after`.
+    pub(crate) fn estimate_size_bytes(&self) -> usize {
+        let requirement_sizes = (self.requires.iter())
+            .map(|entry| OVERHEAD_BYTES + entry.firm.len() + entry.producer.as_str().len());
+        OVERHEAD_BYTES + self.subject.len() + self.payload.len() + requirement_sizes.sum::<usize>()
+    }
+
+    pub(crate) fn to_message<'a>(
+        &'a self,
+        producer: &'a ProducerName,
+        producer_sequence: u64,
+    ) -> Message<'a> {
+        Message {
+            producer: producer.as_str(),
+            producer_sequence,
+            subject: &self.subject,
+            requires: self.requires.as_slice().into(),
+            payload: &self.payload,
+        }
+    }
+
+    pub(crate) fn to_proto(&self) -> proto::Publication {
+        proto::Publication {
+            subject: self.subject.clone(),
+            requires: self.requires.iter().map(Into::into).collect(),
+            payload: self.payload.clone(),
+        }
+    }
+}

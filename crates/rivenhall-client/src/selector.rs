@@ -1,0 +1,144 @@
+//! Chooses which of the profile's nodes gets a call, and owns the connections to them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_api::{Connector, GrpcClient, NodeEndpoint};
+use rivenhall_protocol::{InvalidInput, NodeId};
+use tokio::time::{Instant, sleep_until, timeout};
+use tonic::{Response, Status};
+
+use crate::Error;
+
+/// A paused process still accepts TCP connections, so only a timeout skips it. This one covers the
+/// four round trips of connecting and calling between any two continents, twice.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The least time that a node gets to respond, even if that exceeds a deadline. Otherwise a call
+/// that starts just before the deadline would hide the real cause of the failure.
+pub(crate) const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The delay after all nodes have failed doubles between these bounds. The maximum is what
+/// reconnection can add to the recovery time of a firm with one node.
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub(crate) struct NodeSelector {
+    connector: Arc<Connector>,
+    /// In the order of the profile's endpoints.
+    nodes: Vec<NodeState>,
+    selected_index: usize,
+}
+
+#[derive(Clone)]
+struct NodeState {
+    connection: Option<GrpcClient>,
+    /// The earliest time for the next call.
+    retry_time: Instant,
+}
+
+impl NodeSelector {
+    /// Selects `preferred_node`, or else the profile's first node.
+    pub(crate) fn new(
+        connector: Arc<Connector>,
+        preferred_node: Option<NodeId>,
+    ) -> Result<Self, InvalidInput> {
+        let endpoints = connector.endpoints();
+        let find_index = |node| {
+            let rule = "the profile has no endpoint for this node";
+            (endpoints.iter().position(|endpoint| endpoint.node == node))
+                .ok_or_else(|| InvalidInput::new("preferred_node", node, rule))
+        };
+        let selected_index = preferred_node.map_or(Ok(0), find_index)?;
+        let state = NodeState { connection: None, retry_time: Instant::now() };
+        Ok(Self { nodes: vec![state; endpoints.len()], selected_index, connector })
+    }
+
+    /// The selected node: after a successful call, the one that responded.
+    pub(crate) fn endpoint(&self) -> &NodeEndpoint {
+        &self.connector.endpoints()[self.selected_index]
+    }
+
+    pub(crate) fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Selects the next node. The current one gets no call before `retry_delay` has passed.
+    pub(crate) fn skip_node(&mut self, retry_delay: Duration) {
+        self.nodes[self.selected_index].retry_time = Instant::now() + retry_delay.max(MIN_BACKOFF);
+        self.selected_index = (self.selected_index + 1) % self.nodes.len();
+    }
+
+    /// Repeats [`Self::call_any_node`] while all errors are temporary, until `deadline`.
+    pub(crate) async fn call_until<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &mut self,
+        deadline: Instant,
+        call: impl Fn(GrpcClient) -> F,
+    ) -> Result<T, Error> {
+        let mut backoff = MIN_BACKOFF;
+        loop {
+            match self.call_any_node(deadline, &call).await {
+                Err(error) if error.is_temporary() && Instant::now() < deadline => {}
+                result => return result,
+            }
+            // Jitter spreads the reconnections of all clients of a restarted node.
+            let delay = backoff.mul_f64(rand::random_range(0.5..=1.0));
+            sleep_until(deadline.min(Instant::now() + delay)).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Calls each node at most once, from the selected one on, until a call succeeds.
+    pub(crate) async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &mut self,
+        deadline: Instant,
+        call: &impl Fn(GrpcClient) -> F,
+    ) -> Result<T, Error> {
+        let mut errors = Vec::new();
+        for _ in 0..self.nodes.len() {
+            match self.call_selected_node(deadline, call).await {
+                Ok(response) => return Ok(response),
+                Err(error) => errors.push(error),
+            }
+            self.skip_node(Duration::ZERO);
+        }
+        // A wrong certificate must be reported also while another node of the firm is down.
+        Err(errors.iter().find(|error| !error.is_temporary()).cloned().unwrap_or_else(|| {
+            Error::Unavailable(errors.iter().map(Error::to_string).collect::<Vec<_>>().join("; "))
+        }))
+    }
+
+    async fn call_selected_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &mut self,
+        deadline: Instant,
+        call: &impl Fn(GrpcClient) -> F,
+    ) -> Result<T, Error> {
+        let endpoint = &self.connector.endpoints()[self.selected_index];
+        let node = &mut self.nodes[self.selected_index];
+        if Instant::now() < node.retry_time {
+            sleep_until(deadline.min(node.retry_time)).await;
+        }
+        let response = async {
+            let connection = match node.connection.take() {
+                Some(connection) => connection,
+                None => {
+                    self.connector.connect(endpoint).await.map_err(Error::from_connect_error)?
+                }
+            };
+            let response = call(connection.clone()).await;
+            let response = response.map_err(|status| Error::from_status(endpoint, &status))?;
+            node.connection = Some(connection);
+            Ok(response.into_inner())
+        };
+        let call_timeout = (deadline - Instant::now()).clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
+        (timeout(call_timeout, response).await)
+            .unwrap_or_else(|_| Err(Error::new_unresponsive(endpoint, call_timeout)))
+    }
+}
+
+/// `start + timeout`, where a timeout as large as `Duration::MAX` means never.
+pub(crate) fn compute_deadline(start: Instant, timeout: Duration) -> Instant {
+    const THIRTY_YEARS: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
+    start + timeout.min(THIRTY_YEARS)
+}

@@ -1,0 +1,76 @@
+//! A message as a subscriber returns it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rivenhall_api::{decode_digest, proto};
+use rivenhall_protocol::{Digest, InvalidInput, MessageId, NodeId, Requirement, Sequence};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeliveredMessage {
+    id: MessageId,
+    firm: Arc<str>,
+    producer: String,
+    producer_sequence: u64,
+    fingerprint: Digest,
+    subject: String,
+    requires: Vec<Requirement>,
+    payload: Bytes,
+}
+
+impl DeliveredMessage {
+    pub(super) fn decode(
+        message: proto::DeliveredMessage,
+        sender: NodeId,
+        firm: Arc<str>,
+    ) -> Result<Self, InvalidInput> {
+        let requires = message.requires.into_iter().map(Requirement::try_from);
+        Ok(Self {
+            id: MessageId { sender, sequence: Sequence(message.sequence) },
+            firm,
+            producer: message.producer,
+            producer_sequence: message.producer_sequence,
+            fingerprint: decode_digest(&message.fingerprint)?,
+            subject: message.subject,
+            requires: requires.collect::<Result<_, _>>()?,
+            payload: message.payload,
+        })
+    }
+
+    /// The ID of this copy. Another subscriber may get a retried message under another ID, so
+    /// identify instructions by [`Self::fingerprint`].
+    pub fn id(&self) -> MessageId {
+        self.id
+    }
+
+    /// The firm that published the message.
+    pub fn firm(&self) -> &str {
+        &self.firm
+    }
+
+    pub fn producer(&self) -> &str {
+        &self.producer
+    }
+
+    pub fn producer_sequence(&self) -> u64 {
+        self.producer_sequence
+    }
+
+    /// The hash of everything except the ID. It is the same for every subscriber.
+    pub fn fingerprint(&self) -> Digest {
+        self.fingerprint
+    }
+
+    pub fn subject(&self) -> &str {
+        &self.subject
+    }
+
+    pub fn requires(&self) -> &[Requirement] {
+        &self.requires
+    }
+
+    /// Shares the buffer of the whole response. Copy a payload that you keep for long.
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+}

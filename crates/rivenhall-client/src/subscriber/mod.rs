@@ -1,0 +1,160 @@
+//! The application's side of a subscription: it returns messages and keeps the cursor exactly after
+//! the last one returned. `stream` receives them and fails over.
+
+mod message;
+mod stream;
+
+use std::time::Duration;
+use std::vec;
+
+use rivenhall_api::MAX_SUBJECT_PATTERNS;
+use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, SubjectPattern};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::message::DeliveredMessage;
+use self::stream::SubscriptionStream;
+use crate::observed::ObservedCursor;
+use crate::selector::NodeSelector;
+use crate::{Client, Error};
+
+/// Lets the task decode one response while the application processes another. Beyond that, HTTP/2
+/// flow control holds the node back.
+const QUEUE_CAPACITY: usize = 2;
+
+#[derive(Clone, Debug)]
+pub struct SubscribeOptions {
+    /// The subscription starts after this cursor. The default is the beginning.
+    pub cursor: Cursor,
+    /// Returns the messages that match any pattern, or all messages if there is none.
+    pub subjects: Vec<SubjectPattern>,
+    /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
+    /// gives up.
+    pub timeout: Duration,
+    /// How long a node may have no quorum, or be behind the cursor, before another one is tried.
+    pub failover_timeout: Duration,
+    /// The node to try first. The default is the profile's first.
+    pub preferred_node: Option<NodeId>,
+}
+
+impl Default for SubscribeOptions {
+    fn default() -> Self {
+        Self {
+            cursor: Cursor::default(),
+            subjects: Vec::new(),
+            timeout: Duration::from_secs(30),
+            // Healthy nodes on different continents deliver within about 300 ms of each other.
+            failover_timeout: Duration::from_secs(1),
+            preferred_node: None,
+        }
+    }
+}
+
+/// Returns each message once and after its dependencies, also across a change of node.
+///
+/// An error is final. To continue, subscribe again with [`Subscriber::cursor`].
+pub struct Subscriber {
+    updates: mpsc::Receiver<Result<Update, Error>>,
+    /// The unread messages of the current update.
+    messages: vec::IntoIter<DeliveredMessage>,
+    /// Its `batch_ends`, which the cursor may cover only once `messages` is empty.
+    batch_ends: Vec<MessageId>,
+    cursor: Cursor,
+    observed: ObservedCursor,
+    node_id: Option<NodeId>,
+    failover_count: u64,
+    error: Option<Error>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// One decoded response.
+struct Update {
+    node: NodeId,
+    messages: Vec<DeliveredMessage>,
+    /// The last ID of each batch, which may be filtered out or a hidden copy (D3).
+    batch_ends: Vec<MessageId>,
+}
+
+impl Subscriber {
+    pub(crate) fn start(client: &Client, options: SubscribeOptions) -> Result<Self, Error> {
+        options.cursor.validate(client.committee())?;
+        if options.subjects.len() > MAX_SUBJECT_PATTERNS {
+            let rule = format!("the limit is {MAX_SUBJECT_PATTERNS} patterns");
+            return Err(InvalidInput::new("subjects count", options.subjects.len(), rule).into());
+        }
+        let selector = NodeSelector::new(client.connector.clone(), options.preferred_node)?;
+        let cursor = options.cursor.clone();
+        let (sender, updates) = mpsc::channel(QUEUE_CAPACITY);
+        let stream = SubscriptionStream::new(client.clone(), selector, options, sender);
+        Ok(Self {
+            updates,
+            messages: vec::IntoIter::default(),
+            batch_ends: Vec::new(),
+            cursor,
+            observed: client.observed.clone(),
+            node_id: None,
+            failover_count: 0,
+            error: None,
+            _task: AbortOnDropHandle::new(tokio::spawn(stream.run())),
+        })
+    }
+
+    /// Waits for the next message. Cancel-safe: a cancelled call loses no message.
+    pub async fn read_message(&mut self) -> Result<DeliveredMessage, Error> {
+        self.wait_for_messages().await?;
+        let message = self.messages.next().expect("wait_for_messages leaves a message");
+        self.advance_cursor(std::slice::from_ref(&message));
+        Ok(message)
+    }
+
+    /// Waits for the next message, and returns it with those that arrived together with it.
+    /// Cancel-safe: a cancelled call loses no message.
+    pub async fn read_batch(&mut self) -> Result<Vec<DeliveredMessage>, Error> {
+        self.wait_for_messages().await?;
+        let messages: Vec<_> = std::mem::take(&mut self.messages).collect();
+        self.advance_cursor(&messages);
+        Ok(messages)
+    }
+
+    /// Resumes after the last message returned, on any node. Store it in the same transaction as
+    /// the effects of that message. While a read waits, it advances past filtered messages.
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    /// The node that served the latest read.
+    pub fn node_id(&self) -> Option<NodeId> {
+        self.node_id
+    }
+
+    /// How often [`Self::node_id`] has changed from one node to another.
+    pub fn failover_count(&self) -> u64 {
+        self.failover_count
+    }
+
+    async fn wait_for_messages(&mut self) -> Result<(), Error> {
+        while self.messages.len() == 0 {
+            let update = match self.updates.recv().await {
+                Some(Ok(update)) => update,
+                Some(Err(error)) => return Err(self.error.insert(error).clone()),
+                None => return Err(self.error.clone().unwrap_or(Error::Shutdown)),
+            };
+            if self.node_id.replace(update.node).is_some_and(|previous| previous != update.node) {
+                self.failover_count += 1;
+            }
+            self.messages = update.messages.into_iter();
+            self.batch_ends = update.batch_ends;
+            self.advance_cursor(&[]);
+        }
+        Ok(())
+    }
+
+    fn advance_cursor(&mut self, returned: &[DeliveredMessage]) {
+        let ids = returned.iter().map(DeliveredMessage::id);
+        self.observed.extend(ids.clone());
+        self.cursor.extend(ids);
+        if self.messages.len() == 0 {
+            self.cursor.extend(self.batch_ends.drain(..));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A subscriber's task: receives one node's Subscribe stream, and resumes it on another node.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_api::{GrpcClient, decode_node_id, encode_cursor, proto};
+use rivenhall_protocol::{Cursor, InvalidInput, MessageId, Sequence};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tonic::{Response, Status, Streaming};
+
+use super::{DeliveredMessage, SubscribeOptions, Update};
+use crate::error::require_response;
+use crate::selector::{NodeSelector, compute_deadline};
+use crate::{Client, Error};
+
+pub(super) struct SubscriptionStream {
+    client: Client,
+    selector: NodeSelector,
+    /// Its cursor follows what has been queued in `updates`, so a new stream continues there.
+    options: SubscribeOptions,
+    /// What the application read before this subscription. It counts as observed once a node has
+    /// confirmed that those messages exist.
+    initial_cursor: Option<Cursor>,
+    updates: mpsc::Sender<Result<Update, Error>>,
+}
+
+struct OpenStream {
+    first_response: proto::SubscribeResponse,
+    responses: Streaming<proto::SubscribeResponse>,
+}
+
+impl SubscriptionStream {
+    pub(super) fn new(
+        client: Client,
+        selector: NodeSelector,
+        options: SubscribeOptions,
+        updates: mpsc::Sender<Result<Update, Error>>,
+    ) -> Self {
+        Self { client, selector, initial_cursor: Some(options.cursor.clone()), options, updates }
+    }
+
+    pub(super) async fn run(mut self) {
+        let Err(error) = self.receive_from_any_node().await;
+        self.send_update(Err(error)).await;
+    }
+
+    async fn receive_from_any_node(&mut self) -> Result<Infallible, Error> {
+        loop {
+            let request = proto::SubscribeRequest {
+                cursor: encode_cursor(&self.options.cursor),
+                subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
+            };
+            let deadline = compute_deadline(Instant::now(), self.options.timeout);
+            let call = move |connection| open_stream(connection, request.clone());
+            let stream = self.selector.call_until(deadline, call).await?;
+            let Err(error) = self.receive_responses(stream).await;
+            if !error.is_temporary() {
+                return Err(error);
+            }
+            tracing::debug!(%error, "resuming a subscription");
+            self.selector.skip_node(Duration::ZERO);
+        }
+    }
+
+    async fn receive_responses(&mut self, stream: OpenStream) -> Result<Infallible, Error> {
+        let OpenStream { first_response: mut response, mut responses } = stream;
+        let endpoint = self.selector.endpoint().clone();
+        loop {
+            if let Some(cursor) = self.initial_cursor.take_if(|_| response.waiting_for.is_none()) {
+                self.client.observed.extend(cursor.entries());
+            }
+            let is_healthy = response.has_quorum && response.waiting_for.is_none();
+            let update = (self.decode_response(response))
+                .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
+            self.send_update(Ok(update)).await;
+
+            // A node without a quorum is kept while it still has messages to send.
+            let may_fail_over = !is_healthy && self.selector.node_count() > 1;
+            let timeout = if may_fail_over { self.options.failover_timeout } else { Duration::MAX };
+            let item = timeout_at(compute_deadline(Instant::now(), timeout), responses.message());
+            let item = item.await.map_err(|_| {
+                Error::Unavailable(format!("{endpoint} has no quorum or is behind the cursor"))
+            })?;
+            response = require_response(&endpoint, item)?;
+        }
+    }
+
+    /// Advances the cursor past `response`.
+    fn decode_response(
+        &mut self,
+        response: proto::SubscribeResponse,
+    ) -> Result<Update, InvalidInput> {
+        let cursor = &mut self.options.cursor;
+        let message_count = response.batches.iter().map(|batch| batch.messages.len()).sum();
+        let mut messages = Vec::with_capacity(message_count);
+        let mut batch_ends = Vec::with_capacity(response.batches.len());
+        for batch in response.batches {
+            let sender = decode_node_id(batch.sender)?;
+            if !self.client.committee().contains(sender) {
+                return Err(InvalidInput::new("sender", sender, "it is not in the committee"));
+            }
+            let firm = Arc::<str>::from(batch.firm);
+            for message in batch.messages {
+                let message = DeliveredMessage::decode(message, sender, firm.clone())?;
+                if cursor.covers(message.id()) {
+                    let rule = "the cursor already covers it";
+                    return Err(InvalidInput::new("message ID", message.id(), rule));
+                }
+                cursor.advance(message.id());
+                messages.push(message);
+            }
+            let batch_end = MessageId { sender, sequence: Sequence(batch.last_sequence) };
+            cursor.advance(batch_end);
+            batch_ends.push(batch_end);
+        }
+        Ok(Update { node: self.selector.endpoint().node, messages, batch_ends })
+    }
+
+    async fn send_update(&self, update: Result<Update, Error>) {
+        // This fails only after the subscriber is dropped, which also aborts this task.
+        let _ = self.updates.send(update).await;
+    }
+}
+
+/// Includes the first response, so that a node that accepts and fails every stream counts as
+/// unavailable.
+async fn open_stream(
+    mut connection: GrpcClient,
+    request: proto::SubscribeRequest,
+) -> Result<Response<OpenStream>, Status> {
+    let mut responses = connection.subscribe(request).await?.into_inner();
+    let first_response = (responses.message().await?)
+        .ok_or_else(|| Status::unavailable("the stream ended without a response"))?;
+    Ok(Response::new(OpenStream { first_response, responses }))
+}
