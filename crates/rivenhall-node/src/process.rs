@@ -157,7 +157,8 @@ async fn poll_readiness(http_address: SocketAddr) {
     }
 }
 
-fn read_log_tail(log_path: &Path) -> String {
+/// The last lines of a node's log, for an error message.
+pub fn read_log_tail(log_path: &Path) -> String {
     let log = std::fs::read_to_string(log_path)
         .unwrap_or_else(|error| format!("(cannot read it: {error})"));
     let lines: Vec<&str> = log.lines().collect();

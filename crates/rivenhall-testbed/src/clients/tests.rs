@@ -1,0 +1,97 @@
+//! Tests of the workload, the load schedule and the message generator.
+
+use rand::{SeedableRng, rngs::SmallRng};
+
+use super::{generator::Generator, schedule::Schedule, *};
+use crate::{
+    checker::{Instruction, Observation, Position, PublisherRecorder},
+    scenario::tests::parse_scenario,
+};
+
+const THREE_PHASES: &str = "load.phases = [{ rate = 1001, duration = '2s' }, \
+                            { rate = 0, duration = '1s' }, { rate = 3, duration = '1s' }]";
+
+fn create_workload(settings: &str) -> Workload {
+    let text = format!("topology = {{ nodes = 6, firms = 4 }}\nload.publishers = 9\n{settings}");
+    Workload::new(parse_scenario(&text).unwrap())
+}
+
+fn list_send_times(workload: &Workload) -> Vec<Vec<Duration>> {
+    let load = &workload.scenario.load;
+    (workload.publishers.iter())
+        .map(|spec| Schedule::new(load, &spec.share, SmallRng::seed_from_u64(spec.seed)).collect())
+        .collect()
+}
+
+#[test]
+fn each_phase_has_exactly_its_message_count() {
+    let schedules = list_send_times(&create_workload(THREE_PHASES));
+    assert!(schedules.iter().all(|times| times.is_sorted()));
+    let count_messages = |seconds: Range<u64>| {
+        schedules.iter().flatten().filter(|time| seconds.contains(&time.as_secs())).count()
+    };
+    assert_eq!([0..2, 2..3, 3..4, 4..u64::MAX].map(count_messages), [2002, 0, 3, 0]);
+}
+
+#[test]
+fn seed_determines_the_schedule() {
+    let list_times =
+        |seed| list_send_times(&create_workload(&format!("seed = {seed}\n{THREE_PHASES}")));
+    assert_eq!(list_times(1), list_times(1));
+    assert_ne!(list_times(1), list_times(2));
+}
+
+#[test]
+fn intervals_are_exponentially_distributed() {
+    let workload = create_workload("load.phases = [{ rate = 20000, duration = '10s' }]");
+    let times = &list_send_times(&workload)[0];
+    let mean_interval = Duration::from_secs(10) / times.len() as u32;
+    let long_count = times.windows(2).filter(|pair| pair[1] - pair[0] > mean_interval).count();
+    let long_fraction = long_count as f64 / times.len() as f64;
+    assert!((long_fraction - (-1.0_f64).exp()).abs() < 0.01, "{long_fraction}");
+}
+
+#[test]
+fn fixed_count_is_due_at_once_and_zipf_distributed_over_firms() {
+    let workload = create_workload("load.message_count = 2500");
+    let mut firm_counts = [0; 4];
+    for (spec, times) in workload.publishers.iter().zip(list_send_times(&workload)) {
+        assert!(times.iter().all(Duration::is_zero));
+        firm_counts[workload.scenario.topology.get_firm(spec.home_node)] += times.len();
+    }
+    assert_eq!(firm_counts, [1200, 600, 400, 300]);
+}
+
+#[test]
+fn clients_are_spread_over_the_nodes_of_their_firm() {
+    let workload =
+        create_workload("load.message_count = 1\nroaming = { subscribers = 3, interval = '1s' }");
+    let publisher_nodes: Vec<_> = workload.publishers.iter().map(|spec| spec.home_node).collect();
+    assert_eq!(publisher_nodes, [0, 1, 0, 1, 2, 3, 4, 4, 5]);
+    let subscriber_nodes: Vec<_> = workload.subscribers.iter().map(|spec| spec.home_node).collect();
+    assert_eq!(subscriber_nodes, [0, 1, 2, 3, 4, 5, 0, 2, 0]);
+}
+
+#[test]
+fn delivered_order_is_cancelled_once_with_a_requirement() {
+    let workload = Arc::new(create_workload(
+        "load.message_count = 1\nload.payloads = [{ size = 100, weight = 3 }, { size = '1KB' }]",
+    ));
+    let mut subscriber = SubscriberState::new(&workload.checker_plan, 0);
+    subscriber.recent_orders.push_back(Observation {
+        position: Position { producer: 8, producer_sequence: 17 },
+        instruction: Instruction { account: 42, ..Instruction::default() },
+    });
+    let mut recorder = PublisherRecorder::new(&workload.checker_plan, 0, "firm-0", "publisher-0");
+    let subscriber = Arc::new(Mutex::new(subscriber));
+    let mut generator = Generator::new(workload, subscriber, SmallRng::seed_from_u64(1));
+    let messages: Vec<_> =
+        (0..1000).map(|_| generator.create_message(Duration::ZERO, &mut recorder).1).collect();
+
+    let cancellations: Vec<_> = (messages.iter())
+        .filter_map(|message| Some((&*message.subject, message.requires.first()?.to_string())))
+        .collect();
+    assert_eq!(cancellations, [("settlement.cancellation.42", "firm-3/publisher-8/17".to_owned())]);
+    let small_count = messages.iter().filter(|message| message.payload.len() == 100).count();
+    assert!((700..800).contains(&small_count), "{small_count}");
+}

@@ -1,0 +1,123 @@
+//! The `[load]` table: how many messages are offered, when, by whom and with what content.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use rivenhall_protocol::Limits;
+use serde::Deserialize;
+
+use super::{POSITIVE_DURATIONS, Topology, validate_range};
+use crate::checker::MIN_PAYLOAD_BYTES;
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Load {
+    /// Open-loop load. Excludes `message_count`.
+    pub phases: Vec<Phase>,
+    /// A number of messages to publish as fast as they are accepted.
+    pub message_count: Option<u64>,
+    publishers: Option<usize>,
+    /// The most bytes that one publisher has offered without an outcome.
+    pub publisher_window: ByteSize,
+    /// A Zipf exponent, like `account_skew`; 0 is uniform.
+    pub firm_skew: f64,
+    #[serde(rename = "accounts")]
+    pub account_count: u32,
+    pub account_skew: f64,
+    pub cancellation_percent: f64,
+    pub payloads: Vec<PayloadSize>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Phase {
+    /// Messages per second from all publishers together.
+    pub rate: u64,
+    #[serde(deserialize_with = "super::deserialize_duration")]
+    pub duration: Duration,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PayloadSize {
+    pub size: ByteSize,
+    #[serde(default = "get_default_weight")]
+    pub weight: u64,
+}
+
+fn get_default_weight() -> u64 {
+    1
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            phases: Vec::new(),
+            message_count: None,
+            publishers: None,
+            publisher_window: ByteSize::mib(8),
+            firm_skew: 1.0,
+            account_count: 10_000,
+            account_skew: 1.0,
+            cancellation_percent: 10.0,
+            payloads: vec![PayloadSize { size: ByteSize::kib(2), weight: 1 }],
+        }
+    }
+}
+
+impl Phase {
+    pub(crate) fn count_messages(&self) -> u64 {
+        (self.rate as f64 * self.duration.as_secs_f64()).round() as u64
+    }
+}
+
+impl Load {
+    pub(crate) fn count_messages(&self) -> u64 {
+        self.message_count.unwrap_or_else(|| self.phases.iter().map(Phase::count_messages).sum())
+    }
+
+    pub(crate) fn count_publishers(&self, topology: &Topology) -> usize {
+        self.publishers.unwrap_or(topology.node_count)
+    }
+
+    /// Each phase with its start time.
+    pub(crate) fn iter_phases(&self) -> impl Iterator<Item = (Duration, Phase)> {
+        self.phases.iter().scan(Duration::ZERO, |end, &phase| {
+            *end += phase.duration;
+            Some((*end - phase.duration, phase))
+        })
+    }
+
+    pub(super) fn validate(&self, topology: &Topology) -> Result<()> {
+        ensure!(
+            self.phases.is_empty() == self.message_count.is_some(),
+            "set exactly one of load.phases and load.message_count"
+        );
+        for (index, phase) in self.phases.iter().enumerate() {
+            let name = format!("load.phases[{index}]");
+            validate_range(&format!("{name}.rate"), phase.rate, 0..=10_000_000)?;
+            validate_range(&format!("{name}.duration"), phase.duration, POSITIVE_DURATIONS)?;
+        }
+        validate_range("the load's message count", self.count_messages(), 1..=10_u64.pow(12))?;
+        // Every firm has at least one publisher.
+        let publisher_counts = topology.firm_count()..=100_000;
+        validate_range("load.publishers", self.count_publishers(topology), publisher_counts)?;
+        validate_range("load.firm_skew", self.firm_skew, 0.0..=10.0)?;
+        validate_range("load.accounts", self.account_count, 1..=u32::MAX)?;
+        validate_range("load.account_skew", self.account_skew, 0.0..=10.0)?;
+        validate_range("load.cancellation_percent", self.cancellation_percent, 0.0..=50.0)?;
+
+        ensure!(!self.payloads.is_empty(), "load.payloads is empty; list at least one size");
+        let sizes = ByteSize(MIN_PAYLOAD_BYTES as u64)
+            ..=ByteSize(Limits::default().max_payload_bytes as u64);
+        for (index, payload) in self.payloads.iter().enumerate() {
+            let name = format!("load.payloads[{index}]");
+            validate_range(&format!("{name}.size"), payload.size, sizes.clone())?;
+            validate_range(&format!("{name}.weight"), payload.weight, 1..=1_000_000)?;
+            let windows = payload.size..=ByteSize::gib(1);
+            validate_range("load.publisher_window", self.publisher_window, windows)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! WAN emulation without kernel support: a TCP proxy between each pair of nodes.
+//!
+//! The proxy cannot read TLS, so the listening port identifies the dialer: there is one listener
+//! per ordered pair, and each node gets a committee file with its own proxy addresses.
+
+mod link;
+mod proxy;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use rand::{SeedableRng, rngs::SmallRng};
+use tokio::{net::TcpListener, sync::watch, task::JoinSet, time::Instant};
+
+pub(crate) use self::link::LinkConditions;
+use self::{
+    link::Uplink,
+    proxy::{Link, proxy_connection},
+};
+
+/// The proxies of one cluster. Dropping it closes their listeners and connections.
+pub(crate) struct Wan {
+    /// Indexed by source, then target.
+    links: Vec<Vec<Arc<Link>>>,
+    /// Indexed by dialer, then target. A node's entry for itself is its real address.
+    peer_addresses: Vec<Vec<SocketAddr>>,
+    listeners: JoinSet<anyhow::Error>,
+}
+
+impl Wan {
+    pub(crate) async fn start(
+        node_addresses: &[SocketAddr],
+        get_conditions: impl Fn(usize, usize) -> LinkConditions,
+        node_bandwidth_mbit_s: Option<f64>,
+        seed: u64,
+    ) -> Result<Self> {
+        let node_count = node_addresses.len();
+        let create_links = |source| {
+            let uplink = node_bandwidth_mbit_s
+                .map(|bandwidth| Arc::new(Uplink::new(Instant::now(), bandwidth)));
+            let create_link = |target| Link {
+                conditions: get_conditions(source, target),
+                uplink: uplink.clone(),
+                is_blocked: watch::Sender::new(false),
+            };
+            (0..node_count).map(create_link).map(Arc::new).collect()
+        };
+        let links: Vec<Vec<_>> = (0..node_count).map(create_links).collect();
+
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut peer_addresses = vec![node_addresses.to_vec(); node_count];
+        let mut listeners = JoinSet::new();
+        for dialer in 0..node_count {
+            for target in (0..node_count).filter(|&target| target != dialer) {
+                let listener =
+                    TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.with_context(|| {
+                        format!("cannot bind the proxy from node {dialer} to node {target}")
+                    })?;
+                peer_addresses[dialer][target] = listener.local_addr()?;
+                listeners.spawn(accept_connections(
+                    listener,
+                    node_addresses[target],
+                    links[dialer][target].clone(),
+                    links[target][dialer].clone(),
+                    SmallRng::from_rng(&mut rng),
+                ));
+            }
+        }
+        Ok(Self { links, peer_addresses, listeners })
+    }
+
+    /// Two listeners per pair of nodes, and the two sockets of the pair's connection.
+    pub(crate) fn count_file_descriptors(node_count: usize) -> usize {
+        2 * node_count * (node_count - 1)
+    }
+
+    /// The address at which `dialer` reaches each node.
+    pub(crate) fn get_peer_addresses(&self, dialer: usize) -> &[SocketAddr] {
+        &self.peer_addresses[dialer]
+    }
+
+    /// Replaces the current partition; no sides means none. Nodes on no side reach all nodes. With
+    /// `one_way`, only what a side sends to the sides after it is blocked.
+    pub(crate) fn set_partition(&self, sides: &[Vec<usize>], one_way: bool) {
+        let find_side = |node| sides.iter().position(|side| side.contains(&node));
+        let node_sides: Vec<_> = (0..self.links.len()).map(find_side).collect();
+        for (links, source_side) in self.links.iter().zip(&node_sides) {
+            for (link, &target_side) in links.iter().zip(&node_sides) {
+                let is_blocked = source_side.zip(target_side).is_some_and(|(source, target)| {
+                    if one_way { source < target } else { source != target }
+                });
+                link.is_blocked.send_replace(is_blocked);
+            }
+        }
+    }
+
+    /// Returns when a listener stops, which would be an unscheduled partition. Cancellation safe.
+    pub(crate) async fn wait_for_failure(&mut self) -> anyhow::Error {
+        let result = self.listeners.join_next().await.expect("a cluster has several nodes");
+        result.unwrap_or_else(anyhow::Error::new)
+    }
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    target_address: SocketAddr,
+    outbound: Arc<Link>,
+    inbound: Arc<Link>,
+    mut rng: SmallRng,
+) -> anyhow::Error {
+    let mut connections = JoinSet::new();
+    loop {
+        let dialer = match listener.accept().await {
+            Ok((dialer, _)) => dialer,
+            Err(error) => {
+                let context = format!("the proxy for {target_address} cannot accept connections");
+                return anyhow::Error::new(error).context(context);
+            }
+        };
+        // Connection errors are expected: the fault schedule kills nodes.
+        while connections.try_join_next().is_some() {}
+        connections.spawn(proxy_connection(
+            dialer,
+            target_address,
+            outbound.clone(),
+            inbound.clone(),
+            SmallRng::from_rng(&mut rng),
+        ));
+    }
+}
