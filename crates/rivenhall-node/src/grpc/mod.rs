@@ -79,9 +79,9 @@ fn create_routes(service: NodeService) -> Routes {
 }
 
 async fn report_health(reporter: HealthReporter, mut readiness: watch::Receiver<Readiness>) {
-    readiness.mark_changed();
-    while readiness.changed().await.is_ok() {
-        let is_ready = readiness.borrow_and_update().is_ready();
+    let mut is_ready = false;
+    while readiness.wait_for(|readiness| readiness.is_ready() != is_ready).await.is_ok() {
+        is_ready = !is_ready;
         set_health(&reporter, is_ready).await;
     }
 }
