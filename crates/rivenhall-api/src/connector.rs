@@ -25,6 +25,13 @@ use crate::{CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, tls, tra
 /// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long a connection may be silent before it is probed with a PING.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// With the interval, this detects a paused or unreachable node within 4 s, and still tolerates
+/// three TCP retransmissions.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The maximum of HTTP/2, so that subscriptions that the application does not read cannot block
 /// receipts on the same connection. The stream windows bound the memory.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -126,8 +133,8 @@ impl Connector {
             .initial_stream_window_size(transport::STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
-            .http2_keep_alive_interval(transport::KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(transport::KEEPALIVE_TIMEOUT)
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .keep_alive_while_idle(true)
             .connect_with_connector(connector)
             .await

@@ -21,13 +21,6 @@ pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// 16 KiB would take 6,000 frames a second.
 pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
-/// How long a connection may be silent before it is probed with a PING.
-pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-
-/// How long a client waits for the answer to a PING. With the interval, it bounds the failover
-/// from a paused or unreachable node at 7 s.
-pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// The limit on one encoded request, which no response exceeds either. With the default payload
 /// limit it is 4 MiB, the default of gRPC libraries.
 pub fn get_max_request_bytes(committee: &Committee) -> usize {

@@ -16,7 +16,7 @@ use hyper_util::service::TowerToHyperService;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
-use rivenhall_api::{KEEPALIVE_INTERVAL, MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
@@ -47,9 +47,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a rejected connection stays open, so that the client's first call learns the reason.
 const REJECTION_DURATION: Duration = Duration::from_secs(5);
 
-/// gRPC's default. It only reclaims the connections of dead clients, and tolerates a long
-/// garbage-collection pause.
-const CLIENT_PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// The node's PINGs only reclaim the connections of dead clients, which is not urgent.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// gRPC's default, which tolerates a client's long garbage-collection pause.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Detects a client that dies before its HTTP/2 preface, when no PING is sent yet.
 const TCP_KEEPALIVE_DELAY: Duration = Duration::from_secs(60);
@@ -140,7 +142,7 @@ impl ConnectionServer {
             .max_frame_size(MAX_HTTP2_FRAME_BYTES)
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(CLIENT_PING_TIMEOUT);
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT);
         let connection_permits = Semaphore::new(max_connections);
         Arc::new(Self {
             tls: tls.into(),
@@ -238,5 +240,54 @@ impl ConnectionServer {
             service_fn(move |_| future::ok::<_, Infallible>(status.clone().into_http::<Body>()));
         let connection = self.http2.serve_connection(TokioIo::new(stream), service);
         let _ = timeout(REJECTION_DURATION, connection).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rivenhall_api::proto::GetStatusRequest;
+    use rivenhall_api::tls::{load_certificate_chain, load_private_key};
+    use rivenhall_api::{CommitteeFile, Connector, NodeEndpoint};
+    use rivenhall_protocol::NodeId;
+    use tonic::Code;
+
+    use super::*;
+    use crate::NodeConfig;
+    use crate::provision::{ClusterPlan, generate_cluster};
+
+    #[tokio::test]
+    async fn connection_limit_counts_open_authenticated_connections() {
+        let (directory, node) = (tempfile::tempdir().unwrap(), NodeId(0));
+        let plan = ClusterPlan::new_local(4, 1, 7000).unwrap();
+        let layout = generate_cluster(&plan, directory.path()).unwrap();
+        let committee_file = CommitteeFile::load(layout.committee_path()).unwrap();
+        let files = NodeConfig::load(layout.node_config_path(node)).unwrap().tls;
+        let tls = create_tls_config(
+            committee_file.firms[0].parse_root_store().unwrap(),
+            load_certificate_chain(&files.certificate).unwrap(),
+            load_private_key(&files.key).unwrap(),
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = NodeEndpoint { node, address: listener.local_addr().unwrap().to_string() };
+        let tasks = TaskGroup::new(CancellationToken::new());
+        // Without routes, an admitted client gets UNIMPLEMENTED.
+        let server = ConnectionServer::new(tls.unwrap(), Routes::default(), tasks, 1);
+        tokio::spawn(server.accept_connections(listener));
+        let connector = Connector::load(layout.node_profile_path(node)).unwrap();
+        let connect_and_call = async || {
+            let mut client = connector.connect(&endpoint).await.unwrap();
+            (client.get_status(GetStatusRequest {}).await.unwrap_err(), client)
+        };
+
+        let _anonymous_socket = TcpStream::connect(&endpoint.address).await.unwrap();
+        let (status, admitted_client) = connect_and_call().await;
+        assert_eq!(status.code(), Code::Unimplemented);
+        let (status, _) = connect_and_call().await;
+        assert_eq!(status.code(), Code::ResourceExhausted);
+        assert!(status.message().contains("limit of 1 "), "{status}");
+
+        drop(admitted_client);
+        let reconnect = async { while connect_and_call().await.0.code() != Code::Unimplemented {} };
+        timeout(Duration::from_secs(120), reconnect).await.unwrap();
     }
 }

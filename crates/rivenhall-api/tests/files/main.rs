@@ -1,0 +1,5 @@
+//! The committee file and client profiles, as users write them.
+
+mod committee;
+mod fixture;
+mod profile;

@@ -1,0 +1,9 @@
+//! The client API of in-process nodes, through the generated gRPC client.
+
+mod backpressure;
+mod cluster;
+mod connection;
+mod invalid_input;
+mod publish;
+mod streams;
+mod subscribe;

@@ -1,0 +1,171 @@
+//! Minimal Publish and Subscribe clients, written from the comments in the schema.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use futures::Stream;
+use rivenhall_api::proto::publish_response::Result as PublishResult;
+use rivenhall_api::proto::{
+    DeliveredMessage, MessageId, Publication, PublishRequest, PublishResponse, Receipt, Refusal,
+    RefusalReason, Requirement, SubscribeRequest, SubscribeResponse,
+};
+use rivenhall_api::{GrpcClient, encode_cursor};
+use rivenhall_protocol::Cursor;
+use tonic::{Status, Streaming};
+
+use crate::cluster::{assert_contains, run_with_timeout};
+
+/// Each payload is the message's number in decimal.
+pub(crate) fn create_request(producer: &str, numbers: RangeInclusive<u64>) -> PublishRequest {
+    let create_message = |number: u64| Publication {
+        subject: "settlement.order".into(),
+        requires: Vec::new(),
+        payload: number.to_string().into(),
+    };
+    PublishRequest {
+        producer: producer.into(),
+        first_producer_sequence: *numbers.start(),
+        messages: numbers.map(create_message).collect(),
+        dependency_timeout_ms: 600_000,
+        ..Default::default()
+    }
+}
+
+pub(crate) fn create_id(sender: u32, sequence: u64) -> MessageId {
+    MessageId { sender, sequence }
+}
+
+pub(crate) fn create_requirement(
+    firm: &str,
+    producer: &str,
+    producer_sequence: u64,
+) -> Requirement {
+    Requirement { firm: firm.into(), producer: producer.into(), producer_sequence }
+}
+
+/// Sends `requests` on one stream, and reads it to its end.
+pub(crate) async fn publish_all(
+    client: &GrpcClient,
+    requests: impl IntoIterator<Item = PublishRequest>,
+) -> PublishCall {
+    let mut call = PublishCall::open(client, futures::stream::iter(Vec::from_iter(requests))).await;
+    call.read_to_end().await.unwrap();
+    call
+}
+
+pub(crate) struct PublishCall {
+    responses: Streaming<PublishResponse>,
+    pub(crate) receipts: Vec<Receipt>,
+    pub(crate) refusal: Option<Refusal>,
+}
+
+impl PublishCall {
+    pub(crate) async fn open(
+        client: &GrpcClient,
+        requests: impl Stream<Item = PublishRequest> + Send + 'static,
+    ) -> Self {
+        let responses =
+            run_with_timeout(client.clone().publish(requests)).await.unwrap().into_inner();
+        Self { responses, receipts: Vec::new(), refusal: None }
+    }
+
+    /// Returns false at the end of the stream.
+    pub(crate) async fn read_response(&mut self) -> Result<bool, Status> {
+        let Some(response) = run_with_timeout(self.responses.message()).await? else {
+            return Ok(false);
+        };
+        match response.result.unwrap() {
+            PublishResult::Certified(batch) => self.receipts.extend(batch.receipts),
+            PublishResult::Refused(refusal) => assert_eq!(self.refusal.replace(refusal), None),
+        }
+        Ok(true)
+    }
+
+    pub(crate) async fn read_to_end(&mut self) -> Result<(), Status> {
+        while self.read_response().await? {}
+        Ok(())
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_receipts(&self, expected_numbers: impl IntoIterator<Item = u64>) {
+        let numbers = self.receipts.iter().map(|receipt| receipt.producer_sequence);
+        assert_eq!(Vec::from_iter(numbers), Vec::from_iter(expected_numbers), "{:?}", self.refusal);
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_certified(&self, expected_numbers: RangeInclusive<u64>) {
+        assert_eq!(self.refusal, None);
+        self.assert_receipts(expected_numbers);
+    }
+
+    /// `numbers` are the first refused number and the next expected one.
+    #[track_caller]
+    pub(crate) fn assert_refused(&self, reason: RefusalReason, numbers: (u64, u64), text: &str) {
+        let refusal =
+            self.refusal.as_ref().unwrap_or_else(|| panic!("expected the refusal {text:?}"));
+        assert_contains(&refusal.description, text);
+        assert_eq!(refusal.reason(), reason);
+        assert_eq!((refusal.first_producer_sequence, refusal.next_producer_sequence), numbers);
+        let is_temporary = matches!(reason, RefusalReason::Overloaded | RefusalReason::NoQuorum);
+        assert_eq!(refusal.retry_delay_ms.is_some(), is_temporary);
+    }
+}
+
+pub(crate) struct SubscribeCall {
+    responses: Streaming<SubscribeResponse>,
+    /// Each cursor step that has arrived, with its message unless it only advances the cursor.
+    steps: VecDeque<(MessageId, Option<DeliveredMessage>)>,
+    cursor: Cursor,
+}
+
+impl SubscribeCall {
+    pub(crate) async fn open(
+        client: &GrpcClient,
+        cursor: &[MessageId],
+        patterns: &[&str],
+    ) -> Result<Self, Status> {
+        let subject_patterns = patterns.iter().map(|&pattern| pattern.into()).collect();
+        let request = SubscribeRequest { cursor: cursor.to_vec(), subject_patterns };
+        let responses = client.clone().subscribe(request).await?.into_inner();
+        Ok(Self {
+            responses,
+            steps: VecDeque::new(),
+            cursor: rivenhall_api::decode_cursor(cursor).unwrap(),
+        })
+    }
+
+    /// The cursor after the last message that was returned.
+    pub(crate) fn get_cursor(&self) -> Vec<MessageId> {
+        encode_cursor(&self.cursor)
+    }
+
+    pub(crate) async fn read_response(&mut self) -> Result<SubscribeResponse, Status> {
+        let response = run_with_timeout(self.responses.message()).await?.expect("the stream ended");
+        for batch in response.batches.clone() {
+            for message in batch.messages {
+                self.steps.push_back((create_id(batch.sender, message.sequence), Some(message)));
+            }
+            self.steps.push_back((create_id(batch.sender, batch.last_sequence), None));
+        }
+        Ok(response)
+    }
+
+    /// Returns the messages that are shown until the cursor covers `ids`.
+    pub(crate) async fn read_until(&mut self, ids: &[MessageId]) -> Vec<DeliveredMessage> {
+        let target: Cursor = ids.iter().map(|&id| id.try_into().unwrap()).collect();
+        let mut messages = Vec::new();
+        while !self.cursor.includes(&target) {
+            let Some((id, message)) = self.steps.pop_front() else {
+                self.read_response().await.unwrap();
+                continue;
+            };
+            self.cursor.advance(id.try_into().unwrap());
+            messages.extend(message);
+        }
+        messages
+    }
+}
+
+pub(crate) fn list_numbers(messages: &[DeliveredMessage]) -> Vec<u64> {
+    messages.iter().map(|message| message.producer_sequence).collect()
+}
