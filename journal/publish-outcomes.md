@@ -31,6 +31,9 @@ The first design missed one case, which a review of the node's side found. A res
 earlier process sent, and an overloaded node refuses them without comparing. The refusal's next number shows that they are
 in use, so it raises `unknown_below` too.
 
+A test found a wrong reason: a timeout quoted the stream's last refusal even if that was for a later message, so a stalled
+order was blamed on its cancellation's missing requirement. Only a refusal of the first unresolved message is quoted.
+
 ## After a failure
 
 | Option | Verdict |

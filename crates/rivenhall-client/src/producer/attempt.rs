@@ -167,7 +167,6 @@ impl Attempt<'_> {
                     let description = format!("{}: {}", self.endpoint, refusal.description);
                     return Err(Error::Unavailable(description));
                 }
-                self.progress.record_refusal(node, &refusal);
                 *stream_refusal = Some(refusal);
             }
             // A newer node may send kinds of response that this client does not know.

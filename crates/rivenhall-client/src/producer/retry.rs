@@ -26,11 +26,11 @@ pub(super) struct Progress {
     /// A refusal explains a timeout better than the connection errors that follow it.
     last_refusal: Option<FailureReason>,
     /// The nodes that would give the same answer again, although another node might not.
-    exhausted_nodes: BTreeMap<NodeId, FinalFailure>,
+    exhausted_nodes: BTreeMap<NodeId, AttemptFailure>,
 }
 
-#[derive(Clone)]
-struct FinalFailure {
+/// What the window fails with if the producer gives up.
+struct AttemptFailure {
     reason: FailureReason,
     next_free_sequence: Option<u64>,
 }
@@ -49,7 +49,8 @@ impl RetryLoop {
 
     pub(super) async fn run(mut self) {
         while self.wait_for_messages().await {
-            if let Err(FinalFailure { reason, next_free_sequence }) = self.send_until_idle().await {
+            if let Err(AttemptFailure { reason, next_free_sequence }) = self.send_until_idle().await
+            {
                 self.shared.window.lock().fail_all(reason, next_free_sequence);
             }
         }
@@ -68,7 +69,7 @@ impl RetryLoop {
         }
     }
 
-    async fn send_until_idle(&mut self) -> Result<(), FinalFailure> {
+    async fn send_until_idle(&mut self) -> Result<(), AttemptFailure> {
         let Self { shared, selector, previous_node } = self;
         let options = &shared.options;
         let mut progress = Progress::new();
@@ -80,7 +81,7 @@ impl RetryLoop {
                 Err(error) if error.is_temporary() => {
                     return Err(progress.into_timeout(options, error.into()));
                 }
-                Err(error) => return Err(FinalFailure::new(error)),
+                Err(error) => return Err(AttemptFailure::new(error)),
             };
             let (endpoint, node_count) = (selector.endpoint(), selector.node_count());
             let node = endpoint.node;
@@ -99,17 +100,19 @@ impl RetryLoop {
             let (failure, policy) = match attempt.run(stream).await {
                 AttemptEnd::Idle => return Ok(()),
                 AttemptEnd::Refused(refusal) => {
-                    (FinalFailure::from_refusal(node, &refusal), shared.select_policy(&refusal))
+                    let failure = AttemptFailure::from_refusal(node, &refusal);
+                    progress.last_refusal = Some(failure.reason.clone());
+                    (failure, shared.select_policy(&refusal))
                 }
                 AttemptEnd::Stalled(duration) => {
                     progress.stall_count += 1;
                     let error = Error::new_unresponsive(endpoint, duration);
-                    (FinalFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
+                    (AttemptFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
                 }
                 AttemptEnd::Failed(error) if error.is_temporary() => {
-                    (FinalFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
+                    (AttemptFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
                 }
-                AttemptEnd::Failed(error) => (FinalFailure::new(error), RetryPolicy::OncePerNode),
+                AttemptEnd::Failed(error) => (AttemptFailure::new(error), RetryPolicy::OncePerNode),
             };
             tracing::debug!(reason = %failure.reason, "a publish attempt ended");
             last_reason = Some(failure.reason.clone());
@@ -183,17 +186,13 @@ impl Progress {
         compute_deadline(self.time, options.timeout)
     }
 
-    pub(super) fn record_refusal(&mut self, node: NodeId, refusal: &proto::Refusal) {
-        self.last_refusal = Some(FinalFailure::from_refusal(node, refusal).reason);
-    }
-
-    fn into_timeout(self, options: &ProducerOptions, last_reason: FailureReason) -> FinalFailure {
+    fn into_timeout(self, options: &ProducerOptions, last_reason: FailureReason) -> AttemptFailure {
         let cause = Arc::new(self.last_refusal.unwrap_or(last_reason));
-        FinalFailure::new(FailureReason::Timeout { timeout: options.timeout, cause })
+        AttemptFailure::new(FailureReason::Timeout { timeout: options.timeout, cause })
     }
 }
 
-impl FinalFailure {
+impl AttemptFailure {
     fn new(reason: impl Into<FailureReason>) -> Self {
         Self { reason: reason.into(), next_free_sequence: None }
     }

@@ -1,0 +1,75 @@
+//! The client against scripted gRPC servers, and against real in-process nodes.
+
+mod certificates;
+mod cluster;
+mod failover;
+mod outcomes;
+mod publishing;
+mod retries;
+mod scripted;
+mod subscriptions;
+
+use std::time::Duration;
+
+use rivenhall_client::{
+    Failure, MessageId, Outcome, PendingOutcome, Producer, ProducerOptions, Publication, Receipt,
+};
+
+/// Only a failing test waits this long.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+async fn await_with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("timed out")
+}
+
+/// A named producer whose timeouts cannot expire on a busy machine.
+fn create_options(first_sequence: u64) -> ProducerOptions {
+    ProducerOptions {
+        timeout: Duration::MAX,
+        failover_timeout: Duration::MAX,
+        ..ProducerOptions::new_named("payments".parse().unwrap(), first_sequence)
+    }
+}
+
+fn create_order(number: u64) -> Publication {
+    Publication::new("settlement.order", format!("order {number}"))
+}
+
+fn parse_id(text: &str) -> MessageId {
+    text.parse().unwrap()
+}
+
+async fn publish_orders<const N: usize>(
+    producer: &Producer,
+    numbers: [u64; N],
+) -> [PendingOutcome; N] {
+    let mut outcomes = Vec::new();
+    for number in numbers {
+        outcomes.push(producer.publish(create_order(number)).await);
+    }
+    outcomes.try_into().unwrap()
+}
+
+async fn expect_receipt(pending: PendingOutcome) -> Receipt {
+    await_with_timeout(pending).await.into_result().unwrap().receipt
+}
+
+async fn expect_refused(pending: PendingOutcome, expected_code: &str) -> Failure {
+    match await_with_timeout(pending).await {
+        Outcome::Refused(failure) if failure.reason.code() == expected_code => failure,
+        outcome => panic!("expected a refusal with {expected_code}, got {outcome:?}"),
+    }
+}
+
+async fn expect_unknown(pending: PendingOutcome, expected_code: &str) -> Failure {
+    match await_with_timeout(pending).await {
+        Outcome::Unknown(failure) if failure.reason.code() == expected_code => failure,
+        outcome => panic!("expected an unknown outcome with {expected_code}, got {outcome:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_contains(value: impl ToString, expected: &str) {
+    let text = value.to_string();
+    assert!(text.contains(expected), "{text:?} does not contain {expected:?}");
+}

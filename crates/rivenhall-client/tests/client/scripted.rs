@@ -1,0 +1,240 @@
+//! A gRPC server with a node's address and TLS identity, whose responses the test chooses.
+
+use std::ops::RangeInclusive;
+
+use rivenhall_api::proto::broadcast_service_server::{BroadcastService, BroadcastServiceServer};
+use rivenhall_api::proto::{self, RefusalReason, publish_response};
+use rivenhall_client::Client;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Identity, Server, ServerTlsConfig};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::await_with_timeout;
+use crate::cluster::Cluster;
+
+const CHANNEL_CAPACITY: usize = 64;
+
+/// A client of a firm with two scripted nodes.
+pub(crate) struct ScriptedFirm {
+    pub(crate) client: Client,
+    pub(crate) nodes: [ScriptedNode; 2],
+    _cluster: Cluster,
+}
+
+impl ScriptedFirm {
+    pub(crate) async fn start() -> Self {
+        Self::start_in(Cluster::generate()).await
+    }
+
+    pub(crate) async fn start_in(cluster: Cluster) -> Self {
+        let nodes = [0, 1].map(|node| ScriptedNode::start(&cluster, node));
+        Self { client: cluster.connect_to_firm().await, nodes, _cluster: cluster }
+    }
+}
+
+pub(crate) struct ScriptedNode {
+    publish_calls: mpsc::Receiver<PublishCall>,
+    subscribe_calls: mpsc::Receiver<SubscribeCall>,
+    /// One thread, so that blocking it pauses the server and dropping it closes every socket.
+    runtime: Option<Runtime>,
+    pause_guard: Option<std::sync::mpsc::SyncSender<()>>,
+}
+
+impl ScriptedNode {
+    fn start(cluster: &Cluster, node: u16) -> Self {
+        let config = cluster.load_config(node);
+        let [certificate, key] =
+            [config.tls.certificate, config.tls.key].map(|path| std::fs::read(path).unwrap());
+        let tls = ServerTlsConfig::new().identity(Identity::from_pem(certificate, key));
+        let (publish_sender, publish_calls) = mpsc::channel(CHANNEL_CAPACITY);
+        let (subscribe_sender, subscribe_calls) = mpsc::channel(CHANNEL_CAPACITY);
+        let service =
+            BroadcastServiceServer::new(Service { node, publish_sender, subscribe_sender });
+
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = {
+            let _context = runtime.enter();
+            TcpIncoming::bind(config.listen.grpc).unwrap().with_nodelay(Some(true))
+        };
+        let server = Server::builder().tls_config(tls).unwrap();
+        runtime.spawn(server.serve_with_incoming(service, listener));
+        Self { publish_calls, subscribe_calls, runtime: Some(runtime), pause_guard: None }
+    }
+
+    /// Waits for a Publish stream that carries `numbers`. Streams without a request are skipped.
+    pub(crate) async fn accept_publish(&mut self, numbers: RangeInclusive<u64>) -> PublishCall {
+        loop {
+            let mut call = await_with_timeout(self.publish_calls.recv()).await.unwrap();
+            if call.try_read_messages(numbers.clone()).await.is_some() {
+                return call;
+            }
+        }
+    }
+
+    pub(crate) async fn accept_subscribe(&mut self) -> SubscribeCall {
+        await_with_timeout(self.subscribe_calls.recv()).await.unwrap()
+    }
+
+    /// Leaves all sockets open and stops serving them, like SIGSTOP.
+    pub(crate) async fn pause(&mut self) {
+        let (pause_guard, resumed) = std::sync::mpsc::sync_channel(0);
+        let (paused_sender, paused) = oneshot::channel();
+        self.pause_guard = Some(pause_guard);
+        self.runtime.as_ref().unwrap().spawn(async move {
+            paused_sender.send(()).unwrap();
+            resumed.recv()
+        });
+        paused.await.unwrap();
+    }
+
+    pub(crate) async fn stop(&mut self) {
+        let runtime = self.runtime.take();
+        tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
+    }
+}
+
+impl Drop for ScriptedNode {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Dropping it ends the stream, which leaves every message without a response unknown.
+pub(crate) struct PublishCall {
+    node: u16,
+    /// Those read so far.
+    pub(crate) requests: Vec<proto::PublishRequest>,
+    stream: Streaming<proto::PublishRequest>,
+    responses: mpsc::Sender<Result<proto::PublishResponse, Status>>,
+}
+
+impl PublishCall {
+    /// Asserts that the next requests carry exactly `numbers`.
+    pub(crate) async fn read_messages(&mut self, numbers: RangeInclusive<u64>) {
+        self.try_read_messages(numbers).await.expect("the client ended the stream");
+    }
+
+    async fn try_read_messages(&mut self, numbers: RangeInclusive<u64>) -> Option<()> {
+        let mut next_number = *numbers.start();
+        while next_number <= *numbers.end() {
+            let request = await_with_timeout(self.stream.message()).await.ok()??;
+            assert_eq!(request.first_producer_sequence, next_number);
+            next_number += request.messages.len() as u64;
+            self.requests.push(request);
+        }
+        assert_eq!(next_number, numbers.end() + 1, "the client sent more than {numbers:?}");
+        Some(())
+    }
+
+    /// Certifies each request as it arrives, until the client ends the stream. Returns their count.
+    pub(crate) async fn certify_all_requests(mut self) -> u64 {
+        let mut request_count = 0;
+        while let Ok(Some(request)) = self.stream.message().await {
+            let first_number = request.first_producer_sequence;
+            drop(self.responses.reserve().await);
+            self.send_receipts(first_number..=first_number + request.messages.len() as u64 - 1);
+            request_count += 1;
+        }
+        request_count
+    }
+
+    /// Sends receipts whose message sequence equals their producer sequence.
+    pub(crate) fn send_receipts(&self, numbers: RangeInclusive<u64>) {
+        let create_receipt = |number| proto::Receipt {
+            id: Some(proto::MessageId { sender: self.node.into(), sequence: number }),
+            producer_sequence: number,
+            fingerprint: vec![0; 32].into(),
+            ..Default::default()
+        };
+        self.send_receipt_batch(numbers.map(create_receipt).collect());
+    }
+
+    pub(crate) fn send_receipt_batch(&self, receipts: Vec<proto::Receipt>) {
+        self.send_result(publish_response::Result::Certified(proto::ReceiptBatch { receipts }));
+    }
+
+    pub(crate) fn send_refusal(&self, reason: RefusalReason, first_number: u64, next_number: u64) {
+        let is_temporary = matches!(reason, RefusalReason::Overloaded | RefusalReason::NoQuorum);
+        self.send_result(publish_response::Result::Refused(proto::Refusal {
+            reason: reason.into(),
+            description: format!("scripted {reason:?}"),
+            first_producer_sequence: first_number,
+            next_producer_sequence: next_number,
+            retry_delay_ms: is_temporary.then_some(10),
+        }));
+    }
+
+    fn send_result(&self, result: publish_response::Result) {
+        self.responses.try_send(Ok(proto::PublishResponse { result: Some(result) })).unwrap();
+    }
+
+    /// Waits until the client has processed the responses and left the stream.
+    pub(crate) async fn wait_until_closed(self) {
+        await_with_timeout(self.responses.closed()).await;
+    }
+}
+
+pub(crate) struct SubscribeCall {
+    pub(crate) request: proto::SubscribeRequest,
+    responses: mpsc::Sender<Result<proto::SubscribeResponse, Status>>,
+}
+
+impl SubscribeCall {
+    pub(crate) fn send_response(&self, response: proto::SubscribeResponse) {
+        self.responses.try_send(Ok(response)).unwrap();
+    }
+}
+
+struct Service {
+    node: u16,
+    publish_sender: mpsc::Sender<PublishCall>,
+    subscribe_sender: mpsc::Sender<SubscribeCall>,
+}
+
+#[tonic::async_trait]
+impl BroadcastService for Service {
+    type PublishStream = ReceiverStream<Result<proto::PublishResponse, Status>>;
+    type SubscribeStream = ReceiverStream<Result<proto::SubscribeResponse, Status>>;
+
+    async fn publish(
+        &self,
+        request: Request<Streaming<proto::PublishRequest>>,
+    ) -> Result<Response<Self::PublishStream>, Status> {
+        let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let stream = request.into_inner();
+        let call = PublishCall { node: self.node, requests: Vec::new(), stream, responses };
+        self.publish_sender.send(call).await.map_err(|_| Status::unavailable("stopped"))?;
+        Ok(Response::new(receiver.into()))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<proto::SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
+        let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let call = SubscribeCall { request: request.into_inner(), responses };
+        self.subscribe_sender.send(call).await.map_err(|_| Status::unavailable("stopped"))?;
+        Ok(Response::new(receiver.into()))
+    }
+
+    async fn get_status(
+        &self,
+        _: Request<proto::GetStatusRequest>,
+    ) -> Result<Response<proto::GetStatusResponse>, Status> {
+        Ok(Response::new(proto::GetStatusResponse { node: self.node.into(), ..Default::default() }))
+    }
+
+    async fn get_certificate(
+        &self,
+        _: Request<proto::GetCertificateRequest>,
+    ) -> Result<Response<proto::GetCertificateResponse>, Status> {
+        let certificate = "not a certificate".into();
+        Ok(Response::new(proto::GetCertificateResponse { certificate, ..Default::default() }))
+    }
+}

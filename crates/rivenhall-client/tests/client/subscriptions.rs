@@ -1,0 +1,134 @@
+//! A subscriber's cursor and failover, against scripted nodes.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use rivenhall_api::{decode_cursor, proto};
+use rivenhall_client::{Cursor, Error, NodeId, SubscribeOptions, Subscriber};
+
+use crate::cluster::Cluster;
+use crate::scripted::ScriptedFirm;
+use crate::*;
+
+pub(crate) fn create_response(
+    sender: u32,
+    sequences: &[u64],
+    last_sequence: u64,
+) -> proto::SubscribeResponse {
+    let create_message = |&sequence| proto::DeliveredMessage {
+        sequence,
+        fingerprint: vec![0; 32].into(),
+        ..Default::default()
+    };
+    let messages = sequences.iter().map(create_message).collect();
+    let batch = proto::DeliveredBatch { sender, firm: "firm-1".into(), messages, last_sequence };
+    proto::SubscribeResponse { batches: vec![batch], waiting_for: None, has_quorum: true }
+}
+
+fn parse_cursor(text: &str) -> Cursor {
+    text.split_whitespace().map(parse_id).collect()
+}
+
+async fn read_id(subscriber: &mut Subscriber) -> String {
+    await_with_timeout(subscriber.read_message()).await.unwrap().id().to_string()
+}
+
+#[tokio::test]
+async fn cursor_covers_only_returned_and_hidden_messages() {
+    let mut firm = ScriptedFirm::start().await;
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    assert!(subscriber.read_message().now_or_never().is_none());
+    assert!(subscriber.read_batch().now_or_never().is_none());
+    call.send_response(create_response(3, &[], 7));
+    call.send_response(create_response(2, &[1, 3, 4], 9));
+
+    assert_eq!(read_id(&mut subscriber).await, "2:1");
+    assert_eq!(*subscriber.cursor(), parse_cursor("2:1 3:7"));
+    let batch = subscriber.read_batch().await.unwrap();
+    assert_eq!(batch.iter().map(|message| message.id().sequence.0).collect::<Vec<_>>(), [3, 4]);
+    assert_eq!(*subscriber.cursor(), parse_cursor("2:9 3:7"));
+}
+
+#[tokio::test]
+async fn failover_continues_after_the_messages_that_are_not_yet_read() {
+    let mut firm = ScriptedFirm::start().await;
+    let subjects = vec!["settlement.>".parse().unwrap()];
+    let mut subscriber =
+        firm.client.subscribe(SubscribeOptions { subjects, ..Default::default() }).unwrap();
+    firm.nodes[0].accept_subscribe().await.send_response(create_response(2, &[1, 2], 3));
+
+    let call = firm.nodes[1].accept_subscribe().await;
+    assert_eq!(decode_cursor(&call.request.cursor).unwrap(), parse_cursor("2:3"));
+    assert_eq!(call.request.subject_patterns, ["settlement.>"]);
+    call.send_response(create_response(2, &[4], 4));
+    for expected_id in ["2:1", "2:2", "2:4"] {
+        assert_eq!(read_id(&mut subscriber).await, expected_id);
+    }
+    assert_eq!((subscriber.node_id(), subscriber.failover_count()), (Some(NodeId(1)), 1));
+}
+
+#[tokio::test]
+async fn node_without_a_quorum_or_behind_the_cursor_is_left() {
+    for (has_quorum, waiting_for) in [(false, None), (true, Some(parse_id("2:1").into()))] {
+        let mut firm = ScriptedFirm::start().await;
+        let options = SubscribeOptions {
+            cursor: parse_cursor("2:1"),
+            failover_timeout: Duration::from_millis(50),
+            ..Default::default()
+        };
+        let mut subscriber = firm.client.subscribe(options).unwrap();
+        let degraded_call = firm.nodes[0].accept_subscribe().await;
+        degraded_call.send_response(proto::SubscribeResponse {
+            batches: vec![],
+            waiting_for,
+            has_quorum,
+        });
+        let call = firm.nodes[1].accept_subscribe().await;
+        // A cursor that no node has confirmed must not block the client's publishes.
+        assert_eq!(
+            firm.client.get_observed_cursor().covers(parse_id("2:1")),
+            waiting_for.is_none()
+        );
+        call.send_response(create_response(2, &[2], 2));
+        assert_eq!(read_id(&mut subscriber).await, "2:2");
+    }
+}
+
+#[tokio::test]
+async fn keepalive_detects_a_paused_node() {
+    let mut firm = ScriptedFirm::start().await;
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let paused_call = firm.nodes[0].accept_subscribe().await;
+    paused_call.send_response(create_response(2, &[1], 1));
+    assert_eq!(read_id(&mut subscriber).await, "2:1");
+    firm.nodes[0].pause().await;
+    firm.nodes[1].accept_subscribe().await.send_response(create_response(2, &[2], 2));
+    assert_eq!(read_id(&mut subscriber).await, "2:2");
+}
+
+#[tokio::test]
+async fn repeated_message_is_an_error() {
+    let mut firm = ScriptedFirm::start().await;
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    call.send_response(create_response(2, &[1], 1));
+    call.send_response(create_response(2, &[1, 2], 2));
+    assert_eq!(read_id(&mut subscriber).await, "2:1");
+    let error = await_with_timeout(subscriber.read_message()).await.unwrap_err();
+    assert_contains(error, "the cursor already covers it");
+    assert_eq!(*subscriber.cursor(), parse_cursor("2:1"));
+}
+
+#[tokio::test]
+async fn subscriber_gives_up_without_any_node() {
+    let cluster = Cluster::generate();
+    let options = SubscribeOptions { timeout: Duration::from_millis(100), ..Default::default() };
+    let mut subscriber = cluster.connect_to_firm().await.subscribe(options).unwrap();
+    for _ in 0..2 {
+        let error = await_with_timeout(subscriber.read_batch()).await.unwrap_err();
+        assert!(matches!(error, Error::Unavailable(_)), "{error:?}");
+        assert_contains(&error, "cannot connect to node 0");
+        assert_contains(&error, "cannot connect to node 1");
+    }
+}
