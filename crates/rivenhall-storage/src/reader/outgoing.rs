@@ -52,18 +52,13 @@ impl StoreReader {
         Ok(Some(PeerMessage::Certificate(Arc::new(certificate))))
     }
 
-    /// At most one window, which is all that the peer can accept (B2) and keeps a certificate
-    /// within its header limit.
     fn list_delivered_range(
         &self,
         response: &FetchResponse,
     ) -> impl Iterator<Item = Result<Arc<Delivery>>> {
         let request = response.request;
-        (request.first.0..=response.last_delivered.0)
-            .take(self.store.committee.limits().window_batches)
-            .map_while(move |height| {
-                self.find_delivery(request.chain, |chain| chain.height >= Height(height))
-                    .transpose()
-            })
+        (request.first.0..=response.last_delivered.0).map_while(move |height| {
+            self.find_delivery(request.chain, |chain| chain.height >= Height(height)).transpose()
+        })
     }
 }

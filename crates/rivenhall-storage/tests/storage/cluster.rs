@@ -1,0 +1,200 @@
+//! Four replicas with in-memory stores, connected by a network without delay.
+
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rivenhall_protocol::{
+    Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica, Sequence,
+    SessionId, Settings, SigningKey, SubmissionBuilder,
+};
+use rivenhall_storage::{MemoryFileSystem, StoreOptions, StoreReader, StoreWriter};
+
+use crate::fixture::{Group, SMALL_OPTIONS, format_node, open_node};
+
+pub(crate) const SUBJECT: &str = "settlement.order";
+
+/// Nodes 0 to 2 belong to one firm, so that a message can have three copies.
+pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+    let members = (["bank", "bank", "bank", "broker"].into_iter().zip(0..)).map(|(firm, node)| {
+        Member { firm: firm.into(), public_key: create_key(NodeId(node)).public_key() }
+    });
+    let limits = Limits { window_batches: 16, ..Limits::default() };
+    Arc::new(Committee::new(members.collect(), limits).unwrap())
+});
+
+pub(crate) fn create_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed([node.0 as u8 + 1; 32])
+}
+
+pub(crate) fn create_payload(number: u64) -> Vec<u8> {
+    format!("instruction {number:0100}").into_bytes()
+}
+
+pub(crate) struct Node {
+    replica: Replica,
+    writer: StoreWriter,
+    pub(crate) reader: StoreReader,
+    pub(crate) file_system: MemoryFileSystem,
+    pub(crate) groups: Vec<Group>,
+}
+
+pub(crate) struct Cluster {
+    pub(crate) nodes: Vec<Node>,
+    /// Covers every published message.
+    pub(crate) published: Cursor,
+    isolated: Option<NodeId>,
+    now: Duration,
+    session_count: u64,
+}
+
+impl Cluster {
+    pub(crate) fn new(options: StoreOptions) -> Self {
+        let nodes = COMMITTEE.node_ids().map(|id| {
+            let file_system = format_node(id);
+            let (state, writer, reader) = open_node(&file_system, id, options).unwrap();
+            let mut replica = Replica::new(state, create_key(id), Settings::default());
+            list_peers(id).for_each(|peer| replica.handle_connected(peer));
+            Node { replica, writer, reader, file_system, groups: Vec::new() }
+        });
+        Self {
+            nodes: nodes.collect(),
+            published: Cursor::default(),
+            isolated: None,
+            now: Duration::ZERO,
+            session_count: 0,
+        }
+    }
+
+    /// A cluster in which each node has published `round_count` batches of three messages.
+    pub(crate) fn with_traffic(options: StoreOptions, round_count: u64) -> Self {
+        let mut cluster = Self::new(options);
+        for round in 0..round_count {
+            for node in COMMITTEE.node_ids() {
+                cluster.publish(
+                    node,
+                    &format!("producer-{node}"),
+                    3 * round + 1..=3 * round + 3,
+                    create_payload,
+                );
+            }
+            cluster.run_until_delivered();
+        }
+        cluster
+    }
+
+    pub(crate) fn publish(
+        &mut self,
+        node: NodeId,
+        producer: &str,
+        numbers: RangeInclusive<u64>,
+        create_payload: impl Fn(u64) -> Vec<u8>,
+    ) {
+        let (producer, timeout) = (producer.parse().unwrap(), Duration::from_secs(60));
+        let mut builder = SubmissionBuilder::new(
+            &COMMITTEE,
+            node,
+            producer,
+            *numbers.start(),
+            Cursor::default(),
+            timeout,
+        )
+        .unwrap();
+        for number in numbers {
+            builder.push(SUBJECT, Vec::new(), &create_payload(number)).unwrap();
+            let sequence = Sequence(self.published.get(node).0 + 1);
+            self.published.advance(MessageId { sender: node, sequence });
+        }
+        self.session_count += 1;
+        let replica = &mut self.nodes[node.index()].replica;
+        replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
+    }
+
+    pub(crate) fn isolate_node(&mut self, node: NodeId) {
+        self.isolated = Some(node);
+        self.notify_links(node, Replica::handle_disconnected);
+    }
+
+    pub(crate) fn reconnect_node(&mut self) {
+        let node = self.isolated.take().unwrap();
+        self.notify_links(node, Replica::handle_connected);
+    }
+
+    fn notify_links(&mut self, node: NodeId, notify: fn(&mut Replica, NodeId)) {
+        for peer in list_peers(node) {
+            notify(&mut self.nodes[node.index()].replica, peer);
+            notify(&mut self.nodes[peer.index()].replica, node);
+        }
+    }
+
+    /// Opens a node's store again, with empty caches. The cluster must not run afterwards.
+    pub(crate) fn reopen_reader(&self, node: NodeId) -> StoreReader {
+        open_node(&self.nodes[node.index()].file_system, node, SMALL_OPTIONS).unwrap().2
+    }
+
+    pub(crate) fn run_until_delivered(&mut self) {
+        let deadline = self.now + Duration::from_secs(60);
+        while COMMITTEE.node_ids().any(|id| {
+            Some(id) != self.isolated
+                && self.nodes[id.index()].reader.get_delivered_cursor() != self.published
+        }) {
+            assert!(
+                self.now < deadline,
+                "{:?} is not delivered after 60 simulated seconds",
+                self.published
+            );
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.now += Duration::from_millis(20);
+        let mut frames = Vec::new();
+        for (sender, node) in COMMITTEE.node_ids().zip(&mut self.nodes) {
+            node.replica.advance(self.now);
+            node.commit_records();
+            while let Some(output) = node.replica.poll_output() {
+                let (receivers, outgoing) = match output {
+                    Output::Send(peer, outgoing) => (vec![peer], outgoing),
+                    Output::Broadcast(outgoing) => (list_peers(sender).collect(), outgoing),
+                    Output::Session(..) => continue,
+                };
+                for message in node.reader.load_outgoing(outgoing).unwrap() {
+                    let frame = message.encode().to_frame();
+                    frames.extend(
+                        receivers.iter().map(|&receiver| (sender, receiver, frame.clone())),
+                    );
+                }
+            }
+        }
+        // Each receiver hears its peers in another order, so the nodes' delivery orders differ.
+        frames.sort_by_key(|(sender, receiver, _)| sender.0 ^ receiver.0);
+        for (sender, receiver, frame) in frames {
+            if self.isolated.is_none_or(|node| node != sender && node != receiver) {
+                let message = PeerMessage::decode(frame, &COMMITTEE).unwrap();
+                let replica = &mut self.nodes[receiver.index()].replica;
+                replica.handle_message(self.now, sender, message);
+                replica.advance(self.now);
+            }
+        }
+    }
+}
+
+impl Node {
+    fn commit_records(&mut self) {
+        let group: Group = std::iter::from_fn(|| self.replica.poll_record()).collect();
+        let Some(&(last_index, _)) = group.last() else { return };
+        self.writer.commit(group.clone()).unwrap();
+        if self.writer.is_checkpoint_due() {
+            self.writer
+                .write_checkpoint(last_index, &self.replica.durable_state().encode())
+                .unwrap();
+        }
+        self.groups.push(group);
+        self.replica.handle_durable(last_index);
+    }
+}
+
+fn list_peers(node: NodeId) -> impl Iterator<Item = NodeId> {
+    COMMITTEE.node_ids().filter(move |&peer| peer != node)
+}

@@ -1,0 +1,221 @@
+//! S1: damage to synced data is reported and never truncated; derived files are rebuilt.
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{
+    BatchBuilder, Cursor, HeaderFields, Height, LogIndex, Message, NodeId, Record,
+};
+use rivenhall_storage::{Damage, FileSystem, MemoryFileSystem, StorageError, StoreOptions};
+
+use crate::cluster::{COMMITTEE, Cluster, SUBJECT, create_key};
+use crate::fixture::{
+    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES,
+    SMALL_OPTIONS, format_node, get_record_bytes, list_files, open_node, read_file,
+    read_visible_ids, store_history, write_file,
+};
+
+/// Asserts that opening fails without changing a segment, and returns the error.
+fn get_open_error(file_system: &MemoryFileSystem) -> StorageError {
+    let read_segments = || {
+        Vec::from_iter(
+            list_files(file_system, ".log").iter().map(|name| read_file(file_system, name)),
+        )
+    };
+    let segments = read_segments();
+    let error =
+        HistoryStore::open(file_system.clone(), SMALL_OPTIONS).err().expect("open succeeded");
+    assert!(segments == read_segments(), "a segment changed before the error: {error}");
+    error
+}
+
+fn assert_damage(error: StorageError, expected: Damage) {
+    assert!(
+        matches!(error, StorageError::Damaged { damage, .. } if damage == expected),
+        "expected {expected:?}: {error}"
+    );
+}
+
+fn assert_history_is_complete(file_system: &MemoryFileSystem) {
+    HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap().assert_complete();
+}
+
+/// The index and the offset of the first batch of `HISTORY`, with the record.
+fn find_first_batch() -> (LogIndex, u64, &'static Record) {
+    let mut offset = SEGMENT_HEADER_BYTES;
+    for (index, record) in HISTORY.iter().flatten() {
+        if matches!(record, Record::Batch(_)) {
+            return (*index, offset, record);
+        }
+        offset += get_record_bytes(record);
+    }
+    panic!("HISTORY has no batch");
+}
+
+#[test]
+fn bit_flip_in_any_byte_of_an_old_record_is_not_a_torn_tail() {
+    let (index, start, record) = find_first_batch();
+    let payload_start = start + RECORD_HEADER_BYTES + record.encode().metadata.len() as u64;
+    // The record is in the active segment, then in a sealed one.
+    for options in [StoreOptions::default(), SMALL_OPTIONS] {
+        let file_system = store_history(options, None);
+        for offset in (0..SEGMENT_HEADER_BYTES).chain(start..start + get_record_bytes(record)) {
+            let expected = match offset {
+                ..SEGMENT_HEADER_BYTES => Damage::FileHeader,
+                _ if offset < start + RECORD_HEADER_BYTES => Damage::RecordHeader(index),
+                _ if offset < payload_start => Damage::Metadata(index),
+                _ => Damage::Payload(index),
+            };
+            file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
+            assert_damage(get_open_error(&file_system), expected);
+            file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
+        }
+        assert_history_is_complete(&file_system);
+    }
+}
+
+#[test]
+fn checkpoint_proves_that_the_last_commit_was_synced() {
+    let file_system = store_history(StoreOptions::default(), Some(usize::MAX));
+    let (index, record) = HISTORY.iter().flatten().last().unwrap();
+    let start = read_file(&file_system, FIRST_SEGMENT).len() as u64 - get_record_bytes(record);
+    file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
+    assert_damage(get_open_error(&file_system), Damage::RecordHeader(*index));
+    file_system.open_file(FIRST_SEGMENT).unwrap().truncate(start).unwrap();
+    assert_damage(get_open_error(&file_system), Damage::UnexpectedEnd(*index));
+}
+
+#[test]
+fn damaged_payload_before_the_checkpoint_is_neither_served_nor_skipped() {
+    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
+    let (index, start, record) = find_first_batch();
+    file_system.flip_bit(FIRST_SEGMENT, 8 * (start + get_record_bytes(record)) - 1).unwrap();
+    let store = HistoryStore::open(file_system, SMALL_OPTIONS).unwrap();
+    let mut subscription = store.reader.subscribe(Cursor::default()).unwrap().unwrap();
+    for _ in 0..2 {
+        assert_damage(read_visible_ids(&mut subscription).unwrap_err(), Damage::Payload(index));
+        assert_eq!(subscription.cursor().get(NODE).0, 0);
+    }
+}
+
+#[test]
+fn sealed_segment_cut_between_records_is_reported() {
+    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
+    let size_bytes = SEGMENT_HEADER_BYTES + get_record_bytes(&HISTORY[0][0].1);
+    file_system.open_file(FIRST_SEGMENT).unwrap().truncate(size_bytes).unwrap();
+    assert_damage(get_open_error(&file_system), Damage::UnexpectedEnd(LogIndex(2)));
+}
+
+#[test]
+fn any_missing_segment_is_named() {
+    for checkpoint_after in [None, Some(usize::MAX)] {
+        let file_system = store_history(SMALL_OPTIONS, checkpoint_after);
+        let names = list_files(&file_system, ".log");
+        assert!(names.len() > 2);
+        for name in names {
+            file_system.rename_file(&name, "backup").unwrap();
+            let error = get_open_error(&file_system);
+            assert!(
+                matches!(&error, StorageError::MissingSegment { path } if path.ends_with(&name)),
+                "{name}: {error}"
+            );
+            file_system.rename_file("backup", &name).unwrap();
+        }
+        assert_history_is_complete(&file_system);
+    }
+}
+
+#[test]
+fn each_metadata_file_can_be_damaged_removed_or_foreign() {
+    let file_system = store_history(SMALL_OPTIONS, Some(HISTORY.len() / 2));
+    let foreign = Cluster::with_traffic(SMALL_OPTIONS, 3).nodes.swap_remove(1).file_system;
+    for name in list_files(&file_system, "").iter().filter(|name| !name.ends_with(".log")) {
+        let content = read_file(&file_system, name);
+        let check_repair = || {
+            assert_history_is_complete(&file_system);
+            if name == "checkpoint" {
+                write_file(&file_system, name, &content);
+            }
+            assert_eq!(read_file(&file_system, name), content, "{name} is not rebuilt");
+        };
+        // The magic, the version, the checksum, the length, and both ends of the body.
+        for offset in [0, 8, 12, 16, 23, 24, content.len() as u64 - 1] {
+            file_system.flip_bit(name, 8 * offset + 1).unwrap();
+            check_repair();
+        }
+        write_file(&file_system, name, &content[..content.len() / 2]);
+        check_repair();
+        file_system.remove_file(name).unwrap();
+        check_repair();
+        if name == "checkpoint" || *name == FIRST_SEGMENT.replace("log", "index") {
+            write_file(&file_system, name, &read_file(&foreign, name));
+            check_repair();
+        }
+    }
+}
+
+#[test]
+fn segments_alone_are_enough() {
+    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
+    for name in list_files(&file_system, "").iter().filter(|name| !name.ends_with(".log")) {
+        file_system.remove_file(name).unwrap();
+    }
+    assert_history_is_complete(&file_system);
+}
+
+/// Stores records of equal size, each of which proves that its predecessor is synced.
+fn store_small_records(node: NodeId, options: StoreOptions, record_count: u64) -> MemoryFileSystem {
+    let file_system = format_node(node);
+    let (_, mut writer, _) = open_node(&file_system, node, options).unwrap();
+    for index in 1..=record_count {
+        writer.commit(vec![(LogIndex(index), Record::ProducerExpiry(1))]).unwrap();
+    }
+    file_system
+}
+
+fn create_batch_record(payload: &[u8]) -> Record {
+    let message = Message {
+        producer: "backup",
+        producer_sequence: 1,
+        subject: SUBJECT,
+        requires: Vec::new().into(),
+        payload,
+    };
+    let mut builder = BatchBuilder::default();
+    builder.push(COMMITTEE.firm_name(NODE), &message);
+    let fields = HeaderFields::new_child(&COMMITTEE, NODE, None, vec![Height(0); COMMITTEE.size()]);
+    Record::Batch(Arc::new(
+        builder.sign(fields, &COMMITTEE, &create_key(NODE)).verify(&COMMITTEE).unwrap(),
+    ))
+}
+
+#[test]
+fn records_inside_a_torn_payload_prove_nothing() {
+    // The payload is another store's log at the same offsets, so only the salt differs.
+    const PAYLOAD_BYTES: usize = 1000;
+    let imitation =
+        read_file(&store_small_records(NodeId(1), StoreOptions::default(), 100), FIRST_SEGMENT);
+    let end = (SEGMENT_HEADER_BYTES + get_record_bytes(&create_batch_record(&[0; PAYLOAD_BYTES])))
+        as usize;
+    let payload = &imitation[end - PAYLOAD_BYTES..end];
+
+    let file_system = format_node(NODE);
+    let (_, mut writer, _) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
+    writer.commit(vec![(LogIndex(1), create_batch_record(payload))]).unwrap();
+    assert!(read_file(&file_system, FIRST_SEGMENT).ends_with(payload));
+    file_system.flip_bit(FIRST_SEGMENT, 8 * SEGMENT_HEADER_BYTES).unwrap();
+    let (state, ..) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
+    assert_eq!(state.last_index(), LogIndex(0));
+}
+
+#[test]
+fn stale_records_of_a_reused_file_are_not_read() {
+    let file_system = store_small_records(NODE, SMALL_OPTIONS, 110);
+    let last_segment = list_files(&file_system, ".log").pop().unwrap();
+    let (stale, current) =
+        (read_file(&file_system, FIRST_SEGMENT), read_file(&file_system, &last_segment));
+    assert!(stale.len() > current.len());
+    write_file(&file_system, &last_segment, &[&current[..], &stale[current.len()..]].concat());
+    let (state, ..) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
+    assert_eq!(state.last_index(), LogIndex(110));
+    assert_eq!(read_file(&file_system, &last_segment), current);
+}

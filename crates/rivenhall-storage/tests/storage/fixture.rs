@@ -1,0 +1,185 @@
+//! One node's recorded history, and functions that write it to a store and check the result.
+
+use std::io::IoSlice;
+use std::sync::{Arc, LazyLock};
+
+use rivenhall_protocol::{Cursor, DurableState, LogIndex, MessageId, NodeId, Record, Sequence};
+use rivenhall_storage::{
+    FileSystem, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter,
+    Subscription, format_store, open_store,
+};
+
+use crate::cluster::{COMMITTEE, Cluster};
+
+/// The records of one commit.
+pub(crate) type Group = Vec<(LogIndex, Record)>;
+
+pub(crate) const NODE: NodeId = NodeId(0);
+pub(crate) const FIRST_SEGMENT: &str = "00000000000000000001.log";
+pub(crate) const SEGMENT_HEADER_BYTES: u64 = 90;
+pub(crate) const RECORD_HEADER_BYTES: u64 = 40;
+
+/// Limits that a short test reaches many times. Each cache holds one entry.
+pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
+    segment_bytes: 4 << 10,
+    checkpoint_interval_bytes: 6 << 10,
+    batch_cache_bytes: 0,
+    index_cache_bytes: 0,
+};
+
+/// What the replica of `NODE` committed during a short run.
+pub(crate) static HISTORY: LazyLock<Vec<Group>> = LazyLock::new(|| {
+    Cluster::with_traffic(StoreOptions::default(), 6).nodes.swap_remove(NODE.index()).groups
+});
+
+pub(crate) fn format_node(node: NodeId) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::new();
+    format_store(Arc::new(file_system.clone()), &COMMITTEE, node, [node.0 as u8; 32]).unwrap();
+    file_system
+}
+
+pub(crate) fn open_node(
+    file_system: &MemoryFileSystem,
+    node: NodeId,
+    options: StoreOptions,
+) -> Result<(DurableState, StoreWriter, StoreReader), StorageError> {
+    open_store(Arc::new(file_system.clone()), COMMITTEE.clone(), node, options)
+}
+
+/// An open store of `NODE` that holds a prefix of `HISTORY`.
+pub(crate) struct HistoryStore {
+    /// Reflects the recovered records and the successful commits.
+    pub(crate) state: DurableState,
+    pub(crate) writer: StoreWriter,
+    pub(crate) reader: StoreReader,
+}
+
+impl HistoryStore {
+    pub(crate) fn open(
+        file_system: impl FileSystem + 'static,
+        options: StoreOptions,
+    ) -> Result<Self, StorageError> {
+        let (state, writer, reader) =
+            open_store(Arc::new(file_system), COMMITTEE.clone(), NODE, options)?;
+        Ok(Self { state, writer, reader })
+    }
+
+    /// The remainder of the first group that is not completely committed.
+    pub(crate) fn get_next_group(&self) -> Option<Group> {
+        let last_index = self.state.last_index();
+        let group = HISTORY.iter().find(|group| group.last().unwrap().0 > last_index)?;
+        Some(group.iter().filter(|(index, _)| *index > last_index).cloned().collect())
+    }
+
+    /// Commits up to `group_count` more groups.
+    pub(crate) fn commit_groups(&mut self, group_count: usize) -> Result<(), StorageError> {
+        for _ in 0..group_count {
+            let Some(group) = self.get_next_group() else { break };
+            self.writer.commit(group.clone())?;
+            group.iter().for_each(|(_, record)| self.state.apply(record));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_checkpoint(&mut self) -> Result<(), StorageError> {
+        self.writer.write_checkpoint(self.state.last_index(), &self.state.encode())
+    }
+
+    /// Asserts that the state and the reader reflect exactly a prefix of `HISTORY`.
+    pub(crate) fn assert_prefix(&self) {
+        let records = || HISTORY.iter().flatten().take(self.state.last_index().0 as usize);
+        let mut expected = DurableState::new(COMMITTEE.clone(), NODE);
+        records().for_each(|(_, record)| expected.apply(record));
+        assert_eq!(self.state.encode(), expected.encode());
+        assert_eq!(
+            read_from_cursor(&self.reader, Cursor::default()),
+            list_delivered_ids(records())
+        );
+    }
+
+    pub(crate) fn assert_complete(&self) {
+        assert!(self.get_next_group().is_none(), "the log ends at {}", self.state.last_index());
+        self.assert_prefix();
+    }
+}
+
+/// Stores all of `HISTORY`, with a checkpoint after `checkpoint_after` groups.
+pub(crate) fn store_history(
+    options: StoreOptions,
+    checkpoint_after: Option<usize>,
+) -> MemoryFileSystem {
+    let file_system = format_node(NODE);
+    let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
+    if let Some(group_count) = checkpoint_after {
+        store.commit_groups(group_count).unwrap();
+        store.write_checkpoint().unwrap();
+    }
+    store.commit_groups(usize::MAX).unwrap();
+    file_system
+}
+
+pub(crate) fn list_delivered_ids<'a>(
+    records: impl Iterator<Item = &'a (LogIndex, Record)>,
+) -> Vec<MessageId> {
+    let mut ids = Vec::new();
+    for (_, record) in records {
+        if let Record::Delivery(delivery) = record {
+            let sequences = (delivery.first_sequence.0..).take(delivery.message_count as usize);
+            ids.extend(sequences.map(|sequence| create_id(delivery.chain.0, sequence)));
+        }
+    }
+    ids
+}
+
+pub(crate) fn create_id(sender: u16, sequence: u64) -> MessageId {
+    MessageId { sender: NodeId(sender), sequence: Sequence(sequence) }
+}
+
+pub(crate) fn read_from_cursor(reader: &StoreReader, cursor: Cursor) -> Vec<MessageId> {
+    read_visible_ids(&mut reader.subscribe(cursor).unwrap().unwrap()).unwrap()
+}
+
+/// Reads until `subscription` is current.
+pub(crate) fn read_visible_ids(
+    subscription: &mut Subscription,
+) -> Result<Vec<MessageId>, StorageError> {
+    let mut ids = Vec::new();
+    loop {
+        let batches = subscription.read_next(1000)?;
+        if batches.is_empty() {
+            return Ok(ids);
+        }
+        for delivered in batches {
+            let header = delivered.batch.header();
+            let indexes =
+                (0..header.message_count as usize).filter(|&index| delivered.is_visible(index));
+            ids.extend(
+                indexes.map(|index| {
+                    create_id(header.sender.0, header.first_sequence.0 + index as u64)
+                }),
+            );
+        }
+    }
+}
+
+pub(crate) fn get_record_bytes(record: &Record) -> u64 {
+    RECORD_HEADER_BYTES + record.encode().size_bytes() as u64
+}
+
+pub(crate) fn list_files(file_system: &MemoryFileSystem, suffix: &str) -> Vec<String> {
+    file_system.list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+pub(crate) fn read_file(file_system: &MemoryFileSystem, name: &str) -> Vec<u8> {
+    let file = file_system.open_file(name).unwrap();
+    let mut content = vec![0; file.get_size_bytes().unwrap() as usize];
+    file.read_exact_at(&mut content, 0).unwrap();
+    content
+}
+
+pub(crate) fn write_file(file_system: &MemoryFileSystem, name: &str, content: &[u8]) {
+    let file = file_system.create_file(name).unwrap();
+    file.write_all_at(&mut [IoSlice::new(content)], 0).unwrap();
+    file.sync_data().unwrap();
+    file_system.sync_directory().unwrap();
+}

@@ -1,0 +1,11 @@
+//! Tests of the store through its public API, on records that real replicas produce.
+
+mod cluster;
+mod damage;
+mod directory;
+mod fixture;
+mod lookups;
+mod memory_file_system;
+mod power_loss;
+mod subscriptions;
+mod writer;

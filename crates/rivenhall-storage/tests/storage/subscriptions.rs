@@ -1,0 +1,113 @@
+//! Subscriptions: order, cursors, duplicates (D3) and concurrency with the writer.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use rivenhall_protocol::{Cursor, NodeId};
+use rivenhall_storage::StoreOptions;
+
+use crate::cluster::{COMMITTEE, Cluster, create_payload};
+use crate::fixture::{
+    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
+    read_from_cursor, read_visible_ids,
+};
+
+#[test]
+fn cursor_after_any_message_resumes_on_any_node_in_local_order() {
+    let cluster = Cluster::with_traffic(SMALL_OPTIONS, 4);
+    let source_order = read_from_cursor(&cluster.nodes[0].reader, Cursor::default());
+    assert_eq!(source_order.len(), 48);
+    for node in COMMITTEE.node_ids() {
+        let reader = cluster.reopen_reader(node);
+        let mut expected = list_delivered_ids(cluster.nodes[node.index()].groups.iter().flatten());
+        let mut cursor = Cursor::default();
+        for &id in &source_order {
+            cursor.advance(id);
+            expected.retain(|&other| other != id);
+            assert_eq!(read_from_cursor(&reader, cursor.clone()), expected);
+        }
+    }
+}
+
+#[test]
+fn cursor_ahead_of_the_node_is_served_once_delivered() {
+    let mut cluster = Cluster::new(SMALL_OPTIONS);
+    cluster.publish(NODE, "orders", 1..=2, create_payload);
+    let (reader, cursor) = (cluster.nodes[3].reader.clone(), Cursor::from_iter([create_id(0, 1)]));
+    assert!(reader.subscribe(cursor.clone()).unwrap().is_none());
+    cluster.run_until_delivered();
+    assert_eq!(read_from_cursor(&reader, cursor), [create_id(0, 2)]);
+    assert!(reader.subscribe(Cursor::from_iter([create_id(9, 1)])).unwrap().is_none());
+}
+
+#[test]
+fn each_instruction_is_shown_once_whichever_copies_the_cursor_covers() {
+    let mut cluster = Cluster::new(SMALL_OPTIONS);
+    for numbers in [1..=3, 4..=5] {
+        for node in 0..3 {
+            cluster.publish(NodeId(node), "orders", numbers.clone(), create_payload);
+        }
+        cluster.run_until_delivered();
+    }
+    // On all three chains, a message's sequence equals its producer sequence.
+    for reader in [cluster.nodes[1].reader.clone(), cluster.reopen_reader(NodeId(3))] {
+        for combination in 0..6 * 6 * 6 {
+            let covered = [combination % 6, combination / 6 % 6, combination / 36];
+            let cursor =
+                (0..).zip(covered).map(|(sender, sequence)| create_id(sender, sequence)).collect();
+            let mut subscription = reader.subscribe(cursor).unwrap().unwrap();
+            let ids = read_visible_ids(&mut subscription).unwrap();
+            let expected = Vec::from_iter(covered.into_iter().max().unwrap() + 1..=5);
+            assert_eq!(
+                Vec::from_iter(ids.iter().map(|id| id.sequence.0)),
+                expected,
+                "covered {covered:?}"
+            );
+            assert_eq!(*subscription.cursor(), cluster.published);
+        }
+    }
+}
+
+#[test]
+fn different_contents_under_one_number_are_both_shown() {
+    let mut cluster = Cluster::new(SMALL_OPTIONS);
+    cluster.publish(NodeId(0), "orders", 1..=3, create_payload);
+    cluster.publish(NodeId(1), "orders", 1..=3, |number| create_payload(number | 1));
+    cluster.run_until_delivered();
+    let ids = BTreeSet::from_iter(read_from_cursor(&cluster.nodes[3].reader, Cursor::default()));
+    assert_eq!(ids.len(), 4);
+    assert!(ids.contains(&create_id(0, 2)) && ids.contains(&create_id(1, 2)));
+}
+
+#[test]
+fn recent_batches_are_served_without_disk_reads_up_to_the_byte_limit() {
+    let cluster = Cluster::with_traffic(StoreOptions::default(), 70);
+    let node = &cluster.nodes[2];
+    // Only the identity and the segment header were read, when the store was opened.
+    let read_bytes = node.file_system.get_read_bytes();
+    assert!(read_bytes < 512, "serving peers read {read_bytes} bytes");
+    let mut subscription = node.reader.subscribe(Cursor::default()).unwrap().unwrap();
+    let first = subscription.read_next(0).unwrap();
+    assert_eq!(first.len(), 1);
+    assert_eq!(subscription.read_next(first[0].batch.body().len() + 1).unwrap().len(), 2);
+    assert_eq!(subscription.read_next(usize::MAX).unwrap().len(), 4 * 70 - 3);
+    assert_eq!(node.file_system.get_read_bytes(), read_bytes);
+}
+
+#[test]
+fn concurrent_subscription_misses_nothing_while_segments_are_sealed() {
+    let expected = list_delivered_ids(HISTORY.iter().flatten());
+    for _ in 0..20 {
+        let mut store = HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
+        let mut subscription = store.reader.subscribe(Cursor::default()).unwrap().unwrap();
+        let writer = thread::spawn(move || store.commit_groups(usize::MAX).unwrap());
+        let mut ids = Vec::new();
+        while !writer.is_finished() {
+            ids.extend(read_visible_ids(&mut subscription).unwrap());
+            thread::yield_now();
+        }
+        writer.join().unwrap();
+        ids.extend(read_visible_ids(&mut subscription).unwrap());
+        assert_eq!(ids, expected);
+    }
+}

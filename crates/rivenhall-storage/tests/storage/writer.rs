@@ -1,0 +1,118 @@
+//! Group commit, write failures and checkpoints.
+
+use std::io::ErrorKind;
+
+use rivenhall_protocol::{LogIndex, Record};
+use rivenhall_storage::{StorageError, StoreOptions};
+
+use crate::fixture::{
+    HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, format_node, list_files,
+    read_file, store_history, write_file,
+};
+
+#[test]
+fn each_commit_syncs_once() {
+    let file_system = format_node(NODE);
+    let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
+    let initial_count = file_system.get_sync_count();
+    store.commit_groups(usize::MAX).unwrap();
+    store.writer.commit(Vec::new()).unwrap();
+    assert_eq!(file_system.get_sync_count() - initial_count, HISTORY.len() as u64);
+}
+
+#[test]
+fn failed_write_or_sync_is_invisible_and_disables_the_writer() {
+    let has_delivery =
+        |group: &Vec<_>| group.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
+    for (operation_count, expected) in [(0, "write"), (1, "sync")] {
+        let file_system = format_node(NODE);
+        let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
+        store.commit_groups(HISTORY.iter().position(has_delivery).unwrap()).unwrap();
+        file_system.fail_after_operations(operation_count);
+        assert!(
+            matches!(store.commit_groups(1), Err(StorageError::Io { operation, .. }) if operation == expected)
+        );
+        file_system.clear_faults();
+        assert!(matches!(store.commit_groups(1), Err(StorageError::WriterFailed)));
+        assert!(matches!(store.write_checkpoint(), Err(StorageError::WriterFailed)));
+        store.assert_prefix();
+    }
+}
+
+#[test]
+fn store_continues_after_a_full_disk_gets_space() {
+    let file_system = format_node(NODE);
+    file_system.set_capacity_bytes(10_000);
+    let result =
+        HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap().commit_groups(usize::MAX);
+    assert!(
+        matches!(result, Err(StorageError::Io { error, .. }) if error.kind() == ErrorKind::StorageFull)
+    );
+    file_system.clear_faults();
+    let mut store = HistoryStore::open(file_system, SMALL_OPTIONS).unwrap();
+    store.commit_groups(usize::MAX).unwrap();
+    store.assert_complete();
+}
+
+#[test]
+fn writer_refuses_a_gap_and_a_checkpoint_ahead_of_the_log() {
+    let create_writer = || HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap().writer;
+    let result = create_writer().commit(vec![(LogIndex(2), Record::ProducerExpiry(1))]);
+    assert!(matches!(result, Err(StorageError::InvalidRecord { index: LogIndex(2), .. })));
+    let result = create_writer().write_checkpoint(LogIndex(1), &[]);
+    assert!(matches!(result, Err(StorageError::InvalidRecord { index: LogIndex(1), .. })));
+}
+
+#[test]
+fn checkpoints_are_due_by_log_bytes_and_less_often_when_large() {
+    for (state_bytes, expected_bytes) in
+        [(10, SMALL_OPTIONS.checkpoint_interval_bytes), (1976, 16_000)]
+    {
+        let mut store = HistoryStore::open(
+            format_node(NODE),
+            StoreOptions { segment_bytes: u64::MAX, ..SMALL_OPTIONS },
+        )
+        .unwrap();
+        store.writer.write_checkpoint(LogIndex(0), &vec![0; state_bytes]).unwrap();
+        let initial_bytes = store.reader.get_size_bytes();
+        for index in 1..500 {
+            store.writer.commit(vec![(LogIndex(index), Record::ProducerExpiry(1))]).unwrap();
+            let log_bytes = store.reader.get_size_bytes() - initial_bytes;
+            assert_eq!(store.writer.is_checkpoint_due(), log_bytes >= expected_bytes);
+        }
+        assert!(store.writer.is_checkpoint_due());
+    }
+}
+
+#[test]
+fn replayed_records_count_toward_the_next_checkpoint() {
+    for (checkpoint_after, expected) in [(None, true), (Some(usize::MAX), false)] {
+        let store =
+            HistoryStore::open(store_history(SMALL_OPTIONS, checkpoint_after), SMALL_OPTIONS)
+                .unwrap();
+        assert_eq!(store.writer.is_checkpoint_due(), expected);
+    }
+}
+
+#[test]
+fn restart_reads_no_record_of_a_checkpointed_sealed_segment() {
+    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
+    for name in list_files(&file_system, ".log").split_last().unwrap().1 {
+        let mut content = read_file(&file_system, name);
+        content[SEGMENT_HEADER_BYTES as usize..].fill(0);
+        write_file(&file_system, name, &content);
+    }
+    assert!(HistoryStore::open(file_system, SMALL_OPTIONS).unwrap().get_next_group().is_none());
+}
+
+#[test]
+fn size_counts_every_file() {
+    let file_system = format_node(NODE);
+    for group_count in [HISTORY.len() / 2, usize::MAX] {
+        let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+        assert_eq!(store.reader.get_size_bytes(), file_system.get_used_bytes());
+        store.commit_groups(group_count).unwrap();
+        store.write_checkpoint().unwrap();
+        assert_eq!(store.reader.get_size_bytes(), file_system.get_used_bytes());
+    }
+}
