@@ -47,8 +47,13 @@ impl StoreReader {
         let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
         let mut certificate = self.load_proof(last)?;
         certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
-        let certificate = (certificate.verify(&self.store.committee))
-            .map_err(|fault| StorageError::from_record(last.proof, fault))?;
+        let certificate = match certificate.verify(&self.store.committee) {
+            Ok(certificate) => certificate,
+            // A proof from a peer may already have the maximum number of headers. The proof of the
+            // first delivery always fits, and a response may cover any prefix of the range.
+            Err(_) => (self.load_proof(&deliveries[0])?.verify(&self.store.committee))
+                .map_err(|fault| StorageError::from_record(deliveries[0].proof, fault))?,
+        };
         Ok(Some(PeerMessage::Certificate(Arc::new(certificate))))
     }
 

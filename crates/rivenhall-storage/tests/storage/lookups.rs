@@ -1,15 +1,16 @@
 //! Certificates, responses to peers, and receipts for repeated publishes.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Comparison, Cursor, Digest, Fetch, FetchKind, FetchResponse, Height, Message, NodeId, Outgoing,
-    PeerMessage, Record,
+    Comparison, Cursor, Delivery, Digest, Fetch, FetchKind, FetchResponse, Height, LogIndex,
+    Message, NodeId, Outgoing, PeerMessage, Record, VerifiedCertificate,
 };
 use rivenhall_storage::{StoreOptions, StoreReader};
 
 use crate::cluster::{COMMITTEE, Cluster, SUBJECT, create_payload};
-use crate::fixture::{NODE, SMALL_OPTIONS, create_id, open_node, read_from_cursor};
+use crate::fixture::{NODE, SMALL_OPTIONS, create_id, format_node, open_node, read_from_cursor};
 
 const PRODUCER: &str = "producer-0";
 
@@ -89,16 +90,18 @@ fn batch_response_has_delivered_then_undelivered_batches_up_to_the_limit() {
     }
 }
 
+fn load_certificate(reader: &StoreReader, first: u64, last: u64) -> Arc<VerifiedCertificate> {
+    let messages = load_response(reader, create_response(FetchKind::Certificate, first, last));
+    let [PeerMessage::Certificate(certificate)] = &messages[..] else { panic!("{messages:?}") };
+    certificate.clone()
+}
+
 #[test]
 fn certificate_response_covers_exactly_any_delivered_range() {
     let reader = Cluster::with_traffic(SMALL_OPTIONS, 4).reopen_reader(NodeId(2));
     for last in 1..=4 {
         for first in 1..=last {
-            let messages =
-                load_response(&reader, create_response(FetchKind::Certificate, first, last));
-            let [PeerMessage::Certificate(certificate)] = &messages[..] else {
-                panic!("{messages:?}")
-            };
+            let certificate = load_certificate(&reader, first, last);
             assert_eq!(certificate.headers[0].height, Height(first));
             assert_eq!(certificate.certified_height(), Height(last));
         }
@@ -106,6 +109,32 @@ fn certificate_response_covers_exactly_any_delivered_range() {
     for kind in [FetchKind::Batches, FetchKind::Certificate] {
         assert!(load_response(&reader, create_response(kind, u64::MAX, 4)).is_empty());
     }
+}
+
+#[test]
+fn certificate_response_is_shortened_to_the_header_limit() {
+    let max_header_count = 4 * COMMITTEE.limits().window_batches as u64;
+    let cluster = Cluster::with_traffic(StoreOptions::default(), max_header_count + 1);
+    let source = &cluster.nodes[0];
+    // The same log, except that a certificate of the maximum size proves the second batch.
+    let mut records = source.groups.concat();
+    let (index, delivery) = (records.iter())
+        .find_map(|(index, record)| match record {
+            Record::Delivery(delivery @ Delivery { chain: NODE, height: Height(2), .. }) => {
+                Some((*index, delivery.clone()))
+            }
+            _ => None,
+        })
+        .unwrap();
+    records.retain(|(other, _)| *other < index);
+    records.push((
+        index,
+        Record::Certificate(load_certificate(&source.reader, 2, max_header_count + 1)),
+    ));
+    records.push((LogIndex(index.0 + 1), Record::Delivery(Delivery { proof: index, ..delivery })));
+    let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, SMALL_OPTIONS).unwrap();
+    writer.commit(records).unwrap();
+    assert_eq!(load_certificate(&reader, 1, 2).certified_height(), Height(1));
 }
 
 fn compute_fingerprint(producer_sequence: u64, payload: &[u8]) -> Digest {

@@ -62,6 +62,27 @@ fn power_loss_at_each_file_operation_keeps_committed_records() {
     }
 }
 
+#[test]
+fn kill_at_each_file_operation_then_one_commit_then_power_loss_keeps_that_commit() {
+    for operation_count in 0.. {
+        let file_system = format_node(NODE);
+        if run_until_failure(&file_system, &mut LogIndex(0), operation_count) {
+            return;
+        }
+        // With these options the commit seals nothing, so only recovery syncs the directory.
+        let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
+        store.commit_groups(1).unwrap();
+        file_system.lose_power(|change| {
+            assert!(
+                matches!(change, UnsyncedChange::Block { .. }),
+                "recovery left {change:?} unsynced"
+            );
+            false
+        });
+        run_store(&file_system, &mut store.state.last_index()).unwrap();
+    }
+}
+
 /// Short runs make many failures hit the repair of the previous one.
 #[test]
 fn random_kills_and_power_losses_keep_committed_and_recovered_records() {
