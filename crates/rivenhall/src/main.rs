@@ -1,3 +1,63 @@
-//! Byzantine reliable causal broadcast: the node and its command line.
+//! The `rivenhall` binary: argument parsing, the runtime, logging and the exit status.
 
-fn main() {}
+mod arguments;
+mod commands;
+mod exit_status;
+mod input;
+mod local_cluster;
+mod output;
+mod signals;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
+
+use crate::commands::Command;
+
+/// A node is sized for 4 cores. More workers would only add wake-ups and memory, above all when
+/// many nodes share a machine.
+const MAX_WORKER_THREADS: usize = 4;
+
+/// Byzantine reliable causal broadcast between the firms of a consortium
+#[derive(Parser)]
+#[command(version, after_help = exit_status::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    init_logging(command.get_default_log_level());
+    match run_command(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit_status::report_error(&error),
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_WORKER_THREADS))
+        .enable_all()
+        .build()
+        .context("cannot start the Tokio runtime")?;
+    let result = runtime.block_on(command.run());
+    // Dropping the runtime would wait for a thread that is blocked on standard input.
+    runtime.shutdown_background();
+    result
+}
+
+fn init_logging(default_level: LevelFilter) {
+    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed write would panic once standard error is closed.
+        .log_internal_errors(false)
+        .init();
+}

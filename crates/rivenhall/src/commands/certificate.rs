@@ -1,0 +1,97 @@
+//! `rivenhall certificate`: fetches the proof for one message, and verifies one offline.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use clap::Subcommand;
+use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_protocol::{Committee, MessageCertificate, MessageId};
+
+use crate::arguments::ProfileArgument;
+use crate::input::{Framing, PayloadReader};
+use crate::output::{format_table, print_line};
+
+/// Fetch or verify the proof that a quorum certified a message
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Print a message's certificate as JSON
+    ///
+    /// The certificate holds the payload's digest, not the payload, and discloses no other message.
+    Get {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// The message ID from a receipt or a subscription, such as 0:17
+        id: MessageId,
+    },
+    /// Verify a certificate offline; the exit status is 0 only if it is valid
+    Verify {
+        /// The committee file, from a source that you trust
+        #[arg(long, value_name = "FILE")]
+        committee: PathBuf,
+        /// Also verify that this file is the certified payload, byte for byte
+        #[arg(long, value_name = "FILE")]
+        payload: Option<PathBuf>,
+        /// The output of `rivenhall certificate get`
+        certificate_file: PathBuf,
+    },
+}
+
+pub(super) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Get { profile, id } => {
+            let certificate = profile.connect_client().await?.get_certificate(id).await?;
+            print_line(serde_json::to_string_pretty(&certificate)?)
+        }
+        Command::Verify { committee, payload, certificate_file } => {
+            let (_, committee) = CommitteeFile::load_with_committee(committee)?;
+            verify_certificate(&committee, &certificate_file, payload.as_deref())
+        }
+    }
+}
+
+fn verify_certificate(
+    committee: &Committee,
+    path: &Path,
+    payload_path: Option<&Path>,
+) -> Result<()> {
+    let certificate: MessageCertificate =
+        serde_json::from_str(&read_text(path)?).with_context(|| {
+            format!("{} is not a certificate from `rivenhall certificate get`", path.display())
+        })?;
+    certificate.verify(committee).with_context(|| format!("{} is invalid", path.display()))?;
+    let payload_result = match payload_path {
+        Some(payload_path) => {
+            // Flattened to text, because an oversized payload is no refused publish here.
+            verify_payload_file(committee, &certificate, payload_path)
+                .map_err(|error| anyhow!("--payload {}: {error}", payload_path.display()))?;
+            "matches"
+        }
+        None => "not checked; pass --payload FILE",
+    };
+    let requires: Vec<_> = certificate.requires.iter().map(ToString::to_string).collect();
+    let fields = format_table([
+        format!("Firm:\t{}", certificate.firm),
+        format!("Producer:\t{}", certificate.producer),
+        format!("Producer sequence:\t{}", certificate.producer_sequence),
+        format!("Subject:\t{}", certificate.subject),
+        format!("Requires:\t{}", if requires.is_empty() { "-".into() } else { requires.join(" ") }),
+        format!("Fingerprint:\t{}", certificate.fingerprint),
+        format!("Committee:\t{}", certificate.committee_digest),
+        format!("Payload:\t{payload_result}"),
+    ]);
+    let (id, quorum, size) = (certificate.id, committee.quorum(), committee.size());
+    print_line(format_args!("valid: {quorum} of {size} nodes certified message {id}\n{fields}"))
+}
+
+fn verify_payload_file(
+    committee: &Committee,
+    certificate: &MessageCertificate,
+    path: &Path,
+) -> Result<()> {
+    let (file, limits) = (BufReader::new(File::open(path)?), committee.limits());
+    let payload =
+        PayloadReader::new(file, Framing::Whole, limits.max_payload_bytes).read_payload()?;
+    Ok(certificate.verify_payload(&payload.unwrap_or_default())?)
+}

@@ -1,0 +1,60 @@
+//! The subcommands. Each module owns its arguments and its output.
+
+mod certificate;
+mod committee;
+mod demo;
+mod dev;
+mod node;
+mod publish;
+mod status;
+mod subscribe;
+
+use anyhow::Result;
+use clap::Subcommand;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::exit_status::mark_incomplete;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Run settlement traffic through a node crash, and prove that all ledgers are equal
+    ///
+    /// Starts real node processes in a temporary directory on free loopback ports, and removes
+    /// everything afterwards. Exits with a non-zero status if a check fails.
+    Demo,
+    Dev(dev::Arguments),
+    #[command(subcommand)]
+    Node(node::Command),
+    Publish(publish::Arguments),
+    Subscribe(subscribe::Arguments),
+    Status(status::Arguments),
+    #[command(subcommand)]
+    Certificate(certificate::Command),
+    #[command(subcommand)]
+    Committee(committee::Command),
+}
+
+impl Command {
+    pub(crate) async fn run(self) -> Result<()> {
+        match self {
+            Self::Demo => demo::run().await.map_err(mark_incomplete),
+            Self::Dev(arguments) => dev::run(arguments).await,
+            Self::Node(command) => node::run(command).await,
+            Self::Publish(arguments) => publish::run(arguments).await.map_err(mark_incomplete),
+            Self::Subscribe(arguments) => subscribe::run(arguments).await,
+            Self::Status(arguments) => status::run(arguments).await,
+            Self::Certificate(command) => certificate::run(command).await,
+            Self::Committee(command) => committee::run(command),
+        }
+    }
+
+    /// The level that applies unless `RUST_LOG` is set.
+    pub(crate) fn get_default_log_level(&self) -> LevelFilter {
+        match self {
+            Self::Node(_) => LevelFilter::INFO,
+            // The demo causes connection failures on purpose.
+            Self::Demo => LevelFilter::ERROR,
+            _ => LevelFilter::WARN,
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! `rivenhall status`: one node's view of the committee, as a table or as JSON.
+
+use std::iter::once;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use rivenhall_api::{decode_cursor, decode_digest};
+use rivenhall_client::NodeStatus;
+use rivenhall_protocol::{Committee, Digest, NodeId};
+use serde::Serialize;
+
+use crate::arguments::ProfileArgument;
+use crate::output::{format_table, print_line};
+
+/// Show a node's readiness, its peers and what it has delivered
+///
+/// The first node of the profile that responds is shown.
+#[derive(Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    profile: ProfileArgument,
+    /// Print one JSON object instead of a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct StatusReport {
+    node: u32,
+    firm: String,
+    version: String,
+    ready: bool,
+    not_ready_reason: Option<String>,
+    committee_digest: Digest,
+    committee_size: u32,
+    quorum: u32,
+    has_quorum: bool,
+    connected_peer_count: usize,
+    delivered_count: u64,
+    cursor: String,
+    queued_bytes: u64,
+    store_size_bytes: u64,
+    members: Vec<MemberReport>,
+}
+
+#[derive(Serialize)]
+struct MemberReport {
+    node: NodeId,
+    firm: String,
+    connection: &'static str,
+    round_trip_us: Option<u64>,
+    delivered_count: u64,
+    stored_height: u64,
+    acked_height: u64,
+    delivered_height: u64,
+    fault_count: u64,
+    conflict_count: u64,
+    equivocating: bool,
+}
+
+pub(super) async fn run(arguments: Arguments) -> Result<()> {
+    let client = arguments.profile.connect_client().await?;
+    let report = StatusReport::new(client.get_status().await?, client.committee())?;
+    if arguments.json {
+        return print_line(serde_json::to_string(&report)?);
+    }
+    print_line(format_args!("{}\n\n{}", report.format_summary(), report.format_members()))
+}
+
+impl StatusReport {
+    fn new(status: NodeStatus, committee: &Committee) -> Result<Self> {
+        let delivered = decode_cursor(&status.delivered)?;
+        let members =
+            committee.node_ids().zip(&status.members).map(|(node, member)| MemberReport {
+                node,
+                firm: committee.firm_name(node).to_owned(),
+                connection: describe_connection(&status, member.node),
+                round_trip_us: member.round_trip_us,
+                delivered_count: delivered.get(node).0,
+                stored_height: member.stored_height,
+                acked_height: member.acked_height,
+                delivered_height: member.delivered_height,
+                fault_count: member.fault_count,
+                conflict_count: member.conflict_count,
+                equivocating: status.equivocating_nodes.contains(&member.node),
+            });
+        Ok(Self {
+            members: members.collect(),
+            node: status.node,
+            firm: status.firm,
+            version: status.version,
+            ready: status.ready,
+            not_ready_reason: (!status.ready).then_some(status.not_ready_reason),
+            committee_digest: decode_digest(&status.committee_digest)?,
+            committee_size: status.committee_size,
+            quorum: status.quorum,
+            has_quorum: status.has_quorum,
+            connected_peer_count: status.connected_peers.len(),
+            delivered_count: delivered
+                .entries()
+                .map(|id| id.sequence.0)
+                .fold(0, u64::saturating_add),
+            cursor: delivered.to_token(committee),
+            queued_bytes: status.queued_bytes,
+            store_size_bytes: status.store_size_bytes,
+        })
+    }
+
+    fn format_summary(&self) -> String {
+        let Self { node, firm, version, committee_size, quorum, .. } = self;
+        let reachable_count = self.connected_peer_count + 1;
+        format_table([
+            format!("Node:\t{node} of {firm}, version {version}"),
+            match &self.not_ready_reason {
+                None => "State:\tready".to_owned(),
+                Some(reason) => format!("State:\tnot ready: {reason}"),
+            },
+            format!("Reachable:\t{reachable_count} of {committee_size} nodes (quorum: {quorum})"),
+            format!("Committee:\t{}", self.committee_digest),
+            format!("Delivered:\t{}", self.delivered_count),
+            format!("Cursor:\t{}", self.cursor),
+            format!("Queued:\t{}", ByteSize(self.queued_bytes)),
+            format!("On disk:\t{}", ByteSize(self.store_size_bytes)),
+        ])
+    }
+
+    fn format_members(&self) -> String {
+        let header =
+            "NODE\tFIRM\tCONNECTION\tROUND TRIP\tDELIVERED\tPENDING BATCHES\tCONFLICTS\tFAULTS";
+        let rows = self.members.iter().map(MemberReport::format_row);
+        format_table(once(header.to_owned()).chain(rows))
+    }
+}
+
+impl MemberReport {
+    fn format_row(&self) -> String {
+        let format_round_trip = |micros| format!("{:.1} ms", micros as f64 / 1000.0);
+        let equivocation = if self.equivocating { " (equivocated)" } else { "" };
+        [
+            self.node.to_string(),
+            self.firm.clone(),
+            self.connection.to_owned(),
+            self.round_trip_us.map_or("-".to_owned(), format_round_trip),
+            self.delivered_count.to_string(),
+            self.stored_height.saturating_sub(self.delivered_height).to_string(),
+            self.conflict_count.to_string(),
+            format!("{}{equivocation}", self.fault_count),
+        ]
+        .join("\t")
+    }
+}
+
+fn describe_connection(status: &NodeStatus, node: u32) -> &'static str {
+    if node == status.node {
+        "self"
+    } else if status.connected_peers.contains(&node) {
+        "connected"
+    } else {
+        "disconnected"
+    }
+}

@@ -1,0 +1,131 @@
+//! Splits a byte stream into payloads, in memory bounded by the payload limit.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Result, ensure};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const CRLF: &[u8] = b"\r\n";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the payload is too large: it exceeds the committee's limit of max_payload_bytes = \
+     {max_payload_bytes}; split it into smaller messages"
+)]
+pub(crate) struct OversizedPayload {
+    max_payload_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Framing {
+    /// The whole stream is one payload, byte for byte.
+    Whole,
+    /// Each non-empty line is one payload, without its line ending or a byte-order mark.
+    Lines,
+}
+
+pub(crate) struct PayloadReader<R> {
+    source: R,
+    framing: Framing,
+    max_payload_bytes: usize,
+    buffer: Vec<u8>,
+    line_number: u64,
+}
+
+impl<R: BufRead> PayloadReader<R> {
+    pub(crate) fn new(source: R, framing: Framing, max_payload_bytes: usize) -> Self {
+        Self { source, framing, max_payload_bytes, buffer: Vec::new(), line_number: 0 }
+    }
+
+    /// The line, counted from 1, at which the latest payload or error starts.
+    pub(crate) fn line_number(&self) -> u64 {
+        self.line_number
+    }
+
+    /// Returns `None` at the end of the stream. An oversized payload fails before its end is read.
+    pub(crate) fn read_payload(&mut self) -> Result<Option<Vec<u8>>> {
+        let max_payload_bytes = self.max_payload_bytes;
+        let payload = match self.framing {
+            Framing::Whole => self.read_whole()?,
+            Framing::Lines => self.read_nonempty_line()?,
+        };
+        let size_bytes = payload.as_ref().map_or(0, Vec::len);
+        ensure!(size_bytes <= max_payload_bytes, OversizedPayload { max_payload_bytes });
+        Ok(payload)
+    }
+
+    fn read_whole(&mut self) -> Result<Option<Vec<u8>>> {
+        if self.line_number > 0 {
+            return Ok(None);
+        }
+        self.line_number = 1;
+        let mut payload = Vec::new();
+        self.source.by_ref().take(self.max_payload_bytes as u64 + 1).read_to_end(&mut payload)?;
+        Ok(Some(payload))
+    }
+
+    fn read_nonempty_line(&mut self) -> Result<Option<Vec<u8>>> {
+        // A line that is truncated here is still oversized without its byte-order mark.
+        let max_line_bytes = (BYTE_ORDER_MARK.len() + self.max_payload_bytes + CRLF.len()) as u64;
+        loop {
+            self.buffer.clear();
+            self.line_number += 1;
+            if self.source.by_ref().take(max_line_bytes).read_until(b'\n', &mut self.buffer)? == 0 {
+                return Ok(None);
+            }
+            let mut line = self.buffer.as_slice();
+            line = line.strip_suffix(CRLF).or(line.strip_suffix(b"\n")).unwrap_or(line);
+            if self.line_number == 1 {
+                line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+            }
+            if !line.is_empty() {
+                return Ok(Some(line.to_vec()));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufReader, repeat};
+
+    use super::*;
+
+    const MAX_PAYLOAD_BYTES: usize = 8;
+
+    fn read_all(source: impl BufRead, framing: Framing) -> Result<Vec<String>> {
+        let mut reader = PayloadReader::new(source, framing, MAX_PAYLOAD_BYTES);
+        std::iter::from_fn(|| reader.read_payload().transpose())
+            .map(|payload| Ok(String::from_utf8(payload?)?))
+            .collect()
+    }
+
+    #[test]
+    fn lines_lose_only_their_ending_and_the_byte_order_mark() {
+        let input = "\u{feff}12345678\r\n\r\n\n \na\rb\n\u{feff}c\nlast";
+        let payloads = read_all(input.as_bytes(), Framing::Lines).unwrap();
+        assert_eq!(payloads, ["12345678", " ", "a\rb", "\u{feff}c", "last"]);
+    }
+
+    #[test]
+    fn whole_input_is_one_unchanged_payload() {
+        for input in ["", "\u{feff}a\r\n\n", "12345678"] {
+            assert_eq!(read_all(input.as_bytes(), Framing::Whole).unwrap(), [input]);
+        }
+    }
+
+    #[test]
+    fn oversized_payload_is_never_split_or_truncated() {
+        for framing in [Framing::Whole, Framing::Lines] {
+            for (prefix, suffix) in [("", ""), ("", "\n"), ("\u{feff}", "\r\n")] {
+                for excess_bytes in 1..8 {
+                    let input = [prefix, &"x".repeat(MAX_PAYLOAD_BYTES + excess_bytes), suffix];
+                    let error = read_all(input.concat().as_bytes(), framing).unwrap_err();
+                    assert!(error.is::<OversizedPayload>(), "{input:?}");
+                }
+            }
+            let error = read_all(BufReader::new(repeat(b'x')), framing).unwrap_err();
+            assert!(error.is::<OversizedPayload>());
+        }
+    }
+}

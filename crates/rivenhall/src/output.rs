@@ -1,0 +1,75 @@
+//! Standard output and standard error, without the panic of `println!` on a closed pipe.
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, Stdout, Write};
+use std::pin::pin;
+
+use anyhow::Result;
+use futures::FutureExt;
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// The capacity of a Linux pipe.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// The reader of standard output has exited, as `head` does.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub(crate) struct OutputClosed;
+
+/// Writes one JSON value per line: in large writes under load, and at once when idle.
+pub(crate) struct JsonLineWriter(BufWriter<Stdout>);
+
+impl JsonLineWriter {
+    pub(crate) fn new() -> Self {
+        Self(BufWriter::with_capacity(BUFFER_BYTES, io::stdout()))
+    }
+
+    pub(crate) fn write_line(&mut self, value: &impl Serialize) -> Result<()> {
+        serde_json::to_writer(&mut self.0, value)
+            .map_err(io::Error::from)
+            .and_then(|()| self.0.write_all(b"\n"))
+            .map_err(convert_write_error)
+    }
+
+    pub(crate) fn flush(&mut self) -> Result<()> {
+        self.0.flush().map_err(convert_write_error)
+    }
+
+    /// Awaits `future`, and flushes first unless it is ready.
+    pub(crate) async fn flush_if_pending<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        // Tokio's cooperative scheduling would report a ready future as pending every 128 polls.
+        let mut future = pin!(tokio::task::unconstrained(future));
+        if let Some(value) = future.as_mut().now_or_never() {
+            return Ok(value);
+        }
+        self.flush()?;
+        Ok(future.await)
+    }
+}
+
+pub(crate) fn print_line(line: impl Display) -> Result<()> {
+    io::stdout().write_all(format!("{line}\n").as_bytes()).map_err(convert_write_error)
+}
+
+/// Writes to standard error. A failure to do so cannot be reported anywhere.
+pub(crate) fn print_diagnostic(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Aligns the tab-separated cells of `rows`.
+pub(crate) fn format_table(rows: impl IntoIterator<Item = String>) -> String {
+    let mut writer = TabWriter::new(Vec::new());
+    writer.write_all(Vec::from_iter(rows).join("\n").as_bytes()).expect("a Vec accepts any write");
+    String::from_utf8_lossy(&writer.into_inner().expect("a Vec accepts any write")).into_owned()
+}
+
+fn convert_write_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => OutputClosed.into(),
+        _ => anyhow::Error::new(error).context("cannot write to standard output"),
+    }
+}
