@@ -1,0 +1,159 @@
+//! A temporary working directory with reserved ports, and a four-node `rivenhall dev` cluster in it.
+
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+
+use rivenhall_node::provision::{PORTS_PER_NODE, PortReservation, reserve_ports};
+use rustix::process::{Pid, Signal, test_kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::process::{CommandResult, Process, send_signal, wait_until};
+
+pub(crate) const NODE_COUNT: usize = 4;
+
+pub(crate) struct Workspace {
+    directory: TempDir,
+    ports: PortReservation,
+}
+
+impl Workspace {
+    pub(crate) fn new() -> Self {
+        let ports = reserve_ports(NODE_COUNT * PORTS_PER_NODE).unwrap();
+        Self { directory: TempDir::new().unwrap(), ports }
+    }
+
+    /// A workspace with the files of a cluster that is not running.
+    pub(crate) async fn generate() -> Self {
+        let workspace = Self::new();
+        workspace
+            .run(&(workspace.format_dev_command() + " --generate-only"))
+            .await
+            .expect_success();
+        workspace
+    }
+
+    /// Nodes 0 and 1 belong to firm-0, and nodes 2 and 3 to firm-1.
+    pub(crate) fn format_dev_command(&self) -> String {
+        format!(
+            "dev --nodes {NODE_COUNT} --nodes-per-firm 2 --dir . --base-port {}",
+            self.base_port()
+        )
+    }
+
+    pub(crate) fn base_port(&self) -> u16 {
+        self.ports.first_port()
+    }
+
+    pub(crate) fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.directory.path().read_dir().unwrap().next().is_none()
+    }
+
+    pub(crate) fn read_file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    pub(crate) fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(name), content).unwrap();
+    }
+
+    pub(crate) fn spawn(&self, arguments: &str) -> Process {
+        Process::spawn(self.directory.path(), arguments)
+    }
+
+    pub(crate) async fn run(&self, arguments: &str) -> CommandResult {
+        self.spawn(arguments).finish_with_input("").await
+    }
+
+    pub(crate) fn spawn_node(&self, node: usize) -> Process {
+        self.spawn(&format!("node run --config node-{node}/node.toml"))
+    }
+
+    /// `profile` is the directory of the profile, such as `node-0` or `firm-0`.
+    pub(crate) fn spawn_publisher(&self, profile: &str, flags: &str) -> Process {
+        self.spawn(&format!("publish --profile {profile}/client.toml --subject test {flags}"))
+    }
+
+    pub(crate) async fn publish(&self, profile: &str, flags: &str, input: &str) -> CommandResult {
+        self.spawn_publisher(profile, flags).finish_with_input(input).await
+    }
+
+    /// Waits for `expected_count` messages, and asserts that no further one follows.
+    pub(crate) async fn read_messages(
+        &self,
+        node: usize,
+        flags: &str,
+        expected_count: usize,
+    ) -> Vec<Value> {
+        let command = format!("subscribe --profile node-{node}/client.toml {flags}");
+        let messages =
+            self.run(&format!("{command} --count {expected_count}")).await.expect_json_lines();
+        assert_eq!(messages.len(), expected_count);
+        let replay = self.run(&format!("{command} --idle-timeout 300ms")).await.expect_success();
+        assert_eq!(replay.lines().nth(expected_count), None);
+        messages
+    }
+
+    pub(crate) async fn wait_for_status(
+        &self,
+        node: usize,
+        field: &str,
+        expected: impl Into<Value>,
+    ) {
+        let (command, expected) =
+            (format!("status --json --profile node-{node}/client.toml"), expected.into());
+        wait_until(async || {
+            let result = self.run(&command).await;
+            result.status == Some(0) && result.expect_json_lines()[0][field] == expected
+        })
+        .await;
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) dev: Process,
+    /// Indexed by node ID.
+    pub(crate) node_pids: Vec<u32>,
+    pub(crate) workspace: Workspace,
+}
+
+impl Cluster {
+    pub(crate) async fn start() -> Self {
+        Self::start_in(Workspace::new()).await
+    }
+
+    pub(crate) async fn start_in(workspace: Workspace) -> Self {
+        let mut dev = workspace.spawn(&workspace.format_dev_command());
+        let pid_index = dev.read_line().await.split_whitespace().position(|name| name == "PID");
+        let mut node_pids = Vec::new();
+        for _ in 0..NODE_COUNT {
+            let row = dev.read_line().await;
+            node_pids
+                .push(row.split_whitespace().nth(pid_index.unwrap()).unwrap().parse().unwrap());
+        }
+        while !dev.read_line().await.starts_with("ready") {}
+        Self { dev, node_pids, workspace }
+    }
+
+    /// Sends SIGKILL, and waits until `dev` has collected the exit status.
+    pub(crate) async fn kill_node(&self, node: usize) {
+        send_signal(self.node_pids[node], Signal::KILL);
+        wait_until(async || !self.has_process(node)).await;
+    }
+
+    pub(crate) fn has_process(&self, node: usize) -> bool {
+        test_kill_process(Pid::from_raw(self.node_pids[node].cast_signed()).unwrap()).is_ok()
+    }
+}
+
+impl Deref for Cluster {
+    type Target = Workspace;
+
+    fn deref(&self) -> &Workspace {
+        &self.workspace
+    }
+}

@@ -1,0 +1,12 @@
+//! End-to-end tests of the `rivenhall` binary, against real node processes on loopback ports.
+
+mod certificate;
+mod cluster;
+mod committee;
+mod demo;
+mod dev;
+mod node;
+mod process;
+mod publish;
+mod status;
+mod subscribe;
