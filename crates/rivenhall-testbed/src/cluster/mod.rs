@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use rivenhall_api::CommitteeFile;
 use rivenhall_node::{
-    NodeConfig, init_node,
+    NodeConfig,
     provision::{
         ClusterLayout, ClusterPlan, PORTS_PER_NODE, PortReservation, generate_cluster,
         reserve_ports,
@@ -117,7 +117,7 @@ async fn run_network_faults(
     wan.wait_for_failure().await
 }
 
-/// Formats the node's data directory and, with `wan`, makes it dial its peers through the proxies.
+/// Returns how to start the node and, with `wan`, makes it dial its peers through the proxies.
 fn prepare_node(
     index: usize,
     layout: &ClusterLayout,
@@ -137,7 +137,6 @@ fn prepare_node(
         committee.save(&config.committee)?;
         config.save(&config_path)?;
     }
-    init_node(&config)?;
     Ok(NodeCommand {
         binary_path: binary_path.to_owned(),
         config_path,
