@@ -19,8 +19,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
-/// rustls asks its socket for as little as 4 KiB at a time; this buffer below it turns up to 16 of
-/// those system calls into one.
+/// rustls reads 4 to 18 KiB at a time; this buffer below it merges those system calls. See
+/// `journal/peer-transport.md`.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;

@@ -1,0 +1,34 @@
+# Peer transport: bounded queues and few system calls
+
+## Problem
+
+A stalled or lying peer must cost bounded memory and must not delay the engine (R4). At 100 MB/s, a queue of encoded frames
+for a peer that pauses for 30 s would hold 3 GB.
+
+## Decisions
+
+These were chosen by reasoning and are covered by tests; the alternatives were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a send queue holds | Log indexes, loaded when the socket is ready; overflow is dropped | Frames with a byte limit: any limit that covers one window (32 MiB) pins that much per stalled peer |
+| Several queued acks | The newest replaces the queued one, and is exempt from the limit. An ack that the writer has taken is always sent. | Skipping at write time whenever a newer ack exists: a link whose queue never drains would never send one |
+| Detecting silence | Count ping ticks without input, except while the reader waits for the engine | A read timeout: it fires after a local pause, and on a large frame over a slow link |
+| Too many pending handshakes | Abort the oldest | Refuse the newest: 256 idle sockets would lock every member out |
+| An invalid frame | Count it and close the connection | Skip the frame: the peer could spend a core on failing signature checks without even a handshake between them |
+
+## Measured: a read buffer below TLS
+
+rustls 0.23 grows its input buffer in steps of 4 KiB, so the guess was that a 64 KiB buffer between it and the socket would
+remove 15 of 16 reads. `strace -f -c -e trace=recvfrom` on the test `late_node_catches_up_from_the_disks_of_restarted_peers`
+(4 nodes on loopback, dev profile, 12 messages of 512 KiB), run alternately:
+
+| | `recvfrom` calls in three runs |
+|---|---|
+| No buffer | 2,464; 2,472; 2,453 |
+| 64 KiB buffer | 1,545; 1,546; 1,541 |
+
+Both rows include the test's gRPC traffic, which the buffer does not affect. The difference is about 50 calls per MiB of the
+18 MiB that peers must exchange, where the guess predicted 240: in a continuous stream rustls keeps its buffer at the size
+of a whole record, so it already reads about 16 KiB at a time. The buffer stays, since it is one line. Its effect on CPU
+time was not measured.
