@@ -23,6 +23,8 @@ const STALL_TIMEOUT_INTERVALS: u32 = 3;
 const AGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request may go without progress, beyond the stall timeout and its round trip.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request also ends after this many timeouts, or a peer could keep it open by sending slowly.
+const MAX_REQUEST_TIMEOUTS: u32 = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Spreads a catch-up over several near peers, and bounds the responses in flight from each.
@@ -42,6 +44,10 @@ impl View<'_> {
     fn stall_timeout(&self) -> Duration {
         STALL_TIMEOUT + self.ack_interval * STALL_TIMEOUT_INTERVALS
     }
+
+    fn get_request_timeout(&self, peer: NodeId) -> Duration {
+        REQUEST_TIMEOUT + self.stall_timeout() + self.peers[peer].round_trip.unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +63,7 @@ pub(super) struct Repair {
 #[derive(Clone, Debug, Default)]
 struct Source {
     request_count: usize,
-    /// After a failed request, the peer is the last choice for every chain.
+    /// After a failed, short or slow response, the peer is the last choice for every chain.
     demoted_until: Duration,
 }
 
@@ -71,7 +77,7 @@ struct Fetcher {
     /// When `height` last rose, a gap opened or a request was sent.
     progressed_at: Duration,
     gap: Option<Gap>,
-    request: Option<Offer>,
+    request: Option<Request>,
     backoffs: BTreeMap<NodeId, Backoff>,
 }
 
@@ -89,10 +95,23 @@ struct Offer {
     fetch: Fetch,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    peer: NodeId,
+    fetch: Fetch,
+    /// The first height that this node needs; above `fetch.first` if the request probes for a fork.
+    first_needed: Height,
+    sent_at: Duration,
+    /// The chain's stored bytes at that time.
+    stored_bytes: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 struct Backoff {
     delay: Duration,
     until: Duration,
+    /// Set by every second failure, because the probed batch alone may fill a response.
+    is_probe_due: bool,
 }
 
 impl Repair {
@@ -139,7 +158,7 @@ impl Repair {
         outbox: &mut Outbox,
     ) {
         if let Some(fetcher) = self.fetchers.get_mut(&(fetch.chain, fetch.kind))
-            && fetcher.request == Some(Offer { peer, fetch })
+            && fetcher.request.is_some_and(|request| (request.peer, request.fetch) == (peer, fetch))
         {
             fetcher.finish_request(view, &mut self.sources);
             fetcher.advance(view, &mut self.sources, outbox);
@@ -164,10 +183,10 @@ impl Fetcher {
     fn advance(&mut self, view: View, sources: &mut [Source], outbox: &mut Outbox) -> bool {
         self.update_height(view);
         if let Some(request) = self.request {
-            let peer = &view.peers[request.peer];
-            let timeout =
-                REQUEST_TIMEOUT + view.stall_timeout() + peer.round_trip.unwrap_or_default();
-            if peer.is_connected && view.now < self.progressed_at + timeout {
+            let timeout = view.get_request_timeout(request.peer);
+            let deadline = (self.progressed_at + timeout)
+                .min(request.sent_at + timeout * MAX_REQUEST_TIMEOUTS);
+            if view.peers[request.peer].is_connected && view.now < deadline {
                 return true;
             }
             self.finish_request(view, sources);
@@ -271,23 +290,55 @@ impl Fetcher {
         let Some(&Offer { peer, mut fetch }) = nearest else { return };
         fetch.last = fetch.last.min(chain.delivered_height() + committee.max_pending_batches());
         sources[peer.index()].request_count += 1;
-        (self.request, self.progressed_at) = (Some(Offer { peer, fetch }), view.now);
+        let first_needed = fetch.first;
+        if self.is_fork_suspected(peer, chain) {
+            fetch.first = fetch.first.min(self.height);
+        }
+        let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
+        self.request = Some(Request { peer, fetch, first_needed, sent_at, stored_bytes });
+        self.progressed_at = sent_at;
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
+    }
+
+    /// R1: a request may have failed because the peer's batches extend another branch than the
+    /// stored one. If this node has not acked its own, the peer cannot notice, so this node asks
+    /// for the peer's batch at the stored height.
+    fn is_fork_suspected(&self, peer: NodeId, chain: &Chain) -> bool {
+        self.kind == FetchKind::Batches
+            && self.height > chain.certified_height()
+            && chain.evidence.is_none()
+            && self.backoffs.get(&peer).is_some_and(|backoff| backoff.is_probe_due)
+    }
+
+    /// Whether a response came in time, with as much as an honest peer sends. Otherwise the
+    /// nearest peer could limit a catch-up to one batch per request.
+    fn is_response_adequate(&self, request: Request, view: View) -> bool {
+        let window_batches = view.state.committee().limits().window_batches;
+        let stored_bytes = view.state.get_chain(self.chain).stored_bytes();
+        let is_complete = self.height
+            >= request.fetch.last.min(request.fetch.first + (window_batches - 1))
+            || stored_bytes >= request.stored_bytes + FetchResponse::MAX_BYTES as u64;
+        is_complete && view.now < request.sent_at + view.get_request_timeout(request.peer)
     }
 
     /// R3: a claim that its peer does not back up costs one request, with backoff.
     fn finish_request(&mut self, view: View, sources: &mut [Source]) {
-        let Some(Offer { peer, fetch }) = self.request.take() else { return };
+        let Some(request @ Request { peer, .. }) = self.request.take() else { return };
         let source = &mut sources[peer.index()];
         source.request_count -= 1;
         self.update_height(view);
         let remaining = self.find_offer(peer, view);
-        if remaining.is_none_or(|offer| offer.fetch.first > fetch.first.max(self.height)) {
+        let has_progressed =
+            remaining.is_none_or(|offer| offer.fetch.first > request.first_needed.max(self.height));
+        if has_progressed {
             self.backoffs.remove(&peer);
         } else {
             let backoff = self.backoffs.entry(peer).or_default();
             backoff.delay = (2 * backoff.delay).clamp(MIN_BACKOFF, MAX_BACKOFF);
             backoff.until = view.now + backoff.delay;
+            backoff.is_probe_due = !backoff.is_probe_due;
+        }
+        if !(has_progressed && self.is_response_adequate(request, view)) {
             source.demoted_until = view.now + MAX_BACKOFF;
         }
     }

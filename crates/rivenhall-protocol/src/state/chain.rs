@@ -91,6 +91,11 @@ impl Chain {
         self.pending.back().map_or(0, |batch| self.count_pending_bytes_through(batch))
     }
 
+    /// The body bytes of the whole stored chain, delivered or not.
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.delivered_bytes + self.pending_bytes() as u64
+    }
+
     pub(super) fn count_pending_bytes_through(&self, batch: &PendingBatch) -> usize {
         (batch.total_bytes - self.delivered_bytes) as usize
     }
@@ -150,7 +155,7 @@ impl Chain {
             index,
             summary: Arc::clone(&batch.summary),
             fingerprints: Arc::clone(&batch.fingerprints),
-            total_bytes: self.delivered_bytes + (self.pending_bytes() + batch.body().len()) as u64,
+            total_bytes: self.stored_bytes() + batch.body().len() as u64,
             met_requirement_count: 0,
             is_reuse_found: false,
         });
