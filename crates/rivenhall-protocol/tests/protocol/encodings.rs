@@ -1,0 +1,115 @@
+//! Pinned encodings. Other releases, old logs and issued certificates depend on these bytes, so a
+//! change to one needs a new format version.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use crate::certificates::create_message_certificates;
+use crate::harness::*;
+
+/// One message of each signed kind.
+pub(crate) fn create_signed_messages(fixture: &Fixture) -> [(&'static str, PeerMessage); 4] {
+    let message = Message {
+        requires: vec!["firm-2/q/7".parse().unwrap()].into(),
+        ..create_message("p", 1, "payload")
+    };
+    let chain = [fixture.draft_first(1).set_dependency(2, 300).add_message(message).sign()];
+    let mut node = Node::new(fixture, 0);
+    node.receive_batches([&chain[0], &fixture.draft_first(1).sign()]);
+    let evidence = node
+        .sent
+        .into_iter()
+        .map(|(_, message)| message)
+        .find(|message| matches!(message, PeerMessage::Evidence(_)));
+    [
+        ("batch", chain[0].decode_frame(fixture).unwrap()),
+        ("ack", fixture.sign_ack(2, 5, &[&chain[0]], &[&chain[0]]).decode_frame(fixture).unwrap()),
+        ("certificate", fixture.sign_certificate(&chain, 0..3).decode_frame(fixture).unwrap()),
+        ("evidence", evidence.unwrap()),
+    ]
+}
+
+/// One record of each kind.
+pub(crate) fn create_records(fixture: &Fixture) -> Vec<(&'static str, Record)> {
+    let convert_message = |(name, message)| match message {
+        PeerMessage::Batch(batch) => (name, Record::Batch(batch)),
+        PeerMessage::Ack(ack) => (name, Record::Ack(ack)),
+        PeerMessage::Certificate(certificate) => (name, Record::Certificate(certificate)),
+        PeerMessage::Evidence(evidence) => (name, Record::Evidence(evidence)),
+        unsigned => panic!("{unsigned:?} has no record"),
+    };
+    let (chain, height, first_sequence) = (NodeId(1), Height(1), Sequence(1));
+    let quorum = Quorum {
+        chain,
+        height,
+        batches: vec![LogIndex(1)],
+        acks: vec![LogIndex(2), LogIndex(300)],
+    };
+    let delivery = Delivery {
+        chain,
+        height,
+        first_sequence,
+        message_count: 2,
+        batch: LogIndex(3),
+        proof: LogIndex(4),
+        duplicates: vec![DuplicateRun {
+            first_sequence,
+            original: "0:5".parse().unwrap(),
+            count: 6,
+        }],
+        producers: vec![ProducerRun {
+            producer: "p".parse().unwrap(),
+            first_number: 7,
+            first_sequence,
+            count: 8,
+        }],
+    };
+    let unsigned = [
+        ("quorum", Record::Quorum(quorum)),
+        ("delivery", Record::Delivery(delivery)),
+        ("expiry", Record::ProducerExpiry(1 << 40)),
+    ];
+    create_signed_messages(fixture).into_iter().map(convert_message).chain(unsigned).collect()
+}
+
+#[test]
+fn encodings_are_pinned() {
+    let fixture = Fixture::new();
+    let mut actual = String::new();
+    let mut add_line = |kind: &str, name: &str, bytes: &[u8]| {
+        writeln!(
+            actual,
+            "{kind} {name}: {} bytes, BLAKE3 {:.32}",
+            bytes.len(),
+            blake3::hash(bytes).to_hex().as_str()
+        )
+        .unwrap();
+    };
+    let fetch = Fetch {
+        kind: FetchKind::Certificate,
+        chain: NodeId(2),
+        first: Height(3),
+        last: Height(300),
+    };
+    let unsigned =
+        [("fetch", PeerMessage::Fetch(fetch)), ("fetch_done", PeerMessage::FetchDone(fetch))];
+    for (name, message) in create_signed_messages(&fixture).into_iter().chain(unsigned) {
+        add_line("frame", name, &message.to_frame());
+    }
+    let mut state = DurableState::new(Arc::clone(&fixture.committee), NodeId(0));
+    for (name, record) in create_records(&fixture) {
+        add_line("record", name, &record.encode().to_frame());
+        state.apply(&record);
+        add_line("checkpoint after", name, &state.encode());
+    }
+    let cursor = Cursor::from_iter(["0:17", "2:300"].map(|id| id.parse::<MessageId>().unwrap()));
+    add_line("client", "cursor", cursor.to_token(&fixture.committee).as_bytes());
+    let certificate = create_message_certificates(&fixture).remove(2);
+    add_line("client", "certificate", &certificate.encode());
+    add_line("client", "certificate as JSON", &serde_json::to_vec(&certificate).unwrap());
+
+    assert!(
+        actual.lines().eq(include_str!("encodings.txt").lines()),
+        "encodings.txt differs from:\n{actual}"
+    );
+}

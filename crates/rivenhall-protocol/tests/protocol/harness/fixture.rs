@@ -1,0 +1,203 @@
+//! A committee whose keys the test holds, and builders for honest and dishonest statements.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::*;
+
+pub(crate) fn create_key(node: u16) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&node.to_le_bytes()).into())
+}
+
+pub(crate) fn create_message<'a>(producer: &'a str, number: u64, payload: &'a str) -> Message<'a> {
+    Message {
+        producer,
+        producer_sequence: number,
+        subject: "orders",
+        requires: Vec::new().into(),
+        payload: payload.as_bytes(),
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Fixture {
+    pub(crate) committee: Arc<Committee>,
+}
+
+impl Fixture {
+    /// Four nodes, each in its own firm, with the default limits.
+    pub(crate) fn new() -> Self {
+        Self::with_firms(4, 1)
+    }
+
+    pub(crate) fn with_firms(node_count: u16, nodes_per_firm: u16) -> Self {
+        Self::with_limits(node_count, nodes_per_firm, Limits::default())
+    }
+
+    pub(crate) fn with_window(window_batches: usize) -> Self {
+        Self::with_limits(4, 1, Limits { window_batches, ..Limits::default() })
+    }
+
+    /// A batch holds one payload of 60,000 bytes, and the window two.
+    pub(crate) fn with_byte_window() -> Self {
+        let (max_payload_bytes, max_batch_bytes, window_bytes) = (60_000, 100_000, 150_000);
+        Self::with_limits(
+            4,
+            1,
+            Limits { max_payload_bytes, max_batch_bytes, window_bytes, ..Limits::default() },
+        )
+    }
+
+    /// Node `i` belongs to `firm-{i / nodes_per_firm}`.
+    pub(crate) fn with_limits(node_count: u16, nodes_per_firm: u16, limits: Limits) -> Self {
+        let create_member = |node| Member {
+            firm: format!("firm-{}", node / nodes_per_firm),
+            public_key: create_key(node).public_key(),
+        };
+        let members = (0..node_count).map(create_member).collect();
+        Self { committee: Arc::new(Committee::new(members, limits).unwrap()) }
+    }
+
+    /// An empty batch at height 1, without dependencies.
+    pub(crate) fn draft_first(&self, sender: u16) -> BatchDraft<'_> {
+        let dependencies = vec![Height(0); self.committee.size()];
+        self.draft_batch(HeaderFields::new_child(
+            &self.committee,
+            NodeId(sender),
+            None,
+            dependencies,
+        ))
+    }
+
+    /// An empty batch with the dependencies of `parent`.
+    pub(crate) fn draft_child(&self, parent: &Batch) -> BatchDraft<'_> {
+        let header = &parent.header;
+        let dependencies = header.dependencies.clone();
+        self.draft_batch(HeaderFields::new_child(
+            &self.committee,
+            header.sender,
+            Some(header),
+            dependencies,
+        ))
+    }
+
+    fn draft_batch(&self, fields: HeaderFields) -> BatchDraft<'_> {
+        BatchDraft { committee: &self.committee, fields, builder: BatchBuilder::default() }
+    }
+
+    /// Batch `h` holds number `h` of the producer `p`. Different payloads give different branches.
+    pub(crate) fn create_chain(&self, sender: u16, length: u64, payload: &str) -> Vec<Batch> {
+        let mut chain = Vec::new();
+        for number in 1..=length {
+            let draft =
+                chain.last().map_or(self.draft_first(sender), |last| self.draft_child(last));
+            chain.push(draft.add_message(create_message("p", number, payload)).sign());
+        }
+        chain
+    }
+
+    /// An ack of the `acked` tips that reports the `delivered` tips as delivered.
+    pub(crate) fn sign_ack(
+        &self,
+        signer: u16,
+        counter: u64,
+        acked: &[&Batch],
+        delivered: &[&Batch],
+    ) -> Ack {
+        let list_tips = |batches: &[&Batch]| {
+            let mut tips = vec![Tip::default(); self.committee.size()];
+            for Batch { header, .. } in batches {
+                tips[header.sender.index()] = header.tip();
+            }
+            tips
+        };
+        let delivered: Vec<_> = list_tips(delivered).iter().map(|tip| tip.height).collect();
+        let progress = Progress { released: delivered.clone(), delivered };
+        Ack::sign(
+            NodeId(signer),
+            counter,
+            list_tips(acked),
+            progress,
+            &self.committee,
+            &create_key(signer),
+        )
+    }
+
+    /// A certificate in which each of `signers` acks the last of `batches`.
+    pub(crate) fn sign_certificate(
+        &self,
+        batches: &[Batch],
+        signers: impl IntoIterator<Item = u16>,
+    ) -> Certificate {
+        let last = batches.last().unwrap();
+        Certificate {
+            headers: batches.iter().map(|batch| batch.header.content.clone()).collect(),
+            acks: signers.into_iter().map(|signer| self.sign_proof(signer, last)).collect(),
+        }
+    }
+
+    pub(crate) fn sign_proof(&self, signer: u16, batch: &Batch) -> AckProof {
+        self.sign_ack(signer, 1, &[batch], &[]).prove_tip(batch.header.sender)
+    }
+}
+
+pub(crate) struct BatchDraft<'a> {
+    committee: &'a Committee,
+    fields: HeaderFields,
+    builder: BatchBuilder,
+}
+
+impl BatchDraft<'_> {
+    pub(crate) fn add_message(mut self, message: Message) -> Self {
+        self.builder.push(self.committee.firm_name(self.fields.sender), &message);
+        self
+    }
+
+    pub(crate) fn set_dependency(self, chain: usize, height: u64) -> Self {
+        self.edit_header(|fields| fields.dependencies[chain] = Height(height))
+    }
+
+    pub(crate) fn edit_header(mut self, edit: impl FnOnce(&mut HeaderFields)) -> Self {
+        edit(&mut self.fields);
+        self
+    }
+
+    pub(crate) fn sign(self) -> Batch {
+        let key = create_key(self.fields.sender.0);
+        self.builder.sign(self.fields, self.committee, &key)
+    }
+}
+
+/// Anything that a peer can put on the wire.
+pub(crate) trait ToFrame {
+    fn to_frame(&self) -> Bytes;
+
+    fn decode_frame(&self, fixture: &Fixture) -> Result<PeerMessage, PeerFault> {
+        PeerMessage::decode(self.to_frame(), &fixture.committee)
+    }
+}
+
+impl ToFrame for Batch {
+    fn to_frame(&self) -> Bytes {
+        encode_batch(&self.header, &self.body).to_frame()
+    }
+}
+
+impl ToFrame for Ack {
+    fn to_frame(&self) -> Bytes {
+        encode_ack(self).to_frame()
+    }
+}
+
+impl ToFrame for Certificate {
+    fn to_frame(&self) -> Bytes {
+        encode_certificate(self).to_frame()
+    }
+}
+
+impl ToFrame for PeerMessage {
+    fn to_frame(&self) -> Bytes {
+        self.encode().to_frame()
+    }
+}

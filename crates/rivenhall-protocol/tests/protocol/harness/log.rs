@@ -1,0 +1,100 @@
+//! A node's durable records, and the reads that a driver performs on them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::*;
+
+#[derive(Clone, Default)]
+pub(crate) struct Log {
+    pub(crate) records: Vec<Record>,
+}
+
+impl Log {
+    fn get_record(&self, index: LogIndex) -> &Record {
+        self.records.get(index.0 as usize - 1).expect("a referenced record is durable")
+    }
+
+    pub(crate) fn get_batch(&self, index: LogIndex) -> Arc<VerifiedBatch> {
+        match self.get_record(index) {
+            Record::Batch(batch) => Arc::clone(batch),
+            record => panic!("record {index} is {record:?}; expected a batch"),
+        }
+    }
+
+    pub(crate) fn list_deliveries(&self) -> impl Iterator<Item = &Delivery> {
+        self.records.iter().filter_map(|record| match record {
+            Record::Delivery(delivery) => Some(delivery),
+            _ => None,
+        })
+    }
+
+    /// The fingerprints that a subscription from the beginning shows, in order (D3).
+    pub(crate) fn list_shown_fingerprints(&self) -> Vec<Digest> {
+        let mut shown = Vec::new();
+        for delivery in self.list_deliveries() {
+            let expand_run = |run: &DuplicateRun| (run.first_sequence.0..).take(run.count as usize);
+            let skipped: BTreeSet<_> = delivery.duplicates.iter().flat_map(expand_run).collect();
+            let batch = self.get_batch(delivery.batch);
+            let messages = (delivery.first_sequence.0..).zip(batch.fingerprints());
+            shown.extend(
+                messages
+                    .filter(|(sequence, _)| !skipped.contains(sequence))
+                    .map(|(_, fingerprint)| fingerprint),
+            );
+        }
+        shown
+    }
+
+    pub(crate) fn load_proof(&self, delivery: &Delivery) -> Certificate {
+        let get_ack = |&index| match self.get_record(index) {
+            Record::Ack(ack) => Arc::clone(ack),
+            record => panic!("record {index} is {record:?}; expected an ack"),
+        };
+        let certificate = match self.get_record(delivery.proof) {
+            Record::Certificate(certificate) => Certificate::clone(certificate),
+            Record::Quorum(Quorum { batches, acks, .. }) => {
+                let headers = batches.iter().map(|&index| self.get_batch(index).header().clone());
+                Certificate::assemble(headers.collect(), acks.iter().map(get_ack))
+            }
+            record => panic!("the proof of {delivery:?} is {record:?}"),
+        };
+        certificate.start_at(delivery.height)
+    }
+
+    pub(super) fn load_outgoing(
+        &self,
+        outgoing: Outgoing,
+        committee: &Committee,
+    ) -> Vec<PeerMessage> {
+        let load_batch = |index| PeerMessage::Batch(self.get_batch(index));
+        let FetchResponse { request, last_delivered, undelivered } = match outgoing {
+            Outgoing::Message(message) => return vec![message],
+            Outgoing::Batch(index) => return vec![load_batch(index)],
+            Outgoing::Response(response) => response,
+        };
+        let is_requested = |delivery: &&Delivery| {
+            delivery.chain == request.chain
+                && (request.first..=last_delivered).contains(&delivery.height)
+        };
+        let deliveries: Vec<_> = self.list_deliveries().filter(is_requested).collect();
+        let mut messages = match (request.kind, deliveries.split_last()) {
+            (FetchKind::Batches, _) => deliveries
+                .iter()
+                .map(|delivery| delivery.batch)
+                .chain(undelivered)
+                .map(load_batch)
+                .collect(),
+            (FetchKind::Certificate, None) => Vec::new(),
+            (FetchKind::Certificate, Some((last, earlier))) => {
+                let mut certificate = self.load_proof(last);
+                let headers =
+                    earlier.iter().map(|delivery| self.get_batch(delivery.batch).header().clone());
+                certificate.headers.splice(..0, headers);
+                vec![PeerMessage::Certificate(Arc::new(certificate.verify(committee).unwrap()))]
+            }
+        };
+        messages.push(PeerMessage::FetchDone(request));
+        messages
+    }
+}

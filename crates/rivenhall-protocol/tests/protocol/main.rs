@@ -1,0 +1,14 @@
+//! Tests of the protocol's rules through its public API. A test's name starts with its rule.
+
+mod acking;
+mod certificates;
+mod decoding;
+mod delivery;
+mod encodings;
+mod equivocation;
+mod harness;
+mod producers;
+mod random;
+mod repair;
+mod sending;
+mod sessions;

@@ -1,0 +1,242 @@
+//! D2 to D5 at a receiver. Nodes 3, 4 and 5 form `firm-1`, and node 0 observes them.
+
+use std::ops::RangeInclusive;
+use std::slice::from_ref;
+
+use crate::harness::*;
+
+fn create_observer() -> (Fixture, Node) {
+    let fixture = Fixture::with_firms(7, 3);
+    let node = Node::new(&fixture, 0);
+    (fixture, node)
+}
+
+fn create_first_batch(fixture: &Fixture, sender: u16, numbers: RangeInclusive<u64>) -> Batch {
+    numbers
+        .fold(fixture.draft_first(sender), |draft, number| {
+            draft.add_message(create_message("p", number, "a"))
+        })
+        .sign()
+}
+
+fn create_cancellation(requirement: &str) -> Message<'static> {
+    Message {
+        requires: vec![requirement.parse().unwrap()].into(),
+        ..create_message("q", 1, "cancel")
+    }
+}
+
+/// The duplicate runs of the last delivery, each as its first sequence, original and count.
+fn list_duplicates(node: &Node) -> Vec<(u64, String, u32)> {
+    let runs = node.log.list_deliveries().last().unwrap().duplicates.iter();
+    runs.map(|run| (run.first_sequence.0, run.original.to_string(), run.count)).collect()
+}
+
+fn is_acked(node: &Node, batch: &Batch) -> bool {
+    let mut node = node.clone();
+    node.receive_batches([batch]);
+    node.get_acked_tip(batch.header.sender.index()) == batch.header.tip()
+}
+
+#[test]
+fn d2_number_reused_within_a_batch_is_malformed() {
+    let fixture = Fixture::new();
+    for reused_number in [1, 2] {
+        let messages = [("p", 1), ("p", 2), ("q", 1), ("p", reused_number)];
+        let draft =
+            messages.into_iter().fold(fixture.draft_first(1), |draft, (producer, number)| {
+                draft.add_message(create_message(producer, number, "a"))
+            });
+        assert_eq!(
+            draft.sign().decode_frame(&fixture).unwrap_err(),
+            PeerFault::Body("a producer sequence is reused")
+        );
+    }
+}
+
+#[test]
+fn d2_number_reused_within_a_chain_is_not_acked() {
+    // Node 6 is the only node of its firm, so its fingerprints are released at delivery.
+    for (sender, is_delivered) in [(3, false), (3, true), (6, false), (6, true)] {
+        let (fixture, mut node) = create_observer();
+        let first = create_first_batch(&fixture, sender, 1..=2);
+        node.receive_batches([&first]);
+        if is_delivered {
+            node.receive_certificate(from_ref(&first));
+        }
+        let children = [1, 2, 3].map(|number| {
+            fixture.draft_child(&first).add_message(create_message("p", number, "a")).sign()
+        });
+        for node in node.list_restart_variants() {
+            assert_eq!(
+                children.each_ref().map(|child| is_acked(&node, child)),
+                [false, false, true]
+            );
+        }
+    }
+}
+
+#[test]
+fn d2_judges_by_the_causal_past_and_the_firm() {
+    let (fixture, mut node) = create_observer();
+    node.receive_certified_batches(&fixture.create_chain(3, 2, "a"));
+    let create_copy = |sender, dependency, number| {
+        fixture
+            .draft_first(sender)
+            .set_dependency(3, dependency)
+            .add_message(create_message("p", number, "a"))
+            .sign()
+    };
+    for node in node.list_restart_variants() {
+        assert!(is_acked(&node, &create_copy(4, 0, 1)));
+        assert!(!is_acked(&node, &create_copy(4, 1, 1)));
+        assert!(is_acked(&node, &create_copy(4, 1, 2)));
+        assert!(!is_acked(&node, &create_copy(4, 2, 1)));
+        assert!(is_acked(&node, &create_copy(6, 2, 1)));
+    }
+}
+
+#[test]
+fn d3_concurrent_equal_messages_are_linked_in_every_delivery_order() {
+    let (fixture, node) = create_observer();
+    let batches = [(3, 3), (4, 2), (5, 1)]
+        .map(|(sender, count)| create_first_batch(&fixture, sender, 1..=count));
+    let expected = Vec::from_iter(
+        (1..=3).map(|number| create_message("p", number, "a").compute_fingerprint("firm-1")),
+    );
+    for (order, expected_links) in [
+        ([0, 1, 2], [("3:1", 1), ("4:1", 1)]),
+        ([2, 1, 0], [("4:1", 2), ("5:1", 1)]),
+        ([2, 0, 1], [("3:1", 2), ("5:1", 1)]),
+    ] {
+        let mut node = node.clone();
+        node.receive_certified_batches(from_ref(&batches[order[0]]));
+        for mut node in node.list_restart_variants() {
+            order[1..]
+                .iter()
+                .for_each(|&index| node.receive_certified_batches(from_ref(&batches[index])));
+            assert_eq!(
+                list_duplicates(&node),
+                expected_links.map(|(id, count)| (1, id.to_owned(), count))
+            );
+            assert_eq!(node.log.list_shown_fingerprints(), expected);
+        }
+    }
+}
+
+#[test]
+fn d3_links_follow_interleaved_messages() {
+    let (fixture, mut node) = create_observer();
+    node.receive_certified_batches(&fixture.create_chain(3, 4, "a"));
+    let messages = [("q", 1, "a"), ("p", 1, "a"), ("p", 2, "a"), ("p", 3, "other"), ("p", 4, "a")];
+    let draft =
+        messages.into_iter().fold(fixture.draft_first(4), |draft, (producer, number, payload)| {
+            draft.add_message(create_message(producer, number, payload))
+        });
+    node.receive_certified_batches(&[draft.sign()]);
+    assert_eq!(list_duplicates(&node), [(2, "3:1".into(), 2), (5, "3:4".into(), 1)]);
+}
+
+#[test]
+fn d3_different_contents_under_one_number_are_both_shown_and_reported() {
+    let original = create_message("p", 1, "a");
+    for conflicting in [
+        Message { payload: b"other", ..original.clone() },
+        Message { subject: "other", ..original.clone() },
+        Message { requires: create_cancellation("firm-1/p/1").requires, ..original },
+    ] {
+        let (fixture, mut node) = create_observer();
+        node.receive_certified_batches(&fixture.create_chain(3, 1, "a"));
+        node.receive_certified_batches(&[fixture.draft_first(4).add_message(conflicting).sign()]);
+        assert_eq!(node.log.list_shown_fingerprints().len(), 2);
+        assert_eq!(node.get_member(4).conflict_count, 1);
+    }
+}
+
+#[test]
+fn d3_message_of_another_firm_or_in_the_causal_future_is_no_duplicate() {
+    for (sender, dependency) in [(6, 0), (4, 1)] {
+        let (fixture, mut node) = create_observer();
+        node.receive_certified_batches(&fixture.create_chain(3, 1, "a"));
+        let draft = fixture.draft_first(sender).set_dependency(3, dependency);
+        node.receive_certified_batches(&[draft.add_message(create_message("p", 1, "a")).sign()]);
+        assert_eq!(node.log.list_shown_fingerprints().len(), 2);
+    }
+}
+
+#[test]
+fn d4_fingerprints_are_released_once_every_other_chain_of_the_firm_depends_on_them() {
+    const FINGERPRINT_BYTES: usize = 200 * size_of::<Digest>();
+    let (fixture, mut node) = create_observer();
+    node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
+    node.receive_certified_batches(&[fixture.draft_first(4).set_dependency(3, 1).sign()]);
+    let late_copy = create_first_batch(&fixture, 5, 1..=1);
+    node.receive_certified_batches(from_ref(&late_copy));
+    assert_eq!(list_duplicates(&node), [(1, "3:1".into(), 1)]);
+
+    let releasing = fixture.draft_child(&late_copy).set_dependency(3, 1).sign();
+    node.receive_batches([&releasing]);
+    assert!(node.replica.durable_state().encode().len() > FINGERPRINT_BYTES);
+    node.receive_certificate(from_ref(&releasing));
+    assert!(node.replica.durable_state().encode().len() < FINGERPRINT_BYTES);
+
+    // D2 still has the highest released number.
+    let reusing = fixture.draft_child(&releasing).add_message(create_message("p", 200, "a")).sign();
+    assert!(node.list_restart_variants().iter().all(|node| !is_acked(node, &reusing)));
+}
+
+#[test]
+fn d4_idle_nodes_of_the_firm_answer_a_non_empty_batch_with_one_empty_batch() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 3));
+    cluster.nodes[0].submit_numbers(1, 1..=200, "a");
+    cluster.run_for(20 * SECOND);
+    for node in &cluster.nodes {
+        assert_eq!(
+            [0, 1, 2, 3].map(|chain| node.get_member(chain).delivered_height.0),
+            [1, 1, 1, 0]
+        );
+        assert!(node.replica.durable_state().encode().len() < 200 * size_of::<Digest>());
+    }
+}
+
+#[test]
+fn d5_requirement_is_met_first_even_if_the_sender_omits_the_dependency() {
+    for (sender, message) in
+        [(6, create_cancellation("firm-1/p/2")), (4, create_message("p", 3, "successor"))]
+    {
+        let (fixture, mut node) = create_observer();
+        let orders = fixture.create_chain(3, 2, "a");
+        let batch = fixture.draft_first(sender).add_message(message).sign();
+        node.receive_batches(orders.iter().chain([&batch]));
+        node.receive_certificate(&orders[..1]);
+        for mut node in node.list_restart_variants() {
+            assert!(!is_acked(&node, &batch));
+            let mut certified = node.clone();
+            node.receive_certificate(&orders);
+            assert!(is_acked(&node, &batch));
+
+            certified.receive_certificate(from_ref(&batch));
+            certified.receive_certificate(&orders);
+            assert_eq!(certified.list_delivered(), [(3, 1), (3, 2), (sender, 1)]);
+        }
+    }
+}
+
+#[test]
+fn d5_only_earlier_messages_of_the_same_firm_meet_a_requirement_within_a_chain() {
+    let (fixture, mut node) = create_observer();
+    let (order, cancellation) = (create_message("p", 1, "a"), create_cancellation("firm-1/p/1"));
+    let create_batch = |first: &Message, second: &Message| {
+        fixture.draft_first(3).add_message(first.clone()).add_message(second.clone()).sign()
+    };
+    assert!(is_acked(&node, &create_batch(&order, &cancellation)));
+    assert!(!is_acked(&node, &create_batch(&cancellation, &order)));
+    assert!(!is_acked(&node, &create_batch(&order, &create_cancellation("firm-2/p/1"))));
+    assert!(!is_acked(&node, &create_batch(&order, &create_message("p", 3, "gap"))));
+
+    let parent = create_first_batch(&fixture, 3, 1..=1);
+    node.receive_batches([&parent]);
+    let children = ["firm-1/p/1", "firm-1/p/2", "firm-2/p/1"]
+        .map(|text| fixture.draft_child(&parent).add_message(create_cancellation(text)).sign());
+    assert_eq!(children.map(|child| is_acked(&node, &child)), [true, false, false]);
+}

@@ -1,0 +1,272 @@
+//! R1 to R4: fetching what is missing, and the cost of false claims.
+
+use FetchKind::{Batches, Certificate};
+
+use crate::harness::*;
+
+/// Node 0, whose nearest peer is 3 and whose furthest is 1.
+fn create_node(fixture: &Fixture) -> Node {
+    let mut node = Node::new(fixture, 0);
+    for peer in 1..4 {
+        node.replica.handle_round_trip(NodeId(peer), u32::from(4 - peer) * 10 * MILLISECOND);
+    }
+    node
+}
+
+fn sign_maximum_claim(fixture: &Fixture, signer: u16) -> Ack {
+    let invented =
+        fixture.draft_first(1).edit_header(|fields| fields.height = Height(u64::MAX)).sign();
+    fixture.sign_ack(signer, 1, &[&invented], &[&invented])
+}
+
+#[test]
+fn r1_batch_acked_by_more_than_f_is_fetched_promptly_from_the_nearest_acker() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 2, "a");
+    let mut node = create_node(&fixture);
+    node.receive_acks([1, 2], &chain[1]);
+    node.run_for(100 * MILLISECOND);
+    assert_eq!(node.list_requests(Batches), [(2, 1..=2)]);
+    chain.iter().for_each(|batch| node.receive_frame(2, batch));
+    assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
+}
+
+#[test]
+fn r1_batch_acked_by_one_peer_is_fetched_after_a_long_timeout() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture);
+    node.receive_acks([2], &fixture.draft_first(1).sign());
+    node.run_for(500 * MILLISECOND);
+    assert_eq!(node.list_requests(Batches), []);
+    node.run_for(SECOND);
+    assert_eq!(node.list_requests(Batches), [(2, 1..=1)]);
+}
+
+#[test]
+fn r1_batch_that_reached_one_node_is_certified_after_its_sender_dies() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_links(5 * MILLISECOND, |source, destination| (source, destination) == (0, 1));
+    cluster.run_with_links(10 * SECOND, |source, destination| source != 0 && destination != 0);
+    assert_eq!(cluster.list_sequences(0), [0, 1, 1, 1]);
+}
+
+#[test]
+fn r1_fork_is_exposed_even_if_only_one_branch_is_acked() {
+    let fixture = Fixture::new();
+    for invented_height in [0, 9] {
+        let mut cluster = Cluster::new(&fixture);
+        cluster.nodes.pop();
+        cluster.nodes[0].receive_batches(&fixture.create_chain(3, 2, "a"));
+        cluster.nodes[1]
+            .receive_batches([&fixture.draft_first(3).set_dependency(0, invented_height).sign()]);
+        cluster.run_for(30 * SECOND);
+        assert!(
+            cluster.nodes.iter().all(|node| node.get_member(3).has_equivocated),
+            "{invented_height}"
+        );
+    }
+}
+
+#[test]
+fn r1_healthy_network_needs_no_request() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    for round in 0..100 {
+        let number = round / 4 + 1;
+        cluster.nodes[round as usize % 4].submit_numbers(1, number..=number, "a");
+        let duration = if round < 99 { 10 * MILLISECOND } else { 10 * SECOND };
+        cluster.run_with_network(duration, |_, _, message| {
+            assert!(!matches!(message, PeerMessage::Fetch(_)), "{message:?}");
+            Some(50 * MILLISECOND)
+        });
+    }
+    assert_eq!(cluster.list_sequences(3), [25; 4]);
+}
+
+#[test]
+fn r2_certificate_is_fetched_from_a_peer_that_delivered_or_depends_on_it() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 2, "a");
+    let report = fixture.sign_ack(2, 1, &[&chain[1]], &[&chain[1]]).decode_frame(&fixture);
+    let dependent = fixture.draft_first(2).set_dependency(1, 2).sign().decode_frame(&fixture);
+    for claim in [report, dependent] {
+        let mut node = create_node(&fixture);
+        node.receive_frame(2, &claim.unwrap());
+        node.run_for(100 * MILLISECOND);
+        assert_eq!(node.list_requests(Certificate), [(2, 1..=2)]);
+        assert_eq!(node.list_requests(Batches), [(2, 1..=2)]);
+    }
+}
+
+/// P5. Only node 0 gets the liar's ack, and node 2 has acked another branch.
+#[test]
+fn r2_what_one_node_delivers_all_deliver() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(3, 1, "a");
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes.pop();
+    cluster.nodes[..2].iter_mut().for_each(|node| node.receive_batches(&chain));
+    cluster.nodes[2].receive_batches([&fixture.draft_first(3).sign()]);
+    cluster.nodes[0].receive_acks([3], &chain[0]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.list_sequences(3), [1; 3]);
+}
+
+#[test]
+fn r3_false_claim_costs_bounded_requests_with_backoff() {
+    let fixture = Fixture::with_window(4);
+    let mut node = create_node(&fixture);
+    node.receive_frame(3, &sign_maximum_claim(&fixture, 3));
+    let mut request_count = 0;
+    for _ in 0..3000 {
+        node.run_for(10 * MILLISECOND);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            let PeerMessage::Fetch(request) = message else { continue };
+            assert_eq!((peer, request.last), (Some(NodeId(3)), Height(8)));
+            node.handle_frame(3, &PeerMessage::FetchDone(request));
+            request_count += 1;
+        }
+    }
+    assert!((2..=20).contains(&request_count), "{request_count} requests in 30 s");
+}
+
+#[test]
+fn r3_claim_of_the_maximum_height_blocks_neither_publishing_nor_repair() {
+    let fixture = Fixture::new();
+    let retractions: [&dyn Fn(&mut Node); 3] =
+        [&|_| {}, &|node| node.receive_frame(3, &fixture.sign_ack(3, 2, &[], &[])), &|node| {
+            node.replica.handle_disconnected(NodeId(3))
+        }];
+    for retract_claim in retractions {
+        let mut node = create_node(&fixture);
+        node.receive_frame(3, &sign_maximum_claim(&fixture, 3));
+        node.run_for(100 * MILLISECOND);
+        retract_claim(&mut node);
+        assert_eq!(node.replica.find_outage(), None);
+        node.submit_numbers(1, 1..=1, "a");
+        node.receive_acks([1, 2], &node.list_sent_batches(None)[0]);
+        assert_eq!(node.list_delivered(), [(0, 1)]);
+
+        node.receive_acks([1, 2], &fixture.create_chain(1, 2, "a")[1]);
+        node.run_for(2 * SECOND);
+        assert!(node.list_requests(Batches).contains(&(2, 1..=2)));
+        assert_eq!(
+            node.list_sent_acks().last().unwrap().progress.released,
+            [1, 0, 0, 0].map(Height)
+        );
+    }
+}
+
+#[test]
+fn r3_nearest_peer_cannot_throttle_a_catch_up() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 100, "a");
+    for is_response_ended in [false, true] {
+        let mut node = create_node(&fixture);
+        node.receive_acks([2, 3], &chain[99]);
+        for batch in &chain[..10] {
+            node.run_for(900 * MILLISECOND);
+            node.handle_frame(3, batch);
+            if is_response_ended {
+                let request = Fetch {
+                    kind: Batches,
+                    chain: NodeId(1),
+                    first: batch.header.height,
+                    last: Height(100),
+                };
+                node.handle_frame(3, &PeerMessage::FetchDone(request));
+            }
+        }
+        let requests = node.list_requests(Batches);
+        assert!(requests.iter().any(|(peer, _)| *peer == 2), "{requests:?}");
+    }
+}
+
+#[test]
+fn r4_flood_is_limited_to_its_senders_share() {
+    let payload = "x".repeat(60_000);
+    for (fixture, max_stored_count) in
+        [(Fixture::with_window(2), 4), (Fixture::with_byte_window(), 5)]
+    {
+        let mut node = create_node(&fixture);
+        let mut batch = fixture
+            .draft_first(1)
+            .set_dependency(2, u64::MAX)
+            .add_message(create_message("p", 1, &payload))
+            .sign();
+        for number in 2..20 {
+            let far_future =
+                fixture.draft_child(&batch).edit_header(|fields| fields.height.0 <<= 40).sign();
+            node.receive_batches([&batch, &far_future]);
+            batch = fixture
+                .draft_child(&batch)
+                .add_message(create_message("p", number, &payload))
+                .sign();
+        }
+        assert_eq!(node.get_member(1).stored_height, Height(max_stored_count));
+        assert_eq!(node.get_acked_tip(1), Tip::default());
+        node.receive_certified_batches(&fixture.create_chain(2, 2, "honest"));
+        assert_eq!(node.list_delivered(), [(2, 1), (2, 2)]);
+    }
+}
+
+#[test]
+fn r4_batches_without_a_parent_hold_bounded_memory_lowest_heights_first() {
+    // With 64 nodes, a sender's share of the buffer holds two of the large batches.
+    for (fixture, payload_bytes, expected_heights) in
+        [(Fixture::with_window(2), 1, 2..=4), (Fixture::with_firms(64, 1), 1_000_000, 2..=3)]
+    {
+        let mut node = create_node(&fixture);
+        let mut references = Vec::new();
+        for batch in fixture.create_chain(1, 7, &"x".repeat(payload_bytes)).drain(1..).rev() {
+            let batch = std::sync::Arc::new(batch.verify(&fixture.committee).unwrap());
+            references.push(std::sync::Arc::downgrade(&batch));
+            node.replica.handle_message(node.now, NodeId(1), PeerMessage::Batch(batch));
+        }
+        let held_heights =
+            references.iter().rev().filter_map(|batch| Some(batch.upgrade()?.header().height.0));
+        assert_eq!(Vec::from_iter(held_heights), Vec::from_iter(expected_heights));
+    }
+}
+
+#[test]
+fn r4_stalled_disk_makes_the_replica_report_a_backlog() {
+    let mut node = create_node(&Fixture::new());
+    node.is_disk_stalled = true;
+    node.submit_numbers(1, 1..=1, "a");
+    let request = Fetch {
+        kind: Certificate,
+        chain: NodeId(1),
+        first: Height(u64::MAX),
+        last: Height(u64::MAX),
+    };
+    for _ in 0..10_000 {
+        node.replica.handle_message(node.now, NodeId(1), PeerMessage::Fetch(request));
+    }
+    assert!(node.replica.is_backlogged());
+    node.resume_disk();
+    assert!(!node.replica.is_backlogged());
+}
+
+#[test]
+fn r4_dependency_chain_longer_than_every_buffer_completes_newest_first() {
+    let mut cluster = Cluster::new(&Fixture::with_window(2));
+    let mut withheld = Vec::new();
+    for round in 0..45 {
+        let number = round / 3 + 1;
+        cluster.nodes[round as usize % 3].submit_numbers(1, number..=number, "a");
+        cluster.run_with_network(5 * MILLISECOND, |source, destination, message| {
+            if destination == 3 {
+                withheld.push((source as u16, message.clone()));
+            }
+            (destination != 3).then_some(MILLISECOND)
+        });
+    }
+    for (peer, message) in withheld.iter().rev() {
+        cluster.nodes[3].handle_frame(*peer, message);
+    }
+    assert!(cluster.nodes[3].list_delivered().len() < 45);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.list_sequences(2), [15; 4]);
+    assert_eq!(cluster.nodes[3].list_delivered(), cluster.nodes[0].list_delivered());
+}

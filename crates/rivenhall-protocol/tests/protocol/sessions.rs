@@ -1,0 +1,238 @@
+//! Publish sessions: receipts, retries (D1), waiting for dependencies (D5) and refusals.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Node 0, which shares `firm-0` with node 1.
+fn create_sender() -> (Fixture, Node) {
+    let fixture = Fixture::with_firms(4, 2);
+    let node = Node::new(&fixture, 0);
+    (fixture, node)
+}
+
+fn certify_own_batches(node: &mut Node) {
+    node.receive_acks([2, 3], node.list_sent_batches(None).last().unwrap());
+}
+
+fn count_sent_messages(node: &Node) -> u32 {
+    node.list_sent_batches(None).iter().map(|batch| batch.header.message_count).sum()
+}
+
+fn compute_fingerprint(number: u64, payload: &str) -> Digest {
+    create_message("p", number, payload).compute_fingerprint("firm-0")
+}
+
+fn create_refusal(first_number: u64, next_number: u64, reason: RefusalReason) -> [SessionEvent; 1] {
+    [SessionEvent::Refused(Refusal { first_number, next_number, reason })]
+}
+
+/// The receipts of the given producer numbers and sequences of chain 0, with the payload `a`.
+fn create_receipts(entries: &[(u64, u64)]) -> SessionEvent {
+    let create_receipt = |&(number, sequence)| Receipt {
+        id: MessageId { sender: NodeId(0), sequence: Sequence(sequence) },
+        producer_sequence: number,
+        fingerprint: compute_fingerprint(number, "a"),
+        duplicate: false,
+    };
+    SessionEvent::Certified(entries.iter().map(create_receipt).collect())
+}
+
+fn create_comparison(numbers: &[u64], payload: &str, next_number: u64) -> SessionEvent {
+    let fingerprints = numbers.iter().map(|&number| compute_fingerprint(number, payload)).collect();
+    SessionEvent::Compare(Comparison {
+        producer: "p".parse().unwrap(),
+        first_number: numbers[0],
+        fingerprints,
+        next_number,
+    })
+}
+
+#[test]
+fn receipts_follow_delivery_in_order_and_name_each_message() {
+    let (_, mut node) = create_sender();
+    node.submit_numbers(1, 1..=2, "a");
+    node.submit_messages(2, &[create_message("q", 1, "a")], Cursor::default());
+    node.submit_numbers(1, 3..=3, "a");
+    assert_eq!(node.take_events(1), []);
+    node.receive_acks([2, 3], &node.list_sent_batches(None)[1]);
+    assert_eq!(node.take_events(1), [create_receipts(&[(1, 1), (2, 2)])]);
+    certify_own_batches(&mut node);
+    assert_eq!(node.take_events(1), [create_receipts(&[(3, 4)])]);
+}
+
+#[test]
+fn d1_delivered_numbers_are_compared_before_the_session_continues() {
+    let (fixture, mut node) = create_sender();
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    for mut node in node.list_restart_variants() {
+        node.submit_numbers(1, 1..=3, "a");
+        node.run_for(100 * MILLISECOND);
+        assert_eq!(node.take_events(1), [create_comparison(&[1, 2], "a", 3)]);
+        assert_eq!(count_sent_messages(&node), 0);
+        node.replica.resume_session(SessionId(1));
+        node.run_for(10 * MILLISECOND);
+        certify_own_batches(&mut node);
+        assert_eq!(node.take_events(1), [create_receipts(&[(3, 1)])]);
+    }
+}
+
+#[test]
+fn d1_retry_of_an_undelivered_number_is_neither_sent_again_nor_refused() {
+    let (_, mut node) = create_sender();
+    node.submit_numbers(1, 1..=1, "a");
+    for mut node in node.list_restart_variants() {
+        node.submit_numbers(2, 1..=1, "other");
+        node.run_for(2 * Node::DEPENDENCY_TIMEOUT);
+        assert_eq!((node.take_events(2), count_sent_messages(&node)), (vec![], 1));
+        certify_own_batches(&mut node);
+        assert_eq!(node.take_events(2), [create_comparison(&[1], "other", 2)]);
+    }
+}
+
+#[test]
+fn d1_sessions_that_race_for_one_batch_use_each_number_once() {
+    let (_, mut node) = create_sender();
+    node.queue_messages(1, &[create_message("p", 1, "a")], Cursor::default());
+    node.submit_numbers(2, 1..=1, "a");
+    certify_own_batches(&mut node);
+    assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)])]);
+    assert_eq!(node.take_events(2), [create_comparison(&[1], "a", 2)]);
+}
+
+/// Sending number 2 after its copy is delivered would break D2, and stall this node's chain.
+#[test]
+fn d1_number_is_checked_again_when_its_batch_is_built() {
+    let fixture = Fixture::with_limits(4, 2, Limits { window_batches: 1, ..Limits::default() });
+    let mut node = Node::new(&fixture, 0);
+    node.submit_numbers(1, 1..=1, "a");
+    node.submit_numbers(1, 2..=2, "a");
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    certify_own_batches(&mut node);
+    assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)]), create_comparison(&[2], "a", 3)]);
+    assert_eq!(count_sent_messages(&node), 1);
+}
+
+#[test]
+fn d1_expiry_of_unnamed_producers_is_durable_and_never_decreases() {
+    let (_, mut node) = create_sender();
+    node.replica.handle_wall_clock(100 * DAY_MS);
+    node.run_for(Duration::ZERO);
+    let [expired, current] = [98, 100].map(|day| ProducerName::new_unnamed(day * DAY_MS, [7; 16]));
+    for mut node in node.list_restart_variants() {
+        node.replica.handle_wall_clock(50 * DAY_MS);
+        node.submit_messages(1, &[create_message(expired.as_str(), 1, "a")], Cursor::default());
+        node.submit_messages(2, &[create_message(current.as_str(), 1, "a")], Cursor::default());
+        assert_eq!(node.take_events(1), create_refusal(1, 1, RefusalReason::ProducerExpired));
+        assert_eq!(count_sent_messages(&node), 1);
+    }
+}
+
+#[test]
+fn d5_message_waits_for_predecessor_after_and_requires_until_its_timeout() {
+    let (id, requirement): (MessageId, Requirement) =
+        ("1:1".parse().unwrap(), "firm-0/p/1".parse().unwrap());
+    let independent = create_message("q", 1, "a");
+    let requiring = Message { requires: vec![requirement.clone()].into(), ..independent.clone() };
+    for (message, after, reason) in [
+        (create_message("p", 2, "a"), Cursor::default(), RefusalReason::SequenceGap),
+        (independent, Cursor::from_iter([id]), RefusalReason::MissingMessage(id)),
+        (requiring, Cursor::default(), RefusalReason::MissingRequirement(requirement)),
+    ] {
+        let (fixture, mut node) = create_sender();
+        let (dependency, number) = (fixture.create_chain(1, 1, "a"), message.producer_sequence);
+        node.receive_batches(&dependency);
+        node.submit_messages(1, &[message], after);
+        node.submit_messages(2, &[create_message("unrelated", 1, "a")], Cursor::default());
+        node.run_for(Node::DEPENDENCY_TIMEOUT - SECOND);
+        assert_eq!((node.take_events(1), count_sent_messages(&node)), (vec![], 1));
+
+        let mut timed_out = node.clone();
+        node.receive_certificate(&dependency);
+        assert_eq!(node.list_sent_batches(None)[1].header.dependencies[1], Height(1));
+
+        timed_out.run_for(2 * SECOND);
+        assert_eq!(timed_out.take_events(1), create_refusal(number, 1, reason));
+        timed_out.receive_certificate(&dependency);
+        assert_eq!(count_sent_messages(&timed_out), 1);
+    }
+}
+
+#[test]
+fn d5_message_may_require_an_earlier_message_of_its_producer_but_not_itself() {
+    let (_, mut node) = create_sender();
+    let create_requiring = |number, text: &str| Message {
+        requires: vec![text.parse().unwrap()].into(),
+        ..create_message("p", number, "a")
+    };
+    let messages = [
+        create_message("p", 1, "a"),
+        create_requiring(2, "firm-0/p/1"),
+        create_requiring(3, "firm-0/p/3"),
+    ];
+    node.submit_messages(1, &messages, Cursor::default());
+    assert_eq!(count_sent_messages(&node), 2);
+}
+
+#[test]
+fn refusal_consumes_no_number_and_covers_the_rest_of_the_session() {
+    let (_, mut node) = create_sender();
+    node.submit_numbers(1, 1..=1, "a");
+    node.replica.handle_disconnected(NodeId(1));
+    node.replica.handle_disconnected(NodeId(2));
+    node.submit_numbers(1, 2..=3, "refused");
+    assert_eq!(
+        node.take_events(1),
+        create_refusal(2, 2, RefusalReason::NoQuorum { reachable_count: 2, quorum: 3 })
+    );
+
+    node.replica.handle_connected(NodeId(2));
+    node.submit_numbers(2, 2..=3, "a");
+    node.submit_numbers(1, 4..=4, "refused");
+    certify_own_batches(&mut node);
+    assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)])]);
+    assert_eq!(node.take_events(2), [create_receipts(&[(2, 2), (3, 3)])]);
+    assert_eq!(count_sent_messages(&node), 3);
+}
+
+#[test]
+fn full_disk_refuses_publishes() {
+    let (_, mut node) = create_sender();
+    node.replica.handle_disk_full(true);
+    node.submit_numbers(1, 1..=1, "a");
+    assert_eq!(node.take_events(1), create_refusal(1, 1, RefusalReason::DiskFull));
+}
+
+#[test]
+fn full_queue_refuses_only_the_overflow() {
+    let settings = Settings { max_queued_bytes: 1, ..Settings::default() };
+    let mut node = Node::with_settings(&Fixture::new(), 0, settings);
+    node.queue_messages(1, &[create_message("p", 1, "a")], Cursor::default());
+    node.submit_numbers(1, 2..=3, "a");
+    assert_eq!(node.take_events(1), create_refusal(2, 2, RefusalReason::Overloaded));
+    assert_eq!((count_sent_messages(&node), node.replica.get_status().queued_bytes), (1, 0));
+}
+
+#[test]
+fn stalled_window_refuses_after_a_timeout() {
+    let mut node = Node::new(&Fixture::with_window(1), 0);
+    node.submit_numbers(1, 1..=1, "a");
+    node.submit_numbers(1, 2..=2, "a");
+    node.run_for(SECOND);
+    assert_eq!(node.take_events(1), []);
+    node.run_for(5 * SECOND);
+    assert_eq!(node.take_events(1), create_refusal(2, 2, RefusalReason::Overloaded));
+}
+
+#[test]
+fn closed_session_drops_queued_messages_but_not_sent_ones() {
+    let mut node = Node::new(&Fixture::with_window(1), 0);
+    node.submit_numbers(1, 1..=2, "sent");
+    node.submit_numbers(1, 3..=4, "queued");
+    node.replica.close_session(SessionId(1));
+    certify_own_batches(&mut node);
+    assert_eq!((node.list_delivered(), node.take_events(1)), (vec![(0, 1)], vec![]));
+    assert_eq!((count_sent_messages(&node), node.replica.get_status().queued_bytes), (2, 0));
+}
