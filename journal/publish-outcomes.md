@@ -55,3 +55,7 @@ node can deliver is refused, not unknown.
 
 The request channel has one slot. While the connection is busy, messages accumulate in the window, and they leave in one
 request of up to 256 KiB. A linger timer would add its delay to every idle publish, and latency is the number that matters.
+
+The test `queued_messages_share_requests_under_load` publishes 100,000 messages of 2 KB over one TLS connection to a
+scripted server. It took 1.42, 1.49 and 1.54 s with this crate unoptimized, one client thread and a load average of 7 on 8
+cores. That is a lower bound on the producer's throughput, not a benchmark.
