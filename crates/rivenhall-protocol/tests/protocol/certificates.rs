@@ -192,6 +192,29 @@ fn b8_certificate_tips_have_one_sender_incarnation() {
 }
 
 #[test]
+fn b8_node_assembles_no_quorum_from_tips_of_two_incarnations() {
+    let fixture = Fixture::new();
+    let first = fixture.draft_first(1).sign();
+    let next = fixture.draft_child(&first).edit_header(|fields| fields.incarnation.0 = 1).sign();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches([&first, &next]);
+    node.receive_acks([1], &next);
+    node.receive_acks([2], &first);
+    assert_eq!(node.list_delivered(), []);
+    node.receive_acks([3], &first);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+#[test]
+fn b8_incarnation_never_falls_along_a_chain() {
+    let fixture = Fixture::new();
+    let parent = fixture.draft_first(1).edit_header(|fields| fields.incarnation.0 = 1).sign();
+    let child = fixture.draft_child(&parent).edit_header(|fields| fields.incarnation.0 = 0).sign();
+    let result = fixture.sign_certificate(&[parent, child], 0..3).decode_frame(&fixture);
+    assert_eq!(result.unwrap_err(), PeerFault::Header("incarnation below the parent's"));
+}
+
+#[test]
 fn b8_ack_that_calls_a_signer_superseded_neither_joins_nor_blocks_a_quorum() {
     let fixture = Fixture::new();
     let batch = fixture.draft_first(1).sign();

@@ -122,3 +122,15 @@ fn b5_delivery_does_not_recheck_d2() {
     node.receive_certified_batches(&chain);
     assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
 }
+
+#[test]
+fn b5_replayed_old_ack_does_not_hide_a_newer_one() {
+    let fixture = Fixture::new();
+    let batch = fixture.draft_first(1).sign();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_frame(2, &fixture.sign_ack(2, 2, &[&batch], &[]));
+    node.receive_frame(3, &fixture.sign_ack(2, 1, &[], &[]));
+    node.receive_acks([1], &batch);
+    node.receive_batches([&batch]);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}

@@ -129,3 +129,24 @@ fn twins_cannot_fork_a_chain_in_any_partition() {
         }
     }
 }
+
+#[test]
+fn b4_batch_that_contradicts_a_certificate_is_not_stored() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certificate(&fixture.create_chain(1, 1, "a"));
+    node.receive_batches(&fixture.create_chain(1, 1, "b"));
+    assert_eq!((node.get_member(1).stored_height, node.get_acked_tip(1)), Default::default());
+}
+
+#[test]
+fn b4_numbers_of_an_abandoned_branch_are_free_again() {
+    let fixture = Fixture::new();
+    let opening = [fixture.draft_first(1).edit_header(|fields| fields.incarnation.0 = 1).sign()];
+    let child = fixture.draft_child(&opening[0]).add_message(create_message("p", 1, "a")).sign();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches(&fixture.create_chain(1, 2, "a"));
+    node.receive_certified_batches(&opening);
+    node.receive_batches([&child]);
+    assert_eq!(node.get_acked_tip(1), child.header.tip());
+}

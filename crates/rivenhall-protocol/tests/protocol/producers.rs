@@ -240,3 +240,15 @@ fn d5_only_earlier_messages_of_the_same_firm_meet_a_requirement_within_a_chain()
         .map(|text| fixture.draft_child(&parent).add_message(create_cancellation(text)).sign());
     assert_eq!(children.map(|child| is_acked(&node, &child)), [true, false, false]);
 }
+
+#[test]
+fn d5_messages_of_an_abandoned_branch_meet_no_requirement() {
+    let (fixture, mut node) = create_observer();
+    node.receive_batches(&fixture.create_chain(3, 1, "a"));
+    node.receive_certified_batches(&[fixture
+        .draft_first(3)
+        .add_message(create_cancellation("firm-1/p/1"))
+        .sign()]);
+    node.receive_certified_batches(&fixture.create_chain(4, 1, "a"));
+    assert_eq!(node.list_delivered(), [(4, 1), (3, 1)]);
+}

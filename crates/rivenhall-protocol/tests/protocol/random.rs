@@ -9,6 +9,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::harness::*;
 
+/// About a second each without optimization.
+const SEEDS: Range<u64> = 0..8;
 const ROUND_COUNT: u64 = 50;
 
 struct Run {
@@ -186,9 +188,10 @@ fn collect_deliveries(node: &Node, fixture: &Fixture) -> BTreeMap<MessageId, Dig
     contents
 }
 
-fn run_seeds(seeds: Range<u64>) {
+#[test]
+fn promises_hold_under_random_faults() {
     let (mut has_fork, mut has_duplicate, mut has_fetched_certificate) = (false, false, false);
-    for seed in seeds {
+    for seed in SEEDS {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         // Until the second twin publishes, the faulty node's chain grows like any other.
@@ -216,9 +219,4 @@ fn run_seeds(seeds: Range<u64>) {
         [true; 3],
         "the faults are too mild"
     );
-}
-
-#[test]
-fn promises_hold_under_random_faults() {
-    run_seeds(0..8);
 }

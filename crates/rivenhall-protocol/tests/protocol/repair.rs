@@ -1,5 +1,7 @@
 //! R1 to R4: fetching what is missing, and the cost of false claims.
 
+use std::sync::Arc;
+
 use FetchKind::{Batches, Certificate};
 
 use crate::harness::*;
@@ -219,8 +221,8 @@ fn r4_batches_without_a_parent_hold_bounded_memory_lowest_heights_first() {
         let mut node = create_node(&fixture);
         let mut references = Vec::new();
         for batch in fixture.create_chain(1, 7, &"x".repeat(payload_bytes)).drain(1..).rev() {
-            let batch = std::sync::Arc::new(batch.verify(&fixture.committee).unwrap());
-            references.push(std::sync::Arc::downgrade(&batch));
+            let batch = Arc::new(batch.verify(&fixture.committee).unwrap());
+            references.push(Arc::downgrade(&batch));
             node.replica.handle_message(node.now, NodeId(1), PeerMessage::Batch(batch));
         }
         let held_heights =
@@ -269,4 +271,29 @@ fn r4_dependency_chain_longer_than_every_buffer_completes_newest_first() {
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.list_sequences(2), [15; 4]);
     assert_eq!(cluster.nodes[3].list_delivered(), cluster.nodes[0].list_delivered());
+}
+
+#[test]
+fn r4_certificate_is_stored_once_and_applied_up_to_the_chains_capacity() {
+    let fixture = Fixture::with_window(1);
+    let chain = fixture.create_chain(1, 4, "a");
+    let mut node = create_node(&fixture);
+    node.receive_certificate(&chain);
+    let record_count = node.log.records.len();
+    node.receive_certificate(&chain);
+    assert_eq!(node.log.records.len(), record_count);
+    node.receive_batches(&chain);
+    assert_eq!(node.list_delivered().len(), 2);
+    node.receive_certificate(&chain);
+    assert_eq!(node.list_delivered().len(), 4);
+}
+
+#[test]
+fn r4_flood_of_acks_holds_bounded_memory() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture);
+    let oldest = fixture.sign_ack(1, 1, &[], &[]).decode_frame(&fixture).unwrap();
+    node.replica.handle_message(node.now, NodeId(1), oldest.clone());
+    (2..300).for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
+    assert!(matches!(oldest, PeerMessage::Ack(ack) if Arc::strong_count(&ack) == 1));
 }
