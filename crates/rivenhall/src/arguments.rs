@@ -7,6 +7,9 @@ use anyhow::Result;
 use clap::Args;
 use rivenhall_client::Client;
 
+/// The resolution of timeouts in the client API.
+pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(1);
+
 #[derive(Args)]
 pub(crate) struct ProfileArgument {
     /// Client profile with endpoints and credentials, such as DIR/firm-0/client.toml
@@ -23,6 +26,6 @@ impl ProfileArgument {
 pub(crate) fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
     humantime::parse_duration(&text.to_lowercase())
         .ok()
-        .filter(|timeout| !timeout.is_zero())
-        .ok_or("expected a positive duration with a unit, such as 500ms, 30s or 5m")
+        .filter(|&timeout| timeout >= MIN_TIMEOUT)
+        .ok_or("expected a duration of at least 1ms with a unit, such as 500ms, 30s or 5m")
 }

@@ -35,22 +35,28 @@ pub(super) fn run(Command::Check { file }: Command) -> Result<()> {
         format!("Nodes (n):\t{}", committee.size()),
         format!("Tolerated faults (f):\t{max_faulty}"),
         format!("Quorum (q):\t{}", committee.quorum()),
-        format!("Firms:\t{}", firms.len()),
-        format!("Regions:\t{}", regions.len()),
+        format!("Firms:\t{}", describe_groups(&firms)),
+        format!("Regions:\t{}", describe_groups(&regions)),
         format!("Firms to exceed f:\t{}", describe_smallest_coalition(&firms, max_faulty)),
         format!("Regions to exceed f:\t{}", describe_smallest_coalition(&regions, max_faulty)),
     ]))
 }
 
-/// Returns each distinct group with its node count, largest first.
+/// Returns each distinct group's printable name with its node count, largest first.
 fn count_nodes(node_groups: impl Iterator<Item = String>) -> Vec<(String, usize)> {
     let mut counts = BTreeMap::new();
     for group in node_groups {
-        *counts.entry(group).or_default() += 1;
+        *counts.entry(group.escape_debug().to_string()).or_default() += 1;
     }
     let mut groups = Vec::from_iter(counts);
     groups.sort_by_key(|&(_, node_count)| Reverse(node_count));
     groups
+}
+
+/// Lists every name, so that a misspelled region is visible.
+fn describe_groups(groups: &[(String, usize)]) -> String {
+    let describe_group = |(name, node_count): &(String, _)| format!("{name}: {node_count}");
+    format!("{} ({})", groups.len(), Vec::from_iter(groups.iter().map(describe_group)).join(", "))
 }
 
 /// Describes the shortest prefix of `groups` that has more than `max_faulty` nodes.
@@ -58,7 +64,7 @@ fn describe_smallest_coalition(groups: &[(String, usize)], max_faulty: usize) ->
     let mut names = Vec::new();
     let mut total_node_count = 0;
     for (name, node_count) in groups {
-        names.push(name.escape_debug().to_string());
+        names.push(name.as_str());
         total_node_count += node_count;
         if total_node_count > max_faulty {
             break;

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::arguments::{ProfileArgument, parse_timeout};
+use crate::arguments::{MIN_TIMEOUT, ProfileArgument, parse_timeout};
 use crate::exit_status;
 use crate::input::{Framing, PayloadReader};
 use crate::output::JsonLineWriter;
@@ -95,7 +95,8 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     }
     let client = arguments.profile.connect_client().await?;
-    let producer = client.create_producer(arguments.create_producer_options())?;
+    let options = arguments.create_producer_options(client.node_ids().len());
+    let producer = client.create_producer(options)?;
     let max_payload_bytes = client.committee().limits().max_payload_bytes;
 
     let arguments = Arc::new(arguments);
@@ -153,13 +154,16 @@ impl Arguments {
         if self.lines { Framing::Lines } else { Framing::Whole }
     }
 
-    fn create_producer_options(&self) -> ProducerOptions {
+    fn create_producer_options(&self, node_count: usize) -> ProducerOptions {
         let (name, first_sequence) = (self.producer.clone(), self.first_sequence);
         let mut options = ProducerOptions { name, first_sequence, ..ProducerOptions::default() };
         if let Some(timeout) = self.timeout {
             options.timeout = timeout;
-            options.dependency_timeout = timeout.min(MAX_DEPENDENCY_TIMEOUT);
+            options.dependency_timeout = timeout;
         }
+        // The nodes wait for a dependency one after another, and the user sets the total.
+        let timeout_per_node = options.dependency_timeout / node_count as u32;
+        options.dependency_timeout = timeout_per_node.clamp(MIN_TIMEOUT, MAX_DEPENDENCY_TIMEOUT);
         options
     }
 

@@ -24,6 +24,7 @@ async fn report_names_the_fewest_firms_and_regions_that_exceed_f() {
     workspace.run(CHECK_COMMAND).await.expect_output(&[
         "(f): 2",
         "(q): 5",
+        "Regions: 3 (tokyo: 3, dublin: 2, ohio: 2)",
         "Firms to exceed f: 2 (4 nodes in firm-0, firm-1)",
         "Regions to exceed f: 1 (3 nodes in tokyo; a single point of failure)",
     ]);
