@@ -7,6 +7,7 @@ use std::pin::pin;
 use anyhow::Result;
 use clap::Subcommand;
 use rivenhall_node::{Node, NodeConfig, init_node};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::output::print_line;
 use crate::signals::register_stop_signals;
@@ -51,6 +52,7 @@ fn init_data_directory(config_path: &Path) -> Result<()> {
 }
 
 async fn run_node(config_path: &Path, stop_on_stdin_close: bool) -> Result<()> {
+    raise_open_file_limit();
     let stop_signal = register_stop_signals()?;
     let mut stop_request = pin!(async {
         tokio::select! {
@@ -68,6 +70,14 @@ async fn run_node(config_path: &Path, stop_on_stdin_close: bool) -> Result<()> {
         reason = stop_request => tracing::info!(reason, "stopping"),
     }
     Ok(node.shutdown().await?)
+}
+
+/// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.
+fn raise_open_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, current, "cannot raise the open-file limit; set it with ulimit -n");
+    }
 }
 
 async fn wait_for_stdin_close() {

@@ -5,9 +5,10 @@ use std::net::Ipv4Addr;
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::process::Command;
 
 use crate::cluster::{Cluster, Workspace};
-use crate::process::{FAILED, get_column, run_with_timeout};
+use crate::process::{BINARY_PATH, FAILED, get_column, run_with_timeout};
 
 const INIT_COMMAND: &str = "node init --config node-0/node.toml";
 
@@ -88,4 +89,15 @@ async fn only_the_firms_own_client_certificates_are_accepted() {
     }
     let receipts = cluster.publish("firm-0", "", "order").await.expect_json_lines();
     assert_eq!(receipts[0]["sequence"], 1);
+}
+
+#[tokio::test]
+async fn node_raises_a_soft_open_file_limit_that_is_too_low() {
+    let cluster = Cluster::start().await;
+    cluster.kill_node(0).await;
+    let script = r#"ulimit -Sn 14 && RUST_LOG=off exec "$0" node run --config "$1""#;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script, BINARY_PATH]).arg(cluster.get_path("node-0/node.toml"));
+    let _node = shell.kill_on_drop(true).spawn().unwrap();
+    cluster.publish("node-0", "", "order").await.expect_success();
 }

@@ -10,6 +10,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdout, Command};
 use tokio::time::{sleep, timeout};
 
+pub(crate) const BINARY_PATH: &str = env!("CARGO_BIN_EXE_rivenhall");
+
 /// Only a hung test reaches this.
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,7 +47,7 @@ pub(crate) struct Process {
 impl Process {
     /// `directory` is both the working directory and `TMPDIR`. `arguments` are split at whitespace.
     pub(crate) fn spawn(directory: &Path, arguments: &str) -> Self {
-        let mut child = Command::new(env!("CARGO_BIN_EXE_rivenhall"))
+        let mut child = Command::new(BINARY_PATH)
             .args(arguments.split_whitespace())
             .current_dir(directory)
             .env("TMPDIR", directory)
