@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use rivenhall_client::PublishError;
+use rivenhall_client::{Error, Failure, FailureReason, PublishError};
 
 use crate::input::OversizedPayload;
 use crate::output::{OutputClosed, print_diagnostic};
@@ -40,9 +40,16 @@ pub(crate) fn report_error(error: &anyhow::Error) -> ExitCode {
     }
     print_diagnostic(format_args!("error: {error:#}"));
     ExitCode::from(match error.downcast_ref() {
+        Some(PublishError::Refused(failure)) if is_profile_rejected(failure) => FAILED,
         Some(PublishError::Refused(_)) => REFUSED,
         Some(PublishError::Unknown(_)) => UNKNOWN,
         None if error.is::<OversizedPayload>() => REFUSED,
         None => FAILED,
     })
+}
+
+/// A wrong certificate or committee usually fails the first connection, before any publish. The
+/// exit status must be the same if the node was slow or down at that moment.
+fn is_profile_rejected(failure: &Failure) -> bool {
+    matches!(failure.reason.root_cause(), FailureReason::Connection(Error::Rejected(_)))
 }

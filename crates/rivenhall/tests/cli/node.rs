@@ -101,3 +101,15 @@ async fn node_raises_a_soft_open_file_limit_that_is_too_low() {
     let _node = shell.kill_on_drop(true).spawn().unwrap();
     cluster.publish("node-0", "", "order").await.expect_success();
 }
+
+#[tokio::test]
+async fn certificate_rejected_during_a_retry_has_the_same_exit_status() {
+    let workspace = Workspace::generate().await;
+    let profile = workspace.read_file("node-0/client.toml");
+    workspace.write_file("node-0/client.toml", profile.replace("firm-0/client", "firm-1/client"));
+    let mut publisher = workspace.spawn_publisher("node-0", "--lines");
+    // More than a pipe holds, so this returns only after the first connection attempt has failed.
+    publisher.write_input(&("x".repeat(500_000) + "\n")).await;
+    let _node = workspace.spawn_node(0);
+    publisher.wait_for_exit().await.expect_failure(FAILED, &["rejected the client certificate"]);
+}
