@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_api::{Connector, GrpcClient, proto};
-use rivenhall_protocol::{Committee, Cursor, MessageCertificate, MessageId, NodeId};
+use rivenhall_protocol::{
+    CertificateVerifier, Committee, Cursor, MessageCertificate, MessageId, NodeId,
+};
 use tokio::time::Instant;
 use tonic::{Response, Status};
 
@@ -83,8 +85,12 @@ impl Client {
             connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await
         };
         let (node, response) = self.call_any_node(Duration::MAX, request_certificate).await?;
-        verify_certificate(&response.certificate, id, self.committee())
-            .map_err(|cause| Error::new_invalid_response(node, cause))
+        verify_certificate(
+            &response.certificate,
+            id,
+            &mut CertificateVerifier::new(self.committee()),
+        )
+        .map_err(|cause| Error::new_invalid_response(node, cause))
     }
 
     async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -109,10 +115,10 @@ async fn request_status(mut connection: GrpcClient) -> Result<Response<NodeStatu
 pub(crate) fn verify_certificate(
     encoding: &[u8],
     id: MessageId,
-    committee: &Committee,
+    verifier: &mut CertificateVerifier,
 ) -> Result<MessageCertificate, String> {
     let certificate = MessageCertificate::decode(encoding)
-        .and_then(|certificate| certificate.verify(committee).map(|()| certificate))
+        .and_then(|certificate| verifier.verify_message(&certificate).map(|()| certificate))
         .map_err(|error| format!("the certificate of message {id} is not valid: {error}"))?;
     if certificate.id != id {
         return Err(format!("the certificate is for message {}; expected {id}", certificate.id));

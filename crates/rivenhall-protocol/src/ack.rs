@@ -108,7 +108,7 @@ impl Ack {
         AckProof {
             statement: self.statement.clone(),
             tip: self.tips[chain.index()],
-            path: merkle::build_path(hash_leaves(&self.tips), chain.index()),
+            path: merkle::Tree::new(hash_leaves(&self.tips)).get_path(chain.index()),
         }
     }
 

@@ -103,10 +103,18 @@ impl VerifiedBatch {
         &self.fingerprints
     }
 
-    /// The salt and the Merkle path of message `index`.
-    pub(crate) fn prove_message(&self, index: usize) -> (Digest, Vec<Digest>) {
-        let salt = derive_message_salts(self.body(), index + 1)[index];
-        (Digest(salt), merkle::build_path(hash_leaves(self.body(), &self.fingerprints), index))
+    /// What the batch counts against a window (B2) or a buffer (R4). A requirement of 17 encoded
+    /// bytes takes over 100 in memory, so the body alone would not bound what a liar can pin.
+    pub(crate) fn weight_bytes(&self) -> usize {
+        const SUMMARY_ENTRY_BYTES: usize = 1024;
+        let entry_count = self.summary.runs.len() + self.summary.requirements.len();
+        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES)
+    }
+
+    /// The salt of each message, and the tree whose root is the body digest.
+    pub(crate) fn build_tree(&self) -> (Vec<[u8; SALT_BYTES]>, merkle::Tree) {
+        let salts = derive_message_salts(self.body(), self.fingerprints.len());
+        (salts, merkle::Tree::new(hash_leaves(self.body(), &self.fingerprints)))
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Limits {
     pub max_batch_messages: usize,
     /// B2: how many undelivered batches a chain may have.
     pub window_batches: usize,
-    /// B2: how many undelivered body bytes a chain may have.
+    /// B2: how many undelivered bytes a chain may have.
     pub window_bytes: usize,
 }
 
@@ -179,7 +179,7 @@ impl Committee {
     }
 
     /// A fetched range, and the links from its last header to the acked tips.
-    pub(crate) fn max_certificate_headers(&self) -> usize {
+    pub fn max_certificate_headers(&self) -> usize {
         2 * self.max_pending_batches()
     }
 

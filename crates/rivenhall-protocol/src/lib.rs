@@ -43,7 +43,7 @@ pub use error::{InvalidInput, PeerFault};
 pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
-pub use message_certificate::{CertificateError, MessageCertificate};
+pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
 pub use names::{MAX_NAME_BYTES, ProducerName, Requirement};
 pub use output::{
     Comparison, FetchResponse, MemberStatus, Outgoing, Output, Receipt, Refusal, RefusalReason,

@@ -13,15 +13,24 @@ pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
     leaves.pop().unwrap_or_default()
 }
 
-/// The siblings of leaf `index`, from the bottom up.
-pub(crate) fn build_path(mut leaves: Vec<Digest>, mut index: usize) -> Vec<Digest> {
-    let mut path = Vec::new();
-    while leaves.len() > 1 {
-        path.extend(leaves.get(index ^ 1));
-        reduce_level(&mut leaves);
-        index /= 2;
+/// The levels below the root, leaves first.
+pub(crate) struct Tree(Vec<Vec<Digest>>);
+
+impl Tree {
+    pub(crate) fn new(mut level: Vec<Digest>) -> Self {
+        let mut levels = Vec::new();
+        while level.len() > 1 {
+            levels.push(level.clone());
+            reduce_level(&mut level);
+        }
+        Self(levels)
     }
-    path
+
+    /// The siblings of leaf `index`, from the bottom up.
+    pub(crate) fn get_path(&self, index: usize) -> Vec<Digest> {
+        let levels = self.0.iter().enumerate();
+        levels.filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied()).collect()
+    }
 }
 
 /// The root that `path` leads to, or `None` if it is no path for that index and leaf count.
@@ -70,7 +79,7 @@ mod tests {
             let leaves: Vec<_> = (0..leaf_count).map(|index| Digest([index as u8; 32])).collect();
             let root = compute_root(leaves.clone());
             for (index, &leaf) in leaves.iter().enumerate() {
-                let path = build_path(leaves.clone(), index);
+                let path = Tree::new(leaves.clone()).get_path(index);
                 for claimed_index in 0..=leaf_count {
                     let folded = fold_path(leaf, claimed_index, leaf_count, &path);
                     assert_eq!(folded == Some(root), claimed_index == index);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{VerifiedBatch, hash_leaf};
-use crate::certificate::Certificate;
+use crate::certificate::{Certificate, VerifiedCertificate};
 use crate::committee::Committee;
 use crate::crypto::Digest;
 use crate::error::{PeerFault, ensure};
@@ -48,21 +48,25 @@ pub enum CertificateError {
 }
 
 impl MessageCertificate {
-    /// `certificate` must certify `batch`. Panics if `batch` does not hold `sequence`.
-    pub fn new(
-        committee: &Committee,
-        batch: &VerifiedBatch,
-        sequence: Sequence,
+    /// The certificates of the messages of `batch` from `first_sequence` on, which share one Merkle
+    /// tree. `certificate` must certify `batch`.
+    pub fn prove_messages<'a>(
+        committee: &'a Committee,
+        batch: &'a VerifiedBatch,
+        first_sequence: Sequence,
         certificate: Certificate,
-    ) -> Self {
+    ) -> impl Iterator<Item = Self> + 'a {
         let header = batch.header();
-        let index = header.find_message_index(sequence).expect("the batch holds the sequence");
-        let message = batch.messages().nth(index).expect("message_count is verified");
-        let (salt, path) = batch.prove_message(index);
-        Self {
+        let certificate = certificate.start_at(header.height);
+        let (salts, tree) = batch.build_tree();
+        let skipped_count = first_sequence.0.saturating_sub(header.first_sequence.0) as usize;
+        batch.messages().enumerate().skip(skipped_count).map(move |(index, message)| Self {
             format_version: FORMAT_VERSION,
             committee_digest: committee.digest(),
-            id: MessageId { sender: header.sender, sequence },
+            id: MessageId {
+                sender: header.sender,
+                sequence: Sequence(header.first_sequence.0 + index as u64),
+            },
             firm: committee.firm_name(header.sender).into(),
             producer: message.producer.into(),
             producer_sequence: message.producer_sequence,
@@ -70,20 +74,15 @@ impl MessageCertificate {
             requires: message.requires.into_owned(),
             payload_digest: hash_payload(message.payload),
             fingerprint: batch.fingerprints()[index],
-            salt,
-            path,
-            batch: certificate.start_at(header.height),
-        }
+            salt: Digest(salts[index]),
+            path: tree.get_path(index),
+            batch: certificate.clone(),
+        })
     }
 
     /// Checks every field against the signatures of a quorum of `committee`.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        let version = self.format_version;
-        ensure(version == FORMAT_VERSION, CertificateError::FormatVersion(version))?;
-        let (actual, expected) = (self.committee_digest, committee.digest());
-        ensure(actual == expected, CertificateError::Committee { actual, expected })?;
-        self.batch.clone().verify(committee)?;
-        Ok(self.verify_inclusion(committee)?)
+        CertificateVerifier::new(committee).verify_message(self)
     }
 
     /// Checks that `payload` is the one that this certificate describes. Only
@@ -121,5 +120,28 @@ impl MessageCertificate {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, CertificateError> {
         Ok(codec::decode(bytes)?)
+    }
+}
+
+/// Verifies a stream of certificates. Adjacent ones of one batch share its signature checks.
+pub struct CertificateVerifier<'a> {
+    committee: &'a Committee,
+    last_batch: Option<VerifiedCertificate>,
+}
+
+impl<'a> CertificateVerifier<'a> {
+    pub fn new(committee: &'a Committee) -> Self {
+        Self { committee, last_batch: None }
+    }
+
+    pub fn verify_message(&mut self, message: &MessageCertificate) -> Result<(), CertificateError> {
+        let version = message.format_version;
+        ensure(version == FORMAT_VERSION, CertificateError::FormatVersion(version))?;
+        let (actual, expected) = (message.committee_digest, self.committee.digest());
+        ensure(actual == expected, CertificateError::Committee { actual, expected })?;
+        if self.last_batch.as_deref() != Some(&message.batch) {
+            self.last_batch = Some(message.batch.clone().verify(self.committee)?);
+        }
+        Ok(message.verify_inclusion(self.committee)?)
     }
 }

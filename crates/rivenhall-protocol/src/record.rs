@@ -132,7 +132,7 @@ impl Record {
         const STATEMENT_BYTES: usize = 512;
         STATEMENT_BYTES
             + match self {
-                Self::Batch(batch) => batch.body().len(),
+                Self::Batch(batch) => batch.weight_bytes(),
                 Self::Ack(ack) => 2 * ack.frame.len(),
                 Self::Certificate(certificate) => {
                     STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())

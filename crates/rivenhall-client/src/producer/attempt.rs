@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rivenhall_api::{GrpcClient, NodeEndpoint, proto};
-use rivenhall_protocol::{ProducerName, Receipt};
+use rivenhall_protocol::{CertificateVerifier, ProducerName, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::ReceiverStream;
@@ -209,9 +209,10 @@ impl Attempt<'_> {
             self.shared.window.lock().publications().take(results.len()).cloned().collect();
         let verification = tokio::task::spawn_blocking(move || {
             let mut results = results;
+            let mut verifier = CertificateVerifier::new(client.committee());
             for (index, Certified { receipt, certificate }) in results.iter_mut().enumerate() {
                 let encoding = &receipts[index].certificate;
-                let verified = verify_certificate(encoding, receipt.id, client.committee())?;
+                let verified = verify_certificate(encoding, receipt.id, &mut verifier)?;
                 let message = publications[index].to_message(&name, receipt.producer_sequence);
                 let expected = message.compute_fingerprint(client.firm());
                 if verified.fingerprint != expected || receipt.fingerprint != expected {

@@ -29,6 +29,9 @@ const MIN_REQUEST_BYTES: usize = 2 << 10;
 /// A receipt without a certificate has at most 64 encoded bytes.
 const MAX_RECEIPTS_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / 64;
 
+/// A certificate has about 16 KiB at 64 nodes.
+const MAX_CERTIFICATES_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / (16 << 10);
+
 /// The queue drains by about 10 MB in this time.
 const OVERLOADED_RETRY_DELAY_MS: u32 = 100;
 
@@ -225,16 +228,23 @@ impl PublishStream {
     }
 }
 
-/// Encodes a non-empty prefix of `receipts` with their certificates.
+/// Encodes the leading `receipts` that are adjacent in one batch, with their certificates.
 fn attach_certificates(
     store: &StoreReader,
     receipts: Vec<Receipt>,
 ) -> Result<Vec<proto::Receipt>, StorageError> {
+    let first = receipts[0].id;
+    let adjacent_count = (receipts.iter().zip(first.sequence.0..))
+        .take(MAX_CERTIFICATES_PER_RESPONSE)
+        .take_while(|(receipt, sequence)| {
+            receipt.id.sender == first.sender && receipt.id.sequence.0 == *sequence
+        })
+        .count();
+    let certificates = store.list_certificates(first, adjacent_count)?;
+    assert!(!certificates.is_empty(), "a delivery is stored before its receipt (B5)");
     let mut encoded_receipts = Vec::new();
     let mut size_bytes = 0;
-    for receipt in receipts {
-        let certificate = store.get_certificate(receipt.id)?;
-        let certificate = certificate.expect("a delivery is stored before its receipt (B5)");
+    for (receipt, certificate) in receipts.into_iter().zip(certificates) {
         let receipt = proto::Receipt { certificate: certificate.encode().into(), ..receipt.into() };
         size_bytes += receipt.encoded_len();
         encoded_receipts.push(receipt);

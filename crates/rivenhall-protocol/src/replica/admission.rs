@@ -18,8 +18,8 @@ use crate::submission::Submission;
 pub(super) enum Decision {
     /// They have left the submission, and get these receipts once the batch is delivered.
     Admit(Vec<Receipt>),
-    /// This many of their numbers are already delivered.
-    Compare(usize),
+    /// Their numbers are already delivered.
+    Compare,
     /// Their number is in an undelivered batch of this node. A refusal could be untrue.
     AwaitOriginal,
     /// The reason becomes a refusal if it lasts.
@@ -44,6 +44,7 @@ impl<'a> Draft<'a> {
     pub(super) fn new(state: &'a DurableState, outage: Option<RefusalReason>) -> Self {
         let (chain, committee) = (state.own_chain(), state.committee());
         let limits = committee.limits();
+        let free_bytes = limits.window_bytes.saturating_sub(chain.pending_bytes());
         // B1: the dependencies are everything that this node has delivered.
         let dependencies = state.delivered_heights().collect();
         Self {
@@ -58,8 +59,8 @@ impl<'a> Draft<'a> {
             builder: BatchBuilder::default(),
             numbers: BTreeMap::new(),
             // B2
-            max_body_bytes: limits.max_batch_bytes.min(limits.window_bytes - chain.pending_bytes()),
-            is_full: chain.pending_count() >= limits.window_batches,
+            max_body_bytes: limits.max_batch_bytes.min(free_bytes),
+            is_full: free_bytes == 0 || chain.pending_count() >= limits.window_batches,
         }
     }
 
@@ -84,11 +85,8 @@ impl<'a> Draft<'a> {
         let Submission { producer, first_number, after, .. } = &*submission;
         let next_number = self.get_next_number(producer);
         if *first_number < next_number {
-            let delivered = self.state.get_delivered_number(self.state.own_firm(), producer);
-            return match (delivered + 1).saturating_sub(*first_number) {
-                0 => Decision::AwaitOriginal,
-                count => Decision::Compare(submission.message_count().min(count as usize)),
-            };
+            let is_delivered = self.count_delivered(submission) > 0;
+            return if is_delivered { Decision::Compare } else { Decision::AwaitOriginal };
         }
         if producer
             .created_unix_ms()
@@ -112,6 +110,14 @@ impl<'a> Draft<'a> {
             (0, Some(reason)) => Decision::Wait(reason),
             (count, _) => Decision::Admit(self.admit_messages(submission, count)),
         }
+    }
+
+    /// How many leading messages of `submission` have numbers that are already delivered.
+    pub(super) fn count_delivered(&self, submission: &Submission) -> usize {
+        let delivered =
+            self.state.get_delivered_number(self.state.own_firm(), &submission.producer);
+        let count = (delivered + 1).saturating_sub(submission.first_number);
+        submission.message_count().min(count as usize)
     }
 
     pub(super) fn seal(self, key: &SigningKey) -> VerifiedBatch {

@@ -29,19 +29,20 @@ struct ReorderBuffer {
 impl ReorderBuffer {
     /// R4: drops the highest heights on overflow, so that the lowest always make progress.
     fn insert(&mut self, batch: Arc<VerifiedBatch>, max_bytes: usize) {
-        self.size_bytes += batch.body().len();
+        self.size_bytes += batch.weight_bytes();
         if let Some(replaced) = self.batches.insert(batch.header().height, batch) {
-            self.size_bytes -= replaced.body().len();
+            self.size_bytes -= replaced.weight_bytes();
         }
         while self.size_bytes > max_bytes
+            && self.batches.len() > 1
             && let Some((_, dropped)) = self.batches.pop_last()
         {
-            self.size_bytes -= dropped.body().len();
+            self.size_bytes -= dropped.weight_bytes();
         }
     }
 
     fn remove(&mut self, height: Height) -> Option<Arc<VerifiedBatch>> {
-        self.batches.remove(&height).inspect(|batch| self.size_bytes -= batch.body().len())
+        self.batches.remove(&height).inspect(|batch| self.size_bytes -= batch.weight_bytes())
     }
 }
 

@@ -8,6 +8,7 @@
 mod acker;
 mod admission;
 mod batcher;
+mod expiry;
 mod intake;
 mod outbox;
 mod pacer;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use self::acker::Acker;
 use self::batcher::Batcher;
+use self::expiry::ExpiryClock;
 use self::intake::Intake;
 use self::outbox::Outbox;
 use self::pacer::Pacer;
@@ -35,10 +37,6 @@ use crate::state::DurableState;
 use crate::submission::Submission;
 use crate::wire::PeerMessage;
 
-const HOUR_MS: u64 = 3_600_000;
-/// D1: far above any retry timeout and any plausible error of a client's clock.
-const UNNAMED_PRODUCER_LIFETIME_MS: u64 = 24 * HOUR_MS;
-
 #[derive(Clone, Debug)]
 pub struct Replica {
     key: SigningKey,
@@ -51,6 +49,7 @@ pub struct Replica {
     batcher: Batcher,
     acker: Acker,
     repair: Repair,
+    expiry_clock: ExpiryClock,
     is_disk_full: bool,
 }
 
@@ -69,6 +68,7 @@ impl Replica {
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
+            expiry_clock: ExpiryClock::default(),
             is_disk_full: false,
             state,
         }
@@ -141,11 +141,11 @@ impl Replica {
         self.is_disk_full = is_disk_full;
     }
 
-    /// D1: moves the expiry time of unnamed producers forward, in steps of an hour.
-    pub fn handle_wall_clock(&mut self, unix_ms: u64) {
-        let expiry_unix_ms =
-            (unix_ms - unix_ms % HOUR_MS).saturating_sub(UNNAMED_PRODUCER_LIFETIME_MS);
-        if expiry_unix_ms > self.state.producer_expiry_unix_ms() {
+    /// D1: moves the expiry time of unnamed producers forward, at most once an hour.
+    pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
+        if let Some(expiry_unix_ms) = self.expiry_clock.handle_reading(now, unix_ms)
+            && expiry_unix_ms > self.state.producer_expiry_unix_ms()
+        {
             self.outbox.append_record(&mut self.state, Record::ProducerExpiry(expiry_unix_ms));
         }
     }

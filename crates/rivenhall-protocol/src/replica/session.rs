@@ -12,6 +12,10 @@ use crate::submission::Submission;
 /// that only a stalled chain refuses.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
+/// allow 400,000 retries a second.
+const TARGET_COMPARISON_MESSAGES: usize = 4096;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Mode {
     #[default]
@@ -28,8 +32,9 @@ pub(super) struct Session {
     queued_bytes: usize,
     /// The first message that the node had no room for. It is refused once the queue drains.
     overflow: Option<(ProducerName, u64)>,
-    /// When the first queued message began to wait.
-    waiting_since: Option<Duration>,
+    /// When the first queued message began to wait for a dependency, and for room in a batch.
+    dependency_wait_start: Option<Duration>,
+    room_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
 }
@@ -84,24 +89,16 @@ impl Session {
                     continue;
                 }
                 // Earlier messages get their receipts first.
-                Decision::Compare(count) if self.in_flight_count == 0 => {
-                    let comparison = Comparison {
-                        producer: submission.producer.clone(),
-                        first_number: submission.first_number,
-                        next_number: draft.get_next_number(&submission.producer),
-                        fingerprints: submission.take_prefix(count).1,
-                    };
-                    self.finish_prefix(size_bytes);
-                    self.mode = Mode::Comparing;
-                    return Some(SessionEvent::Compare(comparison));
+                Decision::Compare if self.in_flight_count == 0 => {
+                    return Some(SessionEvent::Compare(self.start_comparison(draft)));
                 }
-                Decision::Compare(_) | Decision::AwaitOriginal => return None,
+                Decision::Compare | Decision::AwaitOriginal => return None,
                 Decision::Wait(reason) => {
-                    let timeout = match reason {
-                        RefusalReason::Overloaded => OVERLOAD_TIMEOUT,
-                        _ => submission.dependency_timeout,
+                    let (waiting_since, timeout) = match reason {
+                        RefusalReason::Overloaded => (&mut self.room_wait_start, OVERLOAD_TIMEOUT),
+                        _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
                     };
-                    if now.saturating_sub(*self.waiting_since.get_or_insert(now)) < timeout {
+                    if now.saturating_sub(*waiting_since.get_or_insert(now)) < timeout {
                         return None;
                     }
                     reason
@@ -115,11 +112,32 @@ impl Session {
         Some(self.refuse(first_refused, RefusalReason::Overloaded, draft))
     }
 
+    /// Takes the leading retries of delivered messages, across submissions.
+    fn start_comparison(&mut self, draft: &Draft) -> Comparison {
+        let (producer, first_number) = (self.queue[0].producer.clone(), self.queue[0].first_number);
+        let mut fingerprints = Vec::new();
+        while fingerprints.len() < TARGET_COMPARISON_MESSAGES
+            && let Some(submission) = self.queue.front_mut()
+            && let count @ 1.. = draft.count_delivered(submission)
+        {
+            let size_bytes = submission.size_bytes();
+            fingerprints.extend(submission.take_prefix(count).1);
+            self.finish_prefix(size_bytes);
+        }
+        self.mode = Mode::Comparing;
+        Comparison {
+            next_number: draft.get_next_number(&producer),
+            producer,
+            first_number,
+            fingerprints,
+        }
+    }
+
     /// Accounts for messages that left the first submission, which had `old_size_bytes`.
     fn finish_prefix(&mut self, old_size_bytes: usize) {
         self.queued_bytes -= old_size_bytes - self.queue[0].size_bytes();
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
-        self.waiting_since = None;
+        (self.dependency_wait_start, self.room_wait_start) = (None, None);
     }
 
     fn refuse(

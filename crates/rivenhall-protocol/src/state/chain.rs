@@ -3,6 +3,7 @@
 //! A node stores one branch per chain, the first that it sees. Only a certificate replaces it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,8 +22,8 @@ pub(crate) struct PendingBatch {
     pub(crate) index: LogIndex,
     pub(super) summary: Arc<Summary>,
     pub(super) fingerprints: Arc<[Digest]>,
-    /// The body bytes of the whole chain up to and including this batch.
-    total_bytes: u64,
+    /// The weight of the whole chain without and with this batch.
+    weight_offsets: Range<u64>,
     /// With `is_reuse_found`, saves repeating checks while the batch waits. A sender could
     /// otherwise make every step of this node cost a batch's worth of look-ups.
     #[serde(skip)]
@@ -87,17 +88,18 @@ impl Chain {
         self.pending.len()
     }
 
+    /// The weight of the undelivered batches.
     pub(crate) fn pending_bytes(&self) -> usize {
-        self.pending.back().map_or(0, |batch| self.count_pending_bytes_through(batch))
+        (self.stored_bytes() - self.delivered_bytes) as usize
     }
 
-    /// The body bytes of the whole stored chain, delivered or not.
+    /// The weight of the whole stored chain, delivered or not.
     pub(crate) fn stored_bytes(&self) -> u64 {
-        self.delivered_bytes + self.pending_bytes() as u64
+        self.pending.back().map_or(self.delivered_bytes, |batch| batch.weight_offsets.end)
     }
 
-    pub(super) fn count_pending_bytes_through(&self, batch: &PendingBatch) -> usize {
-        (batch.total_bytes - self.delivered_bytes) as usize
+    pub(super) fn count_pending_bytes_before(&self, batch: &PendingBatch) -> usize {
+        (batch.weight_offsets.start - self.delivered_bytes) as usize
     }
 
     pub(crate) fn get_pending(&self, height: Height) -> Option<&PendingBatch> {
@@ -155,7 +157,7 @@ impl Chain {
             index,
             summary: Arc::clone(&batch.summary),
             fingerprints: Arc::clone(&batch.fingerprints),
-            total_bytes: self.stored_bytes() + batch.body().len() as u64,
+            weight_offsets: self.stored_bytes()..self.stored_bytes() + batch.weight_bytes() as u64,
             met_requirement_count: 0,
             is_reuse_found: false,
         });
@@ -201,7 +203,7 @@ impl Chain {
             "the stored batch is the certified one"
         );
         self.delivered = Some(batch.header.clone());
-        self.delivered_bytes = batch.total_bytes;
+        self.delivered_bytes = batch.weight_offsets.end;
         for run in &batch.summary.runs {
             if self.get_acked_number(&run.producer) <= run.last_number() {
                 self.acked_numbers.remove(&run.producer);

@@ -60,7 +60,8 @@ impl DurableState {
     fn is_within_window(&self, batch: &PendingBatch) -> bool {
         let (chain, limits) = (self.get_chain(batch.header.sender), self.committee.limits());
         batch.header.height <= chain.delivered_height() + limits.window_batches
-            && chain.count_pending_bytes_through(batch) <= limits.window_bytes
+            && chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize
+                <= limits.window_bytes
     }
 
     fn has_delivered_dependencies(&self, batch: &PendingBatch) -> bool {

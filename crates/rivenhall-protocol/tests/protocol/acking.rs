@@ -183,3 +183,24 @@ fn full_disk_suspends_acks_until_there_is_space() {
     node.run_for(10 * MILLISECOND);
     assert_eq!(node.get_acked_tip(1).height, Height(1));
 }
+
+#[test]
+fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
+    let fixture = Fixture::with_byte_window();
+    let requires: Vec<rivenhall_protocol::Requirement> =
+        (0..64).map(|index| format!("firm-2/p{index}/1").parse().unwrap()).collect();
+    let mut batches = Vec::new();
+    for number in 1..=20 {
+        let mut message = crate::harness::create_message("p", number, "a");
+        message.requires = requires.as_slice().into();
+        let draft =
+            batches.last().map_or(fixture.draft_first(1), |parent| fixture.draft_child(parent));
+        batches.push(draft.add_message(message).sign());
+    }
+    let window_bytes = fixture.committee.limits().window_bytes;
+    assert!(batches.iter().map(|batch| batch.body.len()).sum::<usize>() < window_bytes);
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches(&batches);
+    let stored_count = node.get_member(1).stored_height.0 as usize;
+    assert!((1..=2 * window_bytes / (64 << 10) + 1).contains(&stored_count), "{stored_count}");
+}

@@ -25,16 +25,22 @@ pub(crate) fn create_message_certificates(fixture: &Fixture) -> Vec<MessageCerti
     let chain = [parent, batch.clone(), fixture.draft_child(&batch).sign()];
     let certificate = fixture.sign_certificate(&chain, 0..3);
     let batch = batch.verify(&fixture.committee).unwrap();
-    (2..=6)
-        .map(|sequence| {
-            MessageCertificate::new(
-                &fixture.committee,
-                &batch,
-                Sequence(sequence),
-                certificate.clone(),
-            )
-        })
+    MessageCertificate::prove_messages(&fixture.committee, &batch, Sequence(2), certificate)
         .collect()
+}
+
+#[test]
+fn verifier_checks_each_message_of_a_batch_that_it_has_verified() {
+    let fixture = Fixture::new();
+    let mut verifier = rivenhall_protocol::CertificateVerifier::new(&fixture.committee);
+    for certificate in create_message_certificates(&fixture) {
+        assert_eq!(verifier.verify_message(&certificate), Ok(()));
+        let [mut wrong_salt, mut wrong_signature] = [certificate.clone(), certificate];
+        wrong_salt.salt.0[0] ^= 1;
+        wrong_signature.batch.acks[0].statement.signature.0[0] ^= 1;
+        assert!(verifier.verify_message(&wrong_salt).is_err());
+        assert!(verifier.verify_message(&wrong_signature).is_err());
+    }
 }
 
 #[test]

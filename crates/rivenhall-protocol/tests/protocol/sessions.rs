@@ -115,14 +115,21 @@ fn d1_number_is_checked_again_when_its_batch_is_built() {
     assert_eq!(count_sent_messages(&node), 1);
 }
 
+fn report_hourly_clock(node: &mut Node, unix_days: [u64; 4]) {
+    for (hour, day) in (0..).zip(unix_days) {
+        node.replica.handle_wall_clock(Duration::from_hours(hour), day * DAY_MS);
+    }
+}
+
 #[test]
 fn d1_expiry_of_unnamed_producers_is_durable_and_never_decreases() {
     let (_, mut node) = create_sender();
-    node.replica.handle_wall_clock(100 * DAY_MS);
+    // The jump to day 500 is not confirmed by the next reading.
+    report_hourly_clock(&mut node, [100, 100, 500, 100]);
     node.run_for(Duration::ZERO);
     let [expired, current] = [98, 100].map(|day| ProducerName::new_unnamed(day * DAY_MS, [7; 16]));
     for mut node in node.list_restart_variants() {
-        node.replica.handle_wall_clock(50 * DAY_MS);
+        report_hourly_clock(&mut node, [50; 4]);
         node.submit_messages(1, &[create_message(expired.as_str(), 1, "a")], Cursor::default());
         node.submit_messages(2, &[create_message(current.as_str(), 1, "a")], Cursor::default());
         assert_eq!(node.take_events(1), create_refusal(1, 1, RefusalReason::ProducerExpired));

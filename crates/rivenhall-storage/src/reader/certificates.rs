@@ -8,14 +8,26 @@ use crate::error::{Result, StorageError};
 impl StoreReader {
     /// Returns `None` unless the message is delivered.
     pub fn get_certificate(&self, id: MessageId) -> Result<Option<MessageCertificate>> {
-        let delivery = self.find_delivery(id.sender, |chain| chain.sequence >= id.sequence)?;
-        let Some(delivery) = delivery.filter(|delivery| delivery.first_sequence <= id.sequence)
-        else {
-            return Ok(None);
+        Ok(self.list_certificates(id, 1)?.pop())
+    }
+
+    /// The certificates of at most `max_count` messages from `first` to the end of its batch. Empty
+    /// unless `first` is delivered.
+    pub fn list_certificates(
+        &self,
+        first: MessageId,
+        max_count: usize,
+    ) -> Result<Vec<MessageCertificate>> {
+        let MessageId { sender, sequence } = first;
+        let delivery = self.find_delivery(sender, |chain| chain.sequence >= sequence)?;
+        let Some(delivery) = delivery.filter(|delivery| delivery.first_sequence <= sequence) else {
+            return Ok(Vec::new());
         };
-        let batch = self.load_batch(delivery.batch)?;
-        let certificate = self.load_proof(&delivery)?;
-        Ok(Some(MessageCertificate::new(&self.store.committee, &batch, id.sequence, certificate)))
+        let (batch, proof) = (self.load_batch(delivery.batch)?, self.load_proof(&delivery)?);
+        let committee = &self.store.committee;
+        Ok(MessageCertificate::prove_messages(committee, &batch, sequence, proof)
+            .take(max_count)
+            .collect())
     }
 
     /// The certificate whose first header is that of `delivery`.

@@ -44,16 +44,18 @@ impl StoreReader {
     fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<PeerMessage>> {
         let deliveries = self.list_delivered_range(response).collect::<Result<Vec<_>>>()?;
         let Some((last, earlier)) = deliveries.split_last() else { return Ok(None) };
-        let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
+        let committee = &self.store.committee;
         let mut certificate = self.load_proof(last)?;
-        certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
-        let certificate = match certificate.verify(&self.store.committee) {
-            Ok(certificate) => certificate,
+        if earlier.len() + certificate.headers.len() <= committee.max_certificate_headers() {
+            let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
+            certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
+        } else {
             // A proof from a peer may already have the maximum number of headers. The proof of the
             // first delivery always fits, and a response may cover any prefix of the range.
-            Err(_) => (self.load_proof(&deliveries[0])?.verify(&self.store.committee))
-                .map_err(|fault| StorageError::from_record(deliveries[0].proof, fault))?,
-        };
+            certificate = self.load_proof(&deliveries[0])?;
+        }
+        let certificate = (certificate.verify(committee))
+            .map_err(|fault| StorageError::from_record(last.proof, fault))?;
         Ok(Some(PeerMessage::Certificate(Arc::new(certificate))))
     }
 
