@@ -38,6 +38,8 @@ pub struct Report {
     max_node_rss_bytes: u64,
     testbed_cpu_seconds: f64,
     testbed_rss_bytes: u64,
+    testbed_lag_mean_ms: f64,
+    testbed_lag_max_ms: f64,
     phases: Vec<PhaseReport>,
     downtimes: Vec<Downtime>,
     windows: Vec<Window>,
@@ -125,6 +127,8 @@ impl Report {
             max_node_rss_bytes: node_usage.peak_rss_bytes,
             testbed_cpu_seconds: testbed_usage.cpu_seconds,
             testbed_rss_bytes: testbed_usage.peak_rss_bytes,
+            testbed_lag_mean_ms: clients.timer_lag.mean.as_secs_f64() * 1e3,
+            testbed_lag_max_ms: clients.timer_lag.max.as_secs_f64() * 1e3,
             windows: verdict.windows,
         }
     }
@@ -198,9 +202,11 @@ impl fmt::Display for Report {
         }
         writeln!(
             formatter,
-            "testbed     {:.1} CPU seconds, peak RSS {}",
+            "testbed     {:.1} CPU seconds, peak RSS {}, timer lag mean {:.1} ms, max {:.1} ms",
             self.testbed_cpu_seconds,
-            ByteSize(self.testbed_rss_bytes)
+            ByteSize(self.testbed_rss_bytes),
+            self.testbed_lag_mean_ms,
+            self.testbed_lag_max_ms
         )?;
         writeln!(
             formatter,

@@ -35,7 +35,7 @@ use self::{
 };
 use crate::{
     checker::{PublisherSummary, SubscriberSummary},
-    clock::Clock,
+    clock::{Clock, TimerLag},
     scenario::Scenario,
 };
 
@@ -52,6 +52,7 @@ pub(crate) struct ClientSummary {
     pub counters: PublishCounters,
     /// From the start of the load until all messages were complete, or the clients gave up.
     pub duration: Duration,
+    pub timer_lag: TimerLag,
     /// Why the clients could not finish.
     pub errors: Vec<String>,
 }
@@ -117,12 +118,14 @@ impl Clients {
         abort: impl Future<Output = anyhow::Error>,
     ) -> ClientSummary {
         let mut tasks = ClientTasks::spawn(self.publishers, self.subscribers, clock);
+        let timer_lag = tokio::spawn(TimerLag::measure_until(tasks.cancellation.child_token()));
         let result = tokio::select! {
             error = abort => Err(error),
             result = tasks.wait_until_drained(&self.workload.scenario, clock) => result,
         };
         tasks.summary.errors.extend(result.err().map(|error| format!("{error:#}")));
-        tasks.stop_all().await
+        let summary = tasks.stop_all().await;
+        ClientSummary { timer_lag: timer_lag.await.expect("the timer task panicked"), ..summary }
     }
 }
 
