@@ -15,6 +15,7 @@ mod grpc;
 mod http;
 mod identity;
 mod listener;
+mod log_limiter;
 mod node;
 mod peer;
 pub mod process;

@@ -59,8 +59,7 @@ impl Node {
         let http_listener = bind_listener("listen.http", listen.http)?;
 
         let supervisor = Supervisor::default();
-        let stop_token = supervisor.stop_token().clone();
-        let _stop_guard = stop_token.clone().drop_guard();
+        let _stop_guard = supervisor.stop_token().clone().drop_guard();
 
         let transport =
             TransportConfig { committee: committee.clone(), node, peer_addresses, tls: peer_tls };
@@ -71,7 +70,7 @@ impl Node {
         supervisor.spawn_thread("log", || log_thread.run())?;
         supervisor.spawn_service("engine", engine_task.run());
         let context = GrpcContext { committee, node, engine: engine.clone(), store, tls: grpc_tls };
-        supervisor.spawn_graceful_service("gRPC", grpc::serve(grpc_listener, context, stop_token));
+        supervisor.spawn_service("gRPC", grpc::serve(grpc_listener, context, supervisor.clone()));
         supervisor
             .spawn_service("HTTP", serve_http(http_listener, engine.clone(), supervisor.clone()));
 

@@ -35,16 +35,8 @@ impl Supervisor {
         name: &'static str,
         service: impl Future<Output = ()> + Send + 'static,
     ) {
-        let service = self.stop_token.clone().run_until_cancelled_owned(service);
-        self.spawn_graceful_service(name, service.map(drop));
-    }
-
-    /// Runs `service`, which watches the stop token itself, to its end.
-    pub(crate) fn spawn_graceful_service(
-        &self,
-        name: &'static str,
-        service: impl Future<Output = ()> + Send + 'static,
-    ) {
+        // With a child token, the tasks do not all lock one mutex on every poll.
+        let service = self.stop_token.child_token().run_until_cancelled_owned(service);
         let supervisor = self.clone();
         self.tracker.spawn(async move {
             if AssertUnwindSafe(service).catch_unwind().await.is_err() {

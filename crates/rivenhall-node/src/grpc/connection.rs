@@ -5,14 +5,16 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::{StreamExt, future};
+use futures::future;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
@@ -22,24 +24,25 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::service::Routes;
-use tonic::transport::server::TcpIncoming;
 use tracing::{debug, warn};
+
+use crate::listener::accept_connections;
+use crate::log_limiter::LogLimiter;
+use crate::supervisor::Supervisor;
 
 /// Counts authenticated clients only, so that anonymous sockets cannot use it up.
 pub(super) const MAX_CONNECTIONS: usize = 4096;
 
-/// Sockets that are in their handshake or are being rejected. Further ones wait in the listen queue.
-const MAX_HANDSHAKES: usize = 1024;
+/// Sockets that are in their handshake or are being rejected. Anybody can open those, so they get
+/// only a quarter of the default limit of 1,024 file descriptors.
+const MAX_HANDSHAKES: usize = 256;
 
 /// Twice the clients' connect timeout.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,12 +55,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// gRPC's default, which tolerates a client's long garbage-collection pause.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Detects a client that dies before its HTTP/2 preface, when no PING is sent yet.
-const TCP_KEEPALIVE_DELAY: Duration = Duration::from_secs(60);
-
-/// `accept` fails at once while the process is out of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Each producer and each subscription is one stream.
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
@@ -82,48 +79,21 @@ pub(crate) fn create_tls_config(
     Ok(config.into())
 }
 
-/// Every task of the client API, hyper's per-call tasks included. Shutdown cancels them.
-#[derive(Clone)]
-pub(super) struct TaskGroup {
-    tracker: TaskTracker,
-    shutdown: CancellationToken,
-}
-
-impl TaskGroup {
-    pub(super) fn new(shutdown: CancellationToken) -> Self {
-        Self { tracker: TaskTracker::new(), shutdown }
-    }
-
-    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        // A child token keeps the tasks from locking one mutex on every poll.
-        self.tracker.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
-    }
-
-    pub(super) fn spawn_blocking<T: Send + 'static>(
-        &self,
-        task: impl FnOnce() -> T + Send + 'static,
-    ) -> JoinHandle<T> {
-        self.tracker.spawn_blocking(task)
-    }
-
-    pub(super) async fn wait_for_all(&self) {
-        self.tracker.close();
-        self.tracker.wait().await;
-    }
-}
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for TaskGroup {
-    fn execute(&self, task: F) {
-        self.spawn(task);
+/// hyper runs each call in a task. The supervisor cancels those too, so that none outlives the node
+/// and keeps its data directory locked.
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Supervisor {
+    fn execute(&self, call: F) {
+        self.spawn_service("gRPC call", call);
     }
 }
 
 pub(super) struct ConnectionServer {
     tls: TlsAcceptor,
-    http2: http2::Builder<TaskGroup>,
+    http2: http2::Builder<Supervisor>,
     routes: Routes,
-    tasks: TaskGroup,
-    connection_permits: Semaphore,
+    supervisor: Supervisor,
+    log_limiter: Mutex<LogLimiter>,
+    connection_permits: Arc<Semaphore>,
     max_connections: usize,
 }
 
@@ -131,10 +101,10 @@ impl ConnectionServer {
     pub(super) fn new(
         tls: Arc<ServerConfig>,
         routes: Routes,
-        tasks: TaskGroup,
+        supervisor: Supervisor,
         max_connections: usize,
     ) -> Arc<Self> {
-        let mut http2 = http2::Builder::new(tasks.clone());
+        let mut http2 = http2::Builder::new(supervisor.clone());
         http2
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -143,61 +113,59 @@ impl ConnectionServer {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT);
-        let connection_permits = Semaphore::new(max_connections);
         Arc::new(Self {
             tls: tls.into(),
             http2,
             routes,
-            tasks,
-            connection_permits,
+            supervisor,
+            log_limiter: Mutex::default(),
+            connection_permits: Semaphore::new(max_connections).into(),
             max_connections,
         })
     }
 
-    pub(super) async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut sockets = TcpIncoming::from(listener)
-            .with_nodelay(Some(true))
-            .with_keepalive(Some(TCP_KEEPALIVE_DELAY));
-        let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        while let Ok(permit) = handshake_permits.clone().acquire_owned().await
-            && let Some(socket) = sockets.next().await
-        {
-            match socket {
-                Ok(socket) => self.tasks.spawn(self.clone().serve_socket(socket, permit)),
-                Err(error) => {
-                    warn!(%error, "cannot accept a client connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
-        }
+    pub(super) async fn accept_clients(self: Arc<Self>, listener: TcpListener) {
+        let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
+        accept_connections(listener, MAX_HANDSHAKES, self.supervisor.clone(), handle_socket).await;
     }
 
-    async fn serve_socket(self: Arc<Self>, socket: TcpStream, handshake: OwnedSemaphorePermit) {
-        let Ok(address) = socket.peer_addr() else { return };
+    /// An admitted client continues in a new task, which does not count as a handshake.
+    async fn authenticate_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         let stream = match self.accept_tls(socket).await {
             Ok(stream) => stream,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                return warn!(%address, %error, "a client's TLS handshake failed");
+                return self.log_rejection(address, &error.to_string());
             }
             // Load balancers probe the port without a handshake.
             Err(error) => return debug!(%address, %error, "a client abandoned its TLS handshake"),
         };
-        match self.admit_client(&stream) {
-            Ok((client, _connection_permit)) => {
-                drop(handshake);
-                debug!(%address, client, "client connected");
-                let service = TowerToHyperService::new(self.routes.clone());
-                let result = self.http2.serve_connection(TokioIo::new(stream), service).await;
-                debug!(%address, client, ?result, "client disconnected");
-            }
+        let (client, permit) = match self.admit_client(&stream) {
+            Ok(admission) => admission,
             Err(status) => {
-                warn!(%address, reason = status.message(), "rejected a client");
-                self.reject_calls(stream, status).await;
+                self.log_rejection(address, status.message());
+                return self.reject_calls(stream, status).await;
             }
+        };
+        debug!(%address, client, "client connected");
+        let service = TowerToHyperService::new(self.routes.clone());
+        let connection = self.http2.serve_connection(TokioIo::new(stream), service);
+        self.supervisor.spawn_service("gRPC connection", async move {
+            let result = connection.await;
+            debug!(%address, client, ?result, "client disconnected");
+            drop(permit);
+        });
+    }
+
+    fn log_rejection(&self, address: SocketAddr, reason: &str) {
+        if let Some(suppressed_count) = self.log_limiter.lock().admit_line(Instant::now()) {
+            warn!(%address, reason, suppressed_count, "rejected a client");
         }
     }
 
     async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
+        // Detects a client that dies before its HTTP/2 preface, when no PING is sent yet.
+        rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
         match timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket).into_fallible()).await? {
             Ok(stream) => Ok(stream),
             Err((error, mut socket)) => {
@@ -216,7 +184,7 @@ impl ConnectionServer {
     fn admit_client(
         &self,
         stream: &TlsStream<TcpStream>,
-    ) -> Result<(String, SemaphorePermit<'_>), Status> {
+    ) -> Result<(String, OwnedSemaphorePermit), Status> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let client = certificate.and_then(find_client_name).ok_or_else(|| {
             Status::permission_denied(format!(
@@ -224,7 +192,7 @@ impl ConnectionServer {
                 get_client_tls_name("NAME")
             ))
         })?;
-        let permit = self.connection_permits.try_acquire().map_err(|_| {
+        let permit = self.connection_permits.clone().try_acquire_owned().map_err(|_| {
             Status::resource_exhausted(format!(
                 "the node has reached its limit of {} client connections; share a connection \
                  between producers and subscriptions, or use another node",
@@ -269,10 +237,10 @@ mod tests {
         );
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = NodeEndpoint { node, address: listener.local_addr().unwrap().to_string() };
-        let tasks = TaskGroup::new(CancellationToken::new());
+        let supervisor = Supervisor::default();
         // Without routes, an admitted client gets UNIMPLEMENTED.
-        let server = ConnectionServer::new(tls.unwrap(), Routes::default(), tasks, 1);
-        tokio::spawn(server.accept_connections(listener));
+        let server = ConnectionServer::new(tls.unwrap(), Routes::default(), supervisor, 1);
+        tokio::spawn(server.accept_clients(listener));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {
             let mut client = connector.connect(&endpoint).await.unwrap();

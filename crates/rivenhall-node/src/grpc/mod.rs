@@ -18,16 +18,16 @@ use rivenhall_storage::StoreReader;
 use rustls::ServerConfig;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
 pub(crate) use self::connection::create_tls_config;
-use self::connection::{ConnectionServer, MAX_CONNECTIONS, TaskGroup};
+use self::connection::{ConnectionServer, MAX_CONNECTIONS};
 use self::service::{NodeService, check_committee};
 use crate::engine::{EngineHandle, Readiness};
+use crate::supervisor::Supervisor;
 
 /// A response is closed once it reaches this size. With one more message of the largest size, it
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.
@@ -42,26 +42,20 @@ pub(crate) struct GrpcContext {
     pub(crate) tls: Arc<ServerConfig>,
 }
 
-/// Serves clients until `shutdown`, and returns when no task uses the store any more. Open calls
-/// are aborted, since subscriptions never end and clients resume on another node.
-pub(crate) async fn serve(
-    listener: TcpListener,
-    context: GrpcContext,
-    shutdown: CancellationToken,
-) {
+/// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
+/// and clients resume on another node.
+pub(crate) async fn serve(listener: TcpListener, context: GrpcContext, supervisor: Supervisor) {
     let GrpcContext { committee, node, engine, store, tls } = context;
-    let tasks = TaskGroup::new(shutdown);
     let (reporter, health) = health_reporter();
     let readiness = engine.watch_ready();
     // tonic-health starts as SERVING.
     set_health(&reporter, false).await;
-    tasks.spawn(report_health(reporter, readiness));
+    supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
 
-    let service = NodeService { committee, node, engine, store, tasks: tasks.clone() };
+    let service = NodeService { committee, node, engine, store, supervisor: supervisor.clone() };
     let routes = create_routes(service).add_service(health).prepare();
-    let server = ConnectionServer::new(tls, routes, tasks.clone(), MAX_CONNECTIONS);
-    tasks.spawn(server.accept_connections(listener));
-    tasks.wait_for_all().await;
+    let server = ConnectionServer::new(tls, routes, supervisor, MAX_CONNECTIONS);
+    server.accept_clients(listener).await;
 }
 
 fn create_routes(service: NodeService) -> Routes {

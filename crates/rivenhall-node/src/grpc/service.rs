@@ -10,10 +10,10 @@ use rivenhall_storage::{StorageError, StoreReader};
 use tonic::{Request, Response, Status, Streaming};
 use tracing::error;
 
-use super::connection::TaskGroup;
 use super::publish::PublishStream;
 use super::subscribe::SubscribeStream;
 use crate::engine::{EngineHandle, EngineStopped};
+use crate::supervisor::Supervisor;
 
 #[derive(Clone)]
 pub(super) struct NodeService {
@@ -21,7 +21,7 @@ pub(super) struct NodeService {
     pub(super) node: NodeId,
     pub(super) engine: EngineHandle,
     pub(super) store: StoreReader,
-    pub(super) tasks: TaskGroup,
+    pub(super) supervisor: Supervisor,
 }
 
 impl NodeService {
@@ -31,7 +31,7 @@ impl NodeService {
         read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, Status> {
         let store = self.store.clone();
-        let result = self.tasks.spawn_blocking(move || read(&store)).await;
+        let result = self.supervisor.spawn_blocking(move || read(&store)).await;
         result.map_err(|error| Status::internal(error.to_string()))?.map_err(|error| {
             error!(%error, "cannot read the log for a client");
             Status::unavailable(format!("the node cannot read its log; use another node: {error}"))

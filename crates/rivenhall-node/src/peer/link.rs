@@ -13,10 +13,10 @@ use tokio::sync::{Semaphore, mpsc};
 use super::connection::run_connection;
 use super::error::ConnectionError;
 use super::handshake::{accept_peer, dial_peer};
-use super::log_limiter::LogLimiter;
 use super::tls::PeerStream;
 use super::{PeerEvent, Transport};
 use crate::listener::accept_connections;
+use crate::log_limiter::LogLimiter;
 
 /// The delay between dials doubles from the minimum to the maximum. A restarted node waits for its
 /// lower peers to dial, so the maximum adds to its recovery time; a refused dial costs two packets.

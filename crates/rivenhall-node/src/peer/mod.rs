@@ -9,7 +9,6 @@ mod frame;
 mod handshake;
 mod heartbeat;
 mod link;
-mod log_limiter;
 mod reader;
 mod send_queue;
 mod tls;

@@ -8,15 +8,19 @@ use rivenhall_api::proto::{PublishRequest, RefusalReason};
 
 use crate::cluster::{Cluster, get_status, wait_for_status};
 use crate::streams::{
-    PublishCall, SubscribeCall, create_id, create_request, list_numbers, publish_all,
+    PublishCall, SubscribeCall, create_id, create_request, list_numbers,
+    prepare_large_certificates, publish_all,
 };
+
+fn create_large_request(producer: &str, number: u64) -> PublishRequest {
+    let mut request = create_request(producer, number..=number);
+    request.messages[0].payload = vec![0; 1 << 20].into();
+    request
+}
 
 /// A request of 1 MiB that stays in the node's queue, because its `after` never exists.
 fn create_blocked_request(producer: &str, number: u64) -> PublishRequest {
-    let mut request = create_request(producer, number..=number);
-    request.messages[0].payload = vec![0; 1 << 20].into();
-    request.after = vec![create_id(3, 1)];
-    request
+    PublishRequest { after: vec![create_id(3, 1)], ..create_large_request(producer, number) }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -84,13 +88,31 @@ async fn retries_after_dropped_streams_deliver_each_message_once() {
 async fn stalled_subscriber_blocks_no_receipt_and_loses_no_message() {
     let (_cluster, client) = Cluster::start().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
-    let requests = (1..=10).map(|number| PublishRequest {
-        after: Vec::new(),
-        ..create_blocked_request("bulk", number)
-    });
+    let requests = (1..=10).map(|number| create_large_request("bulk", number));
     publish_all(&client, requests).await.assert_certified(1..=10);
     assert_eq!(
         list_numbers(&subscription.read_until(&[create_id(0, 10)]).await),
         Vec::from_iter(1..=10)
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
+    let (_cluster, client) = Cluster::start().await;
+    // These receipts exceed the client's window and the node's send buffer.
+    let mut requests = Vec::new();
+    for numbers in [1..=200, 201..=400] {
+        requests.push(prepare_large_certificates(&client, "bulk", numbers).await);
+    }
+    requests.extend((401..=440).map(|number| create_large_request("bulk", number)));
+    let mut call = PublishCall::open(&client, stream::iter(requests)).await;
+    // The node reads between 0 and 32 MiB of further requests before the receipts block it.
+    wait_for_status(&client, |status| status.delivered[0].sequence > 400).await;
+    for number in 1..=20 {
+        publish_all(&client, [create_request("orders", number..=number)]).await;
+    }
+    let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
+    assert!(bulk_count <= 432, "{bulk_count}");
+    call.read_to_end().await.unwrap();
+    call.assert_certified(1..=440);
 }

@@ -7,7 +7,7 @@ use rivenhall_protocol::{Limits, Message, MessageCertificate, ProducerName};
 use crate::cluster::{Cluster, assert_contains, get_status, wait_for_status};
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, create_requirement, list_numbers,
-    publish_all,
+    prepare_large_certificates, publish_all,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -62,13 +62,7 @@ async fn only_requests_that_ask_get_certificates() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn certificates_of_one_batch_are_split_across_responses() {
     let (_cluster, client) = Cluster::start().await;
-    let producer = "p".repeat(255);
-    publish_all(&client, [create_request(&producer, 1..=1)]).await.assert_certified(1..=1);
-    let mut request =
-        PublishRequest { include_certificates: true, ..create_request("orders", 1..=100) };
-    for message in &mut request.messages {
-        message.requires = vec![create_requirement("firm-0", &producer, 1); 64];
-    }
+    let request = prepare_large_certificates(&client, "orders", 1..=100).await;
     let mut call = PublishCall::open(&client, stream::iter([request])).await;
     call.read_response().await.unwrap();
     assert!((1..100).contains(&call.receipts.len()));

@@ -31,6 +31,23 @@ pub(crate) fn create_request(producer: &str, numbers: RangeInclusive<u64>) -> Pu
     }
 }
 
+/// Publishes a message of a producer with the longest name, and returns a request whose messages
+/// require it 64 times. Each of their receipts has a certificate of about 18 KB.
+pub(crate) async fn prepare_large_certificates(
+    client: &GrpcClient,
+    producer: &str,
+    numbers: RangeInclusive<u64>,
+) -> PublishRequest {
+    let long_name = "p".repeat(255);
+    publish_all(client, [create_request(&long_name, 1..=1)]).await.assert_certified(1..=1);
+    let mut request =
+        PublishRequest { include_certificates: true, ..create_request(producer, numbers) };
+    for message in &mut request.messages {
+        message.requires = vec![create_requirement("firm-0", &long_name, 1); 64];
+    }
+    request
+}
+
 pub(crate) fn create_id(sender: u32, sequence: u64) -> MessageId {
     MessageId { sender, sequence }
 }

@@ -6,14 +6,14 @@ use std::time::{Duration, Instant};
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct LogLimiter {
+pub(crate) struct LogLimiter {
     last_logged_at: Option<Instant>,
     suppressed_count: u64,
 }
 
 impl LogLimiter {
     /// If a line may be logged at `now`, returns how many were suppressed since the last one.
-    pub(super) fn admit_line(&mut self, now: Instant) -> Option<u64> {
+    pub(crate) fn admit_line(&mut self, now: Instant) -> Option<u64> {
         if self.last_logged_at.is_some_and(|logged_at| now < logged_at + LOG_INTERVAL) {
             self.suppressed_count += 1;
             return None;
