@@ -1,8 +1,13 @@
 //! Receipts, certificates, retries and dependencies.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
 use rivenhall_api::proto::{GetCertificateRequest, PublishRequest, Receipt, RefusalReason};
-use rivenhall_protocol::{Limits, Message, MessageCertificate, ProducerName};
+use rivenhall_protocol::{
+    Limits, LogIndex, Message, MessageCertificate, NodeId, ProducerName, Record,
+};
+use rivenhall_storage::{OsFileSystem, StoreOptions, open_store};
 
 use crate::cluster::{Cluster, assert_contains, get_status, wait_for_status};
 use crate::streams::{
@@ -191,7 +196,17 @@ async fn message_waits_for_its_dependencies() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_unnamed_producer_is_refused() {
-    let (_cluster, client) = Cluster::start().await;
+    // A node sets its expiry time only after an hour of uptime, so write one to its log.
+    let cluster = Cluster::generate(Limits::default());
+    {
+        let directory = cluster.load_config(0).storage.data_directory;
+        let file_system = Arc::new(OsFileSystem::open(&directory).unwrap());
+        let committee = cluster.load_connector(0).committee().clone();
+        let (_, mut writer, _) =
+            open_store(file_system, committee, NodeId(0), StoreOptions::default()).unwrap();
+        writer.commit(vec![(LogIndex(1), Record::ProducerExpiry(2))]).unwrap();
+    }
+    let (_cluster, client) = cluster.start_quorum().await;
     let producer = ProducerName::new_unnamed(1, [7; 16]);
     let call = publish_all(&client, [create_request(producer.as_str(), 1..=1)]).await;
     call.assert_refused(RefusalReason::ProducerExpired, (1, 1), "expired");
