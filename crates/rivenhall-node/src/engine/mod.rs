@@ -40,7 +40,6 @@ pub(crate) struct Engine {
     peer_inputs: PeerInputs,
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
-    last_backlogged_at: Instant,
 }
 
 impl Engine {
@@ -69,7 +68,6 @@ impl Engine {
             sessions: HashMap::new(),
             peer_inputs,
             peers,
-            last_backlogged_at: Instant::now(),
         };
         engine.check_disk_budget();
         (engine, log_thread, handle)
@@ -90,9 +88,7 @@ impl Engine {
                     messages.push(message);
                 }
             }
-            if is_backlogged {
-                self.last_backlogged_at = Instant::now();
-            } else {
+            if !is_backlogged {
                 fill_group(&mut messages, &mut self.peer_inputs.messages);
             }
             // Events are received after the messages and handled before them, so that a message
@@ -159,11 +155,7 @@ impl Engine {
     }
 
     fn handle_peer_messages(&mut self, messages: &mut Vec<ReceivedMessage>) {
-        let Some(oldest) = messages.first() else { return };
         let now = self.clock_origin.elapsed();
-        // The delay measures CPU pressure, so it excludes the time that the disk held input back.
-        let queue_delay = oldest.queued_at.max(self.last_backlogged_at).elapsed();
-        self.replica.handle_queue_delay(now, queue_delay);
         for received in messages.drain(..) {
             self.replica.handle_message(now, received.peer, received.message);
         }

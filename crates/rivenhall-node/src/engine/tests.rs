@@ -108,7 +108,6 @@ async fn backlog_holds_peer_messages_but_not_client_requests() {
     let message = ReceivedMessage {
         peer: NodeId(1),
         message: PeerMessage::Fetch(request),
-        queued_at: Instant::now(),
         _byte_permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
     };
     fixture.peer_messages.send(message).await.unwrap();

@@ -20,7 +20,7 @@ use rivenhall_protocol::{Committee, NodeId, PeerMessage};
 use rivenhall_storage::StoreReader;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Duration, Instant};
+use tokio::time::Duration;
 
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::tls::PeerTls;
@@ -48,7 +48,6 @@ pub(crate) enum PeerEvent {
 pub(crate) struct ReceivedMessage {
     pub(crate) peer: NodeId,
     pub(crate) message: PeerMessage,
-    pub(crate) queued_at: Instant,
     /// Returns the frame's size to the peer's byte share once the engine has taken the message.
     pub(crate) _byte_permit: OwnedSemaphorePermit,
 }

@@ -41,8 +41,7 @@ pub(super) async fn read_frames(
                 let _byte_permit = wait_for_engine(&connection, acquisition).await?;
                 let frame = read_body(&mut stream, size_bytes as usize, record_input).await?;
                 let message = PeerMessage::decode(frame, committee)?;
-                let received =
-                    ReceivedMessage { peer, message, queued_at: Instant::now(), _byte_permit };
+                let received = ReceivedMessage { peer, message, _byte_permit };
                 wait_for_engine(&connection, transport.messages.send(received)).await?;
             }
         }

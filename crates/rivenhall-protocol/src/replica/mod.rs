@@ -51,6 +51,8 @@ pub struct Replica {
     repair: Repair,
     expiry_clock: ExpiryClock,
     is_disk_full: bool,
+    /// `None` until [`Self::advance`] has run.
+    timeout: Option<Duration>,
 }
 
 impl Replica {
@@ -70,6 +72,7 @@ impl Replica {
             repair: Repair::new(committee.node_ids()),
             expiry_clock: ExpiryClock::default(),
             is_disk_full: false,
+            timeout: None,
             state,
         }
     }
@@ -150,11 +153,6 @@ impl Replica {
         }
     }
 
-    /// Reports how long a peer message waited for this state machine, as a sign of CPU pressure.
-    pub fn handle_queue_delay(&mut self, now: Duration, delay: Duration) {
-        self.pacer.handle_queue_delay(now, delay);
-    }
-
     /// Queues the next messages of `session`, which its first submission opens.
     pub fn handle_submission(&mut self, session: SessionId, submission: Submission) {
         self.batcher.handle_submission(session, submission);
@@ -173,10 +171,12 @@ impl Replica {
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
     /// at [`Self::poll_timeout`].
     pub fn advance(&mut self, now: Duration) {
+        if let Some(lateness) = self.timeout.take().and_then(|timeout| now.checked_sub(timeout)) {
+            self.pacer.handle_timeout(now, lateness);
+        }
         self.deliver_batches();
         let outage = self.find_outage();
         let Self { key, state, outbox, pacer, tally, .. } = self;
-        self.batcher.issue_receipts(state.own_chain().delivered_height(), outbox);
         self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
         let last_index = state.last_index();
         self.acker.advance(now, pacer.ack_interval(), key, tally, state, outbox);
@@ -185,13 +185,17 @@ impl Replica {
             return self.advance(now);
         }
         self.run_repair(now, Repair::advance);
+        let repair =
+            self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
+        self.timeout = [repair, self.batcher.get_timeout(), Some(self.acker.timeout)]
+            .into_iter()
+            .flatten()
+            .min();
     }
 
     /// The time by which [`Self::advance`] is due if no input arrives.
     pub fn poll_timeout(&self) -> Duration {
-        let repair =
-            self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
-        repair.into_iter().chain(self.batcher.get_timeout()).fold(self.acker.timeout, Duration::min)
+        self.timeout.unwrap_or_default()
     }
 
     /// The next record to append to the log.
@@ -268,6 +272,7 @@ impl Replica {
                 }
             }
         }
+        self.batcher.issue_receipts(self.state.own_chain().delivered_height(), &mut self.outbox);
     }
 
     fn store_batches(&mut self, sender: NodeId) {

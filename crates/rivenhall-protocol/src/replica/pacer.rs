@@ -1,19 +1,18 @@
 //! The intervals between batches and between acks.
 //!
 //! Every batch and ack costs each peer a frame and a signature verification, so the intervals
-//! grow with the committee, and stretch while this node is short of CPU.
+//! grow with the committee, and stretch while this node is short of CPU. The sign of that is
+//! how late its timeouts fire (see `journal/pacing.md`).
 
 use std::time::Duration;
 
 /// Gives 10 ms at 64 nodes, and at any size at most 6,700 acks a second to verify.
 const INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
-/// With a free core, a peer message reaches the state machine in well under this time.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(1);
-const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(100);
-/// Per period. Stretching is quicker than relaxing, because overload feeds itself.
-const STRETCH_STEP: f64 = 1.3;
-const RELAX_STEP: f64 = 0.9;
-const MAX_STRETCH: f64 = 32.0;
+/// With a free core, a millisecond timer fires up to 2 ms late.
+const TARGET_LATENESS: Duration = Duration::from_millis(3);
+/// An idle node has few timeouts, so the stretch also fades with time.
+const STRETCH_HALF_LIFE: Duration = Duration::from_secs(5);
+const MAX_STRETCH: f64 = 64.0;
 
 /// A node's own tuning, which need not match its peers'.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,9 +37,7 @@ pub(super) struct Pacer {
     settings: Settings,
     base_interval: Duration,
     stretch: f64,
-    period_start: Duration,
-    delay_sum: Duration,
-    delay_count: u32,
+    adjusted_at: Duration,
 }
 
 impl Pacer {
@@ -49,9 +46,7 @@ impl Pacer {
             settings,
             base_interval: INTERVAL_PER_NODE * node_count as u32,
             stretch: 1.0,
-            period_start: Duration::ZERO,
-            delay_sum: Duration::ZERO,
-            delay_count: 0,
+            adjusted_at: Duration::ZERO,
         }
     }
 
@@ -63,18 +58,16 @@ impl Pacer {
         self.settings.ack_interval.unwrap_or(self.base_interval.mul_f64(self.stretch))
     }
 
-    pub(super) fn handle_queue_delay(&mut self, now: Duration, delay: Duration) {
-        let period_count =
-            now.saturating_sub(self.period_start).div_duration_f64(ADJUSTMENT_PERIOD);
-        if period_count >= 1.0 {
-            let is_late = self.delay_sum > TARGET_QUEUE_DELAY * self.delay_count;
-            let step = if is_late { STRETCH_STEP } else { RELAX_STEP };
-            let idle_step = RELAX_STEP.powi(period_count as i32 - 1);
-            self.stretch = (self.stretch * step * idle_step).clamp(1.0, MAX_STRETCH);
-            (self.period_start, self.delay_sum, self.delay_count) = (now, Duration::ZERO, 0);
-        }
-        self.delay_sum += delay;
-        self.delay_count += 1;
+    /// Adds the difference between `lateness` and its target to the intervals. One timeout can
+    /// at most double them, so a single pause has little effect.
+    pub(super) fn handle_timeout(&mut self, now: Duration, lateness: Duration) {
+        let error_s = lateness.as_secs_f64() - TARGET_LATENESS.as_secs_f64();
+        let step = (error_s / self.base_interval.as_secs_f64()).min(self.stretch);
+        // Time spent waiting for a core is not idle time.
+        let elapsed = now.saturating_sub(self.adjusted_at + lateness);
+        let decay = 0.5_f64.powf(elapsed.div_duration_f64(STRETCH_HALF_LIFE));
+        self.stretch = (self.stretch * decay + step).clamp(1.0, MAX_STRETCH);
+        self.adjusted_at = now;
     }
 }
 
@@ -85,12 +78,12 @@ mod tests {
     #[test]
     fn intervals_stretch_under_pressure_and_relax_when_idle() {
         let mut pacer = Pacer::new(Settings::default(), 64);
-        let base_interval = pacer.ack_interval();
-        for period in 0..50 {
-            pacer.handle_queue_delay(ADJUSTMENT_PERIOD * period, 2 * TARGET_QUEUE_DELAY);
-        }
+        let (base_interval, lateness) = (pacer.ack_interval(), Duration::from_secs(1));
+        pacer.handle_timeout(lateness, lateness);
+        assert_eq!(pacer.ack_interval(), 2 * base_interval);
+        (2..20).for_each(|count| pacer.handle_timeout(count * lateness, lateness));
         assert_eq!(pacer.ack_interval(), base_interval.mul_f64(MAX_STRETCH));
-        pacer.handle_queue_delay(Duration::from_secs(60), Duration::ZERO);
+        pacer.handle_timeout(Duration::from_secs(60), Duration::ZERO);
         assert_eq!(pacer.ack_interval(), base_interval);
     }
 }
