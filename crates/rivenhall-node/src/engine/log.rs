@@ -57,6 +57,7 @@ impl Log {
         let progress = *self.progress.borrow();
         let is_checkpoint_queued = progress.durable_index < self.last_checkpoint_index;
         let checkpoint = (progress.is_checkpoint_due && !is_checkpoint_queued).then(|| {
+            assert_eq!(replica.durable_state().last_index(), last_index, "a record is unwritten");
             self.last_checkpoint_index = last_index;
             replica.durable_state().encode()
         });

@@ -198,7 +198,8 @@ impl Replica {
         self.timeout.unwrap_or_default()
     }
 
-    /// The next record to append to the log.
+    /// The next record to append to the log. Once it returns one, it returns all that
+    /// [`Self::durable_state`] has applied, so a checkpoint may follow the last of them.
     pub fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
         self.outbox.poll_record()
     }
