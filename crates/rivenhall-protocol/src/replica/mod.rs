@@ -198,8 +198,7 @@ impl Replica {
         self.timeout.unwrap_or_default()
     }
 
-    /// The next record to append to the log. Once it returns one, it returns all that
-    /// [`Self::durable_state`] has applied, so a checkpoint may follow the last of them.
+    /// The next record to append to the log.
     pub fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
         self.outbox.poll_record()
     }

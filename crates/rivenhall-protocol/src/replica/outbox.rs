@@ -1,8 +1,7 @@
 //! Records on their way to the log, and outputs that wait for them.
 //!
 //! Every output is held until all records before it are durable. That one rule is the
-//! durability clause of B1, B3 and B5, and no caller can forget it. A peer's batch, which nothing
-//! waits for yet, is deferred to share the sync of the next ack or delivery.
+//! durability clause of B1, B3 and B5, and no caller can forget it.
 
 use std::collections::VecDeque;
 
@@ -13,18 +12,12 @@ use crate::state::DurableState;
 
 /// A third of a second at 100 MB/s, which rides out a slow sync.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
-/// Deferred records are written once they reach this size, at which a sync's fixed cost no longer
-/// dominates. More would delay the ack that follows them.
-const MAX_DEFERRED_BYTES: usize = 256 << 10;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
 const MAX_HELD_OUTPUTS: usize = 8192;
 
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
     records: VecDeque<(LogIndex, Record)>,
-    /// The size of `records`, and whether anything waits for one of them.
-    record_bytes: usize,
-    is_write_due: bool,
     /// Each output with the index of the last record before it.
     outputs: VecDeque<(LogIndex, Output)>,
     durable_index: LogIndex,
@@ -37,8 +30,6 @@ impl Outbox {
     pub(super) fn new(durable_index: LogIndex) -> Self {
         Self {
             records: VecDeque::new(),
-            record_bytes: 0,
-            is_write_due: false,
             outputs: VecDeque::new(),
             durable_index,
             unsynced_sizes: VecDeque::new(),
@@ -52,16 +43,12 @@ impl Outbox {
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;
-        self.record_bytes += size_bytes;
-        self.is_write_due |=
-            !matches!(record, Record::Batch(_)) || self.record_bytes >= MAX_DEFERRED_BYTES;
         self.records.push_back((state.last_index(), record));
         state.last_index()
     }
 
     pub(super) fn push_output(&mut self, output: Output) {
         let last_index = LogIndex(self.durable_index.0 + self.unsynced_sizes.len() as u64);
-        self.is_write_due |= !self.records.is_empty();
         self.outputs.push_back((last_index, output));
     }
 
@@ -72,11 +59,7 @@ impl Outbox {
     }
 
     pub(super) fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
-        let record = self.records.pop_front_if(|_| self.is_write_due)?;
-        if self.records.is_empty() {
-            (self.record_bytes, self.is_write_due) = (0, false);
-        }
-        Some(record)
+        self.records.pop_front()
     }
 
     pub(super) fn poll_output(&mut self) -> Option<Output> {

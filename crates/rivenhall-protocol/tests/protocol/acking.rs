@@ -204,16 +204,3 @@ fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
     let stored_count = node.get_member(1).stored_height.0 as usize;
     assert!((1..=2 * window_bytes / (64 << 10) + 1).contains(&stored_count), "{stored_count}");
 }
-
-#[test]
-fn peer_batches_are_written_together_with_the_next_record_that_is_due() {
-    let fixture = Fixture::new();
-    let (mut node, batches) = (Node::new(&fixture, 0), fixture.create_chain(1, 2, "a"));
-    node.handle_frame(1, &batches[0]);
-    assert!(node.replica.poll_record().is_none());
-    node.handle_frame(2, &fixture.sign_certificate(&batches[..1], 1..4));
-    node.handle_frame(1, &batches[1]);
-    let indexes: Vec<_> = std::iter::from_fn(|| Some(node.replica.poll_record()?.0)).collect();
-    assert_eq!(indexes.len(), 3);
-    assert_eq!(indexes[2], node.replica.durable_state().last_index());
-}

@@ -1,0 +1,60 @@
+# Batch and ack intervals under CPU pressure
+
+## Problem
+
+Every batch and ack costs each of the other nodes a frame and a signature verification. At the base
+interval of 150 µs per node, 64 nodes exchange up to 420,000 acks a second. On one 8-core machine
+that is several times the available CPU, so `scenarios/local-64.toml` can pass only if the intervals
+grow by themselves.
+
+## Options
+
+Single runs on the 8-core development machine, at 500 messages/s. Other builds were using more than
+half of the machine during the first two, so they show a collapse but not its size.
+
+| Signal | Result |
+|---|---|
+| Time that a peer message waits in the engine's queue, multiplicative steps every 100 ms | Collapse: 87 of 20,000 messages completed, connections timed out, and 18 of 21 restarted nodes never became ready. |
+| None: both intervals fixed at 300 ms | No violation; p50 12 s. |
+| **Lateness of the replica's own timeouts, added to the intervals** | No violation; p50 3.0 s, later 0.9 to 1.0 s on an otherwise idle machine. |
+
+The queue delay was a wrong guess. The reader task wakes the engine on its own thread, so the queue
+stays short while the whole process waits for a core and the backlog sits in the sockets. That
+controller also took a long gap between two calls for idleness, and relaxed when it was starved most.
+Timeout lateness sees both kinds of waiting and needs no input from the driver.
+
+Tuning, on the same topology without faults, in the second of two 6 s phases, one run each:
+
+| Target lateness | Limit | Interval reached | p50 | p99 | Fetch requests |
+|---|---|---|---|---|---|
+| **3 ms** | **64 x base** | 220 to 370 ms | 1,256 ms | 1,687 ms | 8 |
+| 2 ms | 64 x base | 340 to 580 ms | 1,234 ms | 1,856 ms | 5 |
+| 3 ms | 16 x base | 154 ms | 6,289 ms | 9,027 ms | 410 |
+
+I had suspected spurious repair of feeding the overload. With 8 requests in a run, it does not.
+
+## Deferring the sync of a peer's batch: not kept
+
+The log thread took 13% of all CPU, because each batch from a peer causes a sync although only the
+next ack needs one. `experiments/deferred-sync.patch` (base commit `cd94349`) holds such records
+until another record or an output is due, or 256 KiB have collected. Three alternating runs of
+`local-64.toml`, pinned to 8 cores of an idle 32-core machine:
+
+| Completion p50 | Without | With |
+|---|---|---|
+| Whole run | 994, 1,036, 893 ms | 904, 866, 902 ms |
+| While 21 nodes are down | 619, 635, 610 ms | 575, 592, 578 ms |
+
+The whole-run median is inside the other version's range, and the one clear gain is 7%. My first
+version also released only a prefix of the records, so that a checkpoint could have covered records
+that were not yet written; no test noticed. That is too little gain for another invariant. The engine
+now asserts that a checkpoint follows the last record. Try the patch again on a disk with slow syncs.
+
+## What remains
+
+The controller settles where the machine is just saturated, since only then are timeouts late. A
+profile there is flat: about 35% kernel, 15% Ed25519, 8% libc (allocation and copies). Without relays
+each node handles a frame per batch, whatever the intervals are. A
+signal that sees socket backlog directly, such as the median rise of the peers' round trips, was not
+tried. Nor was a lower bound from the round trip: 8 nodes in 8 regions ack every 1.2 ms, which costs
+4 cores at 200 messages/s and gains nothing against a 259 ms floor.
