@@ -21,6 +21,8 @@ mod peer;
 pub mod process;
 pub mod provision;
 mod supervisor;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use config::{ListenAddresses, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
 pub use error::NodeError;

@@ -3,7 +3,6 @@
 use rivenhall_api::proto;
 use rivenhall_client::{Certified, Error};
 
-use crate::cluster::Cluster;
 use crate::scripted::ScriptedFirm;
 use crate::*;
 
@@ -12,15 +11,15 @@ fn create_certificate_options() -> ProducerOptions {
 }
 
 async fn certify_order(cluster: &Cluster) -> Certified {
-    let client = cluster.connect_to_firm().await;
+    let client = connect_to_firm(&cluster).await;
     let producer = client.create_producer(create_certificate_options()).unwrap();
-    await_with_timeout(producer.publish(create_order(1)).await).await.into_result().unwrap()
+    run_with_timeout(producer.publish(create_order(1)).await).await.into_result().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn receipts_and_lookups_carry_verified_certificates() {
     let cluster = Cluster::start().await;
-    let client = cluster.connect_to_firm().await;
+    let client = connect_to_firm(&cluster).await;
     for is_duplicate in [false, true] {
         let Certified { receipt, certificate } = certify_order(&cluster).await;
         assert_eq!(receipt.duplicate, is_duplicate);

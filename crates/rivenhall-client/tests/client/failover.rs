@@ -5,14 +5,13 @@ use std::collections::HashSet;
 use rivenhall_client::{Cursor, NodeId, SubscribeOptions, Subscriber};
 use tokio::sync::watch;
 
-use crate::cluster::{Cluster, NODE_COUNT};
 use crate::*;
 
 const END_SUBJECT: &str = "end";
 
 /// Reads the next message, and asserts that it is order `number`.
 async fn read_order(subscriber: &mut Subscriber, number: u64) -> MessageId {
-    let message = await_with_timeout(subscriber.read_message()).await.unwrap();
+    let message = run_with_timeout(subscriber.read_message()).await.unwrap();
     assert_eq!(message.producer_sequence(), number);
     assert_eq!(*message.payload(), create_order(number).payload);
     message.id()
@@ -22,7 +21,7 @@ async fn read_order(subscriber: &mut Subscriber, number: u64) -> MessageId {
 async fn nodes_of_the_firm_stop_in_turn_under_load() {
     const MESSAGES_PER_PHASE: u64 = 1_500;
     let mut cluster = Cluster::start().await;
-    let client = cluster.connect_to_firm().await;
+    let client = connect_to_firm(&cluster).await;
     let (stop_sender, stop) = watch::channel(false);
     let (read_count_sender, mut read_count) = watch::channel(0);
 
@@ -59,7 +58,7 @@ async fn nodes_of_the_firm_stop_in_turn_under_load() {
 
     let mut wait_for_phase = async || {
         let target = *read_count.borrow() + MESSAGES_PER_PHASE;
-        await_with_timeout(read_count.wait_for(|&count| count >= target)).await.unwrap();
+        run_with_timeout(read_count.wait_for(|&count| count >= target)).await.unwrap();
     };
     wait_for_phase().await;
     for node in [0, 1, 0] {
@@ -69,8 +68,8 @@ async fn nodes_of_the_firm_stop_in_turn_under_load() {
     }
     stop_sender.send_replace(true);
 
-    let counters = await_with_timeout(publisher).await.unwrap();
-    let (message_count, subscriber_failover_count) = await_with_timeout(reader).await.unwrap();
+    let counters = run_with_timeout(publisher).await.unwrap();
+    let (message_count, subscriber_failover_count) = run_with_timeout(reader).await.unwrap();
     assert_eq!(message_count, counters.certified_count);
     assert!(counters.failover_count >= 2 && counters.retry_count > 0, "{counters:?}");
     assert!(subscriber_failover_count >= 2);
@@ -82,7 +81,7 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
     let mut cluster = Cluster::start().await;
     let mut clients = Vec::new();
     for node in 0..NODE_COUNT {
-        clients.push(cluster.connect_to_node(node).await);
+        clients.push(connect_to_node(&cluster, node).await);
     }
     let subscribe_at = |index: usize, cursor| {
         clients[index].subscribe(SubscribeOptions { cursor, ..Default::default() }).unwrap()
@@ -109,7 +108,7 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
             }
         }
     };
-    await_with_timeout(race).await;
+    run_with_timeout(race).await;
 
     // The last order follows every copy, so a subscriber that reaches it has seen any repeat.
     order_count += 1;
@@ -135,7 +134,7 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
         assert_ne!(shown_ids.contains(&first), shown_ids.contains(&second), "{first}, {second}");
     }
 
-    let firm_client = cluster.connect_to_firm().await;
+    let firm_client = connect_to_firm(&cluster).await;
     let mut failover_subscriber = firm_client.subscribe(SubscribeOptions::default()).unwrap();
     for number in 1..=order_count + 1 {
         if number == order_count / 2 {

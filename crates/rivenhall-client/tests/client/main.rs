@@ -1,7 +1,6 @@
 //! The client against scripted gRPC servers, and against real in-process nodes.
 
 mod certificates;
-mod cluster;
 mod failover;
 mod outcomes;
 mod publishing;
@@ -12,14 +11,20 @@ mod subscriptions;
 use std::time::Duration;
 
 use rivenhall_client::{
-    Failure, MessageId, Outcome, PendingOutcome, Producer, ProducerOptions, Publication, Receipt,
+    Client, Failure, MessageId, NodeId, Outcome, PendingOutcome, Producer, ProducerOptions,
+    Publication, Receipt,
+};
+use rivenhall_node::testing::{
+    Cluster, NODE_COUNT, TEST_TIMEOUT, assert_contains, run_with_timeout,
 };
 
-/// Only a failing test waits this long.
-const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A client with the endpoints of nodes 0 and 1.
+async fn connect_to_firm(cluster: &Cluster) -> Client {
+    Client::connect(cluster.layout.firm_profile_path("firm-0")).await.unwrap()
+}
 
-async fn await_with_timeout<T>(future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("timed out")
+async fn connect_to_node(cluster: &Cluster, node: u16) -> Client {
+    Client::connect(cluster.layout.node_profile_path(NodeId(node))).await.unwrap()
 }
 
 /// A named producer whose timeouts cannot expire on a busy machine.
@@ -51,25 +56,19 @@ async fn publish_orders<const N: usize>(
 }
 
 async fn expect_receipt(pending: PendingOutcome) -> Receipt {
-    await_with_timeout(pending).await.into_result().unwrap().receipt
+    run_with_timeout(pending).await.into_result().unwrap().receipt
 }
 
 async fn expect_refused(pending: PendingOutcome, expected_code: &str) -> Failure {
-    match await_with_timeout(pending).await {
+    match run_with_timeout(pending).await {
         Outcome::Refused(failure) if failure.reason.code() == expected_code => failure,
         outcome => panic!("expected a refusal with {expected_code}, got {outcome:?}"),
     }
 }
 
 async fn expect_unknown(pending: PendingOutcome, expected_code: &str) -> Failure {
-    match await_with_timeout(pending).await {
+    match run_with_timeout(pending).await {
         Outcome::Unknown(failure) if failure.reason.code() == expected_code => failure,
         outcome => panic!("expected an unknown outcome with {expected_code}, got {outcome:?}"),
     }
-}
-
-#[track_caller]
-fn assert_contains(value: impl ToString, expected: &str) {
-    let text = value.to_string();
-    assert!(text.contains(expected), "{text:?} does not contain {expected:?}");
 }

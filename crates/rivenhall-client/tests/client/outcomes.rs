@@ -8,7 +8,6 @@ use rivenhall_client::RefusalReason::{
 };
 use rivenhall_client::{NodeId, ProducerOptions, Publication};
 
-use crate::cluster::Cluster;
 use crate::scripted::ScriptedFirm;
 use crate::*;
 
@@ -173,7 +172,7 @@ fn runtime_shutdown_resolves_every_message() {
 
 #[tokio::test]
 async fn invalid_options_are_named() {
-    let client = Cluster::generate().connect_to_firm().await;
+    let client = connect_to_firm(&Cluster::generate()).await;
     let default = ProducerOptions::default;
     for (options, parameter) in [
         (create_options(0), "first_sequence"),

@@ -5,17 +5,16 @@ use std::time::Duration;
 use rivenhall_api::CommitteeFile;
 use rivenhall_client::{Client, Error, Profile, SubscribeOptions};
 
-use crate::cluster::Cluster;
 use crate::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn repeated_numbers_get_the_original_receipts_or_a_conflict() {
     let cluster = Cluster::start().await;
-    let client = cluster.connect_to_node(0).await;
+    let client = connect_to_node(&cluster, 0).await;
     let producer = client.create_producer(create_options(1)).unwrap();
     let [first, _second, _third] = publish_orders(&producer, [1, 2, 3]).await;
     let original = expect_receipt(first).await;
-    await_with_timeout(producer.flush()).await;
+    run_with_timeout(producer.flush()).await;
 
     let restarted_producer = client.create_producer(create_options(1)).unwrap();
     let [repeated, changed, later] = publish_orders(&restarted_producer, [1, 9, 3]).await;
@@ -30,7 +29,7 @@ async fn dependency_that_never_exists_is_refused_by_name() {
     let cluster = Cluster::start().await;
     let options =
         ProducerOptions { dependency_timeout: Duration::from_millis(50), ..create_options(1) };
-    let producer = cluster.connect_to_firm().await.create_producer(options).unwrap();
+    let producer = connect_to_firm(&cluster).await.create_producer(options).unwrap();
     let requirement = "firm-1/orders/9";
     for (publication, expected_code, expected_text) in [
         (create_order(1).with_after(parse_id("2:99")), "MISSING_MESSAGE", "2:99"),
@@ -50,7 +49,7 @@ async fn dependency_that_never_exists_is_refused_by_name() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn filtered_subscriber_gets_every_field_of_the_matching_messages() {
     let cluster = Cluster::start().await;
-    let producer = cluster.connect_to_firm().await.create_producer(create_options(1)).unwrap();
+    let producer = connect_to_firm(&cluster).await.create_producer(create_options(1)).unwrap();
     let cancellation = Publication::new("settlement.cancel", vec![0xff; 1 << 20])
         .with_requirement("firm-0/payments/1".parse().unwrap());
     drop(producer.publish(create_order(1)).await);
@@ -58,8 +57,8 @@ async fn filtered_subscriber_gets_every_field_of_the_matching_messages() {
 
     let options =
         SubscribeOptions { subjects: vec!["*.cancel".parse().unwrap()], ..Default::default() };
-    let mut subscriber = cluster.connect_to_node(3).await.subscribe(options).unwrap();
-    let message = await_with_timeout(subscriber.read_message()).await.unwrap();
+    let mut subscriber = connect_to_node(&cluster, 3).await.subscribe(options).unwrap();
+    let message = run_with_timeout(subscriber.read_message()).await.unwrap();
     assert_eq!((message.id(), message.fingerprint()), (receipt.id, receipt.fingerprint));
     assert_eq!((message.firm(), message.producer()), ("firm-0", "payments"));
     assert_eq!((message.producer_sequence(), message.subject()), (2, "settlement.cancel"));
@@ -93,7 +92,7 @@ async fn wrong_certificate_or_committee_is_not_retried() {
         assert_contains(failure, expected_text);
         let options = SubscribeOptions { timeout: Duration::MAX, ..Default::default() };
         let mut subscriber = client.subscribe(options).unwrap();
-        let error = await_with_timeout(subscriber.read_message()).await.unwrap_err();
+        let error = run_with_timeout(subscriber.read_message()).await.unwrap_err();
         assert!(matches!(error, Error::Rejected(_)), "{error:?}");
         assert_contains(error, expected_text);
         cluster.stop_node(0).await;

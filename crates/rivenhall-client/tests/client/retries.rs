@@ -151,7 +151,7 @@ async fn what_the_client_has_read_is_attached_by_default() {
     let mut subscriber = firm.client.subscribe(options).unwrap();
     let subscription = firm.nodes[0].accept_subscribe().await;
     subscription.send_response(subscriptions::create_response(2, &[1, 2], 2));
-    await_with_timeout(subscriber.read_message()).await.unwrap();
+    run_with_timeout(subscriber.read_message()).await.unwrap();
 
     let mut open_calls = Vec::new();
     for (attach_observed, expected_after) in [(true, "2:1 3:4"), (false, "")] {
@@ -176,7 +176,7 @@ async fn full_window_blocks_publish_until_a_receipt() {
     assert!(producer.flush().now_or_never().is_none());
 
     call.send_receipts(1..=2);
-    let larger_than_window = await_with_timeout(publish_bytes(30_000)).await;
+    let larger_than_window = run_with_timeout(publish_bytes(30_000)).await;
     assert_eq!(larger_than_window.producer_sequence(), Some(3));
     call.read_messages(3..=3).await;
 }
@@ -220,6 +220,6 @@ async fn queued_messages_share_requests_under_load() {
     }
     assert_eq!(expect_receipt(last).await.producer_sequence, MESSAGE_COUNT);
     drop(producer);
-    let request_count = await_with_timeout(server).await.unwrap();
+    let request_count = run_with_timeout(server).await.unwrap();
     assert!(request_count < MESSAGE_COUNT / 10, "{request_count} requests");
 }

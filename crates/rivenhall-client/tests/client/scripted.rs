@@ -12,8 +12,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::await_with_timeout;
-use crate::cluster::Cluster;
+use crate::{Cluster, connect_to_firm, run_with_timeout};
 
 const CHANNEL_CAPACITY: usize = 64;
 
@@ -31,7 +30,7 @@ impl ScriptedFirm {
 
     pub(crate) async fn start_in(cluster: Cluster) -> Self {
         let nodes = [0, 1].map(|node| ScriptedNode::start(&cluster, node));
-        Self { client: cluster.connect_to_firm().await, nodes, _cluster: cluster }
+        Self { client: connect_to_firm(&cluster).await, nodes, _cluster: cluster }
     }
 }
 
@@ -68,7 +67,7 @@ impl ScriptedNode {
     /// Waits for a Publish stream that carries `numbers`. Streams without a request are skipped.
     pub(crate) async fn accept_publish(&mut self, numbers: RangeInclusive<u64>) -> PublishCall {
         loop {
-            let mut call = await_with_timeout(self.publish_calls.recv()).await.unwrap();
+            let mut call = run_with_timeout(self.publish_calls.recv()).await.unwrap();
             if call.try_read_messages(numbers.clone()).await.is_some() {
                 return call;
             }
@@ -76,7 +75,7 @@ impl ScriptedNode {
     }
 
     pub(crate) async fn accept_subscribe(&mut self) -> SubscribeCall {
-        await_with_timeout(self.subscribe_calls.recv()).await.unwrap()
+        run_with_timeout(self.subscribe_calls.recv()).await.unwrap()
     }
 
     /// Leaves all sockets open and stops serving them, like SIGSTOP.
@@ -123,7 +122,7 @@ impl PublishCall {
     async fn try_read_messages(&mut self, numbers: RangeInclusive<u64>) -> Option<()> {
         let mut next_number = *numbers.start();
         while next_number <= *numbers.end() {
-            let request = await_with_timeout(self.stream.message()).await.ok()??;
+            let request = run_with_timeout(self.stream.message()).await.ok()??;
             assert_eq!(request.first_producer_sequence, next_number);
             next_number += request.messages.len() as u64;
             self.requests.push(request);
@@ -176,7 +175,7 @@ impl PublishCall {
 
     /// Waits until the client has processed the responses and left the stream.
     pub(crate) async fn wait_until_closed(self) {
-        await_with_timeout(self.responses.closed()).await;
+        run_with_timeout(self.responses.closed()).await;
     }
 }
 

@@ -6,7 +6,6 @@ use futures::FutureExt;
 use rivenhall_api::{decode_cursor, proto};
 use rivenhall_client::{Cursor, Error, NodeId, SubscribeOptions, Subscriber};
 
-use crate::cluster::Cluster;
 use crate::scripted::ScriptedFirm;
 use crate::*;
 
@@ -30,7 +29,7 @@ fn parse_cursor(text: &str) -> Cursor {
 }
 
 async fn read_id(subscriber: &mut Subscriber) -> String {
-    await_with_timeout(subscriber.read_message()).await.unwrap().id().to_string()
+    run_with_timeout(subscriber.read_message()).await.unwrap().id().to_string()
 }
 
 #[tokio::test]
@@ -115,7 +114,7 @@ async fn repeated_message_is_an_error() {
     call.send_response(create_response(2, &[1], 1));
     call.send_response(create_response(2, &[1, 2], 2));
     assert_eq!(read_id(&mut subscriber).await, "2:1");
-    let error = await_with_timeout(subscriber.read_message()).await.unwrap_err();
+    let error = run_with_timeout(subscriber.read_message()).await.unwrap_err();
     assert_contains(error, "the cursor already covers it");
     assert_eq!(*subscriber.cursor(), parse_cursor("2:1"));
 }
@@ -124,9 +123,9 @@ async fn repeated_message_is_an_error() {
 async fn subscriber_gives_up_without_any_node() {
     let cluster = Cluster::generate();
     let options = SubscribeOptions { timeout: Duration::from_millis(100), ..Default::default() };
-    let mut subscriber = cluster.connect_to_firm().await.subscribe(options).unwrap();
+    let mut subscriber = connect_to_firm(&cluster).await.subscribe(options).unwrap();
     for _ in 0..2 {
-        let error = await_with_timeout(subscriber.read_batch()).await.unwrap_err();
+        let error = run_with_timeout(subscriber.read_batch()).await.unwrap_err();
         assert!(matches!(error, Error::Unavailable(_)), "{error:?}");
         assert_contains(&error, "cannot connect to node 0");
         assert_contains(&error, "cannot connect to node 1");

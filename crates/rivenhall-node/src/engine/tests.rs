@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use super::*;
 use crate::NodeError;
 use crate::supervisor::Supervisor;
+use crate::testing::wait_until;
 
 const NODE: NodeId = NodeId(0);
 
@@ -72,11 +73,7 @@ impl Fixture {
     }
 
     async fn wait_until(&self, condition: impl Fn(Status) -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(120);
-        while !condition(self.engine.get_status().await.unwrap()) {
-            assert!(Instant::now() < deadline, "timed out");
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
+        wait_until(async || condition(self.engine.get_status().await.unwrap())).await;
     }
 }
 

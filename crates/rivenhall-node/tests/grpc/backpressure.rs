@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::{StreamExt, stream};
 use rivenhall_api::proto::{PublishRequest, RefusalReason};
 
-use crate::cluster::{Cluster, get_status, wait_for_status};
+use crate::cluster::{get_status, start_quorum, wait_for_status};
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, list_numbers,
     prepare_large_certificates, publish_all,
@@ -25,7 +25,7 @@ fn create_blocked_request(producer: &str, number: u64) -> PublishRequest {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_stops_reading_a_stream_without_blocking_its_connection() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let sent_count = Arc::new(AtomicU64::new(0));
     let counter = sent_count.clone();
     let requests = stream::repeat_with(move || {
@@ -45,7 +45,7 @@ async fn node_stops_reading_a_stream_without_blocking_its_connection() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn full_queue_refuses_until_its_streams_are_dropped() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let mut blocked_calls = Vec::new();
     for producer in ["a", "b", "c", "d"] {
         let requests = stream::iter(1..=16).map(|number| create_blocked_request(producer, number));
@@ -64,7 +64,7 @@ async fn full_queue_refuses_until_its_streams_are_dropped() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn retries_after_dropped_streams_deliver_each_message_once() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     let create_requests =
         |last_number| (1..=last_number).map(|number| create_request("orders", number..=number));
     for attempt in 1..=12 {
@@ -86,7 +86,7 @@ async fn retries_after_dropped_streams_deliver_each_message_once() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stalled_subscriber_blocks_no_receipt_and_loses_no_message() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
     let requests = (1..=10).map(|number| create_large_request("bulk", number));
     publish_all(&client, requests).await.assert_certified(1..=10);
@@ -98,7 +98,7 @@ async fn stalled_subscriber_blocks_no_receipt_and_loses_no_message() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     // These receipts exceed the client's window and the node's send buffer.
     let mut requests = Vec::new();
     for numbers in [1..=200, 201..=400] {

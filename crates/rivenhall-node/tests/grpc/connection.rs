@@ -6,7 +6,8 @@ use futures::stream;
 use rivenhall_api::proto::broadcast_service_client::BroadcastServiceClient;
 use rivenhall_api::proto::{GetStatusRequest, SubscribeRequest};
 use rivenhall_api::{CommitteeFile, ConnectError, Connector, GrpcClient, Profile, tls};
-use rivenhall_protocol::{Limits, NodeId};
+use rivenhall_node::testing::{Cluster, assert_contains, run_with_timeout};
+use rivenhall_protocol::NodeId;
 use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -21,11 +22,11 @@ use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
 use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 
-use crate::cluster::{Cluster, assert_contains, get_status, run_with_timeout};
+use crate::cluster::{get_status, start_quorum, start_quorum_in};
 use crate::streams::{create_id, create_request, publish_all};
 
 async fn start_single_node() -> Cluster {
-    let mut cluster = Cluster::generate(Limits::default());
+    let mut cluster = Cluster::generate();
     cluster.start_node(0).await;
     cluster
 }
@@ -83,7 +84,7 @@ async fn node_certificate_is_not_a_client_certificate() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn client_rejects_the_wrong_node_or_cluster() {
     let cluster = start_single_node().await;
-    let other_cluster = Cluster::generate(Limits::default());
+    let other_cluster = Cluster::generate();
     for mut profile in [load_profile(&cluster, 1), load_profile(&other_cluster, 0)] {
         assert!(connect_with_profile(profile.clone()).await.unwrap_err().is_temporary());
         profile.endpoints[0].address = cluster.load_config(0).listen.grpc.to_string();
@@ -131,7 +132,7 @@ async fn plaintext_and_idle_sockets_do_not_affect_other_clients() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn client_with_default_grpc_settings_reads_the_status() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
     let profile = load_profile(&cluster, 0);
     let (file, committee) = CommitteeFile::load_with_committee(&profile.committee).unwrap();
@@ -184,7 +185,7 @@ async fn health_follows_the_quorum() {
         }
     };
     assert_next_status(ServingStatus::NotServing).await;
-    let (mut cluster, _) = cluster.start_quorum().await;
+    let (mut cluster, _) = start_quorum_in(cluster).await;
     assert_next_status(ServingStatus::Serving).await;
     cluster.stop_node(1).await;
     assert_next_status(ServingStatus::NotServing).await;

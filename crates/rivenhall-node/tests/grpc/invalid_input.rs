@@ -2,9 +2,10 @@
 
 use futures::stream;
 use rivenhall_api::proto::{GetCertificateRequest, PublishRequest, PublishResponse, RefusalReason};
+use rivenhall_node::testing::assert_contains;
 use tonic::{Code, Request};
 
-use crate::cluster::{Cluster, assert_contains, get_status};
+use crate::cluster::{get_status, start_quorum};
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, create_requirement, publish_all,
 };
@@ -13,7 +14,7 @@ const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn messages_before_an_invalid_one_are_certified() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let mut certified_count = 0;
     // `modify` receives the request with the numbers 2 to 4.
     let mut check = async |modify: fn(&mut PublishRequest), refused_number: u64, expected: &str| {
@@ -71,7 +72,7 @@ async fn messages_before_an_invalid_one_are_certified() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn invalid_first_request_is_refused() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     for (producer, number, expected) in [
         ("", 1, "producer name"),
         ("a/b", 1, "'/'"),
@@ -87,7 +88,7 @@ async fn invalid_first_request_is_refused() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn oversized_request_gets_an_error_that_names_the_limit() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let max_request_bytes = get_status(&client).await.max_request_bytes as usize;
     let mut requests = [create_request("orders", 1..=1), create_request("orders", 2..=2)];
     requests[1].messages[0].payload = vec![0; 3 * max_request_bytes].into();
@@ -101,7 +102,7 @@ async fn oversized_request_gets_an_error_that_names_the_limit() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn undecodable_request_gets_an_error_that_names_the_field() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     let connector = cluster.load_connector(0);
     let mut raw_client =
         tonic::client::Grpc::new(connector.open_channel(&connector.endpoints()[0]).await.unwrap());
@@ -117,7 +118,7 @@ async fn undecodable_request_gets_an_error_that_names_the_field() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn malformed_cursor_or_pattern_is_an_invalid_argument() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     for (cursor, patterns, expected) in [
         (vec![create_id(4, 1)], vec![], "cursor entry \"4:1\""),
         (vec![create_id(u32::MAX, 1)], vec![], "4294967295"),
@@ -134,7 +135,7 @@ async fn malformed_cursor_or_pattern_is_an_invalid_argument() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn certificate_of_an_unknown_message_is_an_error() {
-    let (_cluster, mut client) = Cluster::start().await;
+    let (_cluster, mut client) = start_quorum().await;
     publish_all(&client, [create_request("orders", 1..=1)]).await.assert_certified(1..=1);
     for (id, code, expected) in [
         (None, Code::InvalidArgument, "id is required"),

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use rivenhall_api::proto::{GetCertificateRequest, PublishRequest, Receipt, RefusalReason};
-use rivenhall_protocol::{
-    Limits, LogIndex, Message, MessageCertificate, NodeId, ProducerName, Record,
-};
+use rivenhall_node::testing::{Cluster, assert_contains};
+use rivenhall_protocol::{LogIndex, Message, MessageCertificate, NodeId, ProducerName, Record};
 use rivenhall_storage::{OsFileSystem, StoreOptions, open_store};
 
-use crate::cluster::{Cluster, assert_contains, get_status, wait_for_status};
+use crate::cluster::{get_status, start_quorum, start_quorum_in, wait_for_status};
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, create_requirement, list_numbers,
     prepare_large_certificates, publish_all,
@@ -17,7 +16,7 @@ use crate::streams::{
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pipelined_requests_get_receipts_in_order() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let call =
         publish_all(&client, (1..=500).map(|number| create_request("orders", number..=number)))
             .await;
@@ -40,7 +39,7 @@ async fn pipelined_requests_get_receipts_in_order() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_requests_that_ask_get_certificates() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     let committee = cluster.load_connector(0).committee().clone();
     let requests = [
         create_request("orders", 1..=2),
@@ -66,7 +65,7 @@ async fn only_requests_that_ask_get_certificates() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn certificates_of_one_batch_are_split_across_responses() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let request = prepare_large_certificates(&client, "orders", 1..=100).await;
     let mut call = PublishCall::open(&client, stream::iter([request])).await;
     call.read_response().await.unwrap();
@@ -83,7 +82,7 @@ async fn certificates_of_one_batch_are_split_across_responses() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn another_firm_gets_the_certificate_in_both_encodings() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
     let mut auditor = cluster.connect_client(2).await;
     wait_for_status(&auditor, |status| status.delivered == [create_id(0, 3)]).await;
@@ -97,14 +96,14 @@ async fn another_firm_gets_the_certificate_in_both_encodings() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn retry_on_a_restarted_second_node_gets_the_original_receipts() {
-    let (mut cluster, client) = Cluster::start().await;
+    let (mut cluster, client) = start_quorum().await;
     let original = publish_all(&client, [create_request("orders", 1..=4)]).await;
     wait_for_status(&cluster.connect_client(1).await, |status| {
         status.delivered == [create_id(0, 4)]
     })
     .await;
     cluster.stop_node(1).await;
-    let (cluster, client) = cluster.start_quorum().await;
+    let (cluster, client) = start_quorum_in(cluster).await;
 
     let requests = [create_request("orders", 2..=3), create_request("orders", 4..=6)];
     let retry = publish_all(&cluster.connect_client(1).await, requests).await;
@@ -122,7 +121,7 @@ async fn retry_on_a_restarted_second_node_gets_the_original_receipts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn conflict_refuses_the_messages_behind_it() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
     for conflict_number in 1..=3 {
         let mut request = create_request("orders", 1..=5);
@@ -146,7 +145,7 @@ async fn conflict_refuses_the_messages_behind_it() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn missing_dependency_times_out_and_consumes_no_number() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let create_pair = |producer| {
         let second =
             PublishRequest { dependency_timeout_ms: 50, ..create_request(producer, 2..=3) };
@@ -175,7 +174,7 @@ async fn missing_dependency_times_out_and_consumes_no_number() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn message_waits_for_its_dependencies() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     let mut request = create_request("cancellations", 1..=1);
     request.after = vec![create_id(2, 1)];
     request.messages[0].requires = vec![create_requirement("firm-1", "orders", 2)];
@@ -197,7 +196,7 @@ async fn message_waits_for_its_dependencies() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_unnamed_producer_is_refused() {
     // A node sets its expiry time only after an hour of uptime, so write one to its log.
-    let cluster = Cluster::generate(Limits::default());
+    let cluster = Cluster::generate();
     {
         let directory = cluster.load_config(0).storage.data_directory;
         let file_system = Arc::new(OsFileSystem::open(&directory).unwrap());
@@ -206,7 +205,7 @@ async fn expired_unnamed_producer_is_refused() {
             open_store(file_system, committee, NodeId(0), StoreOptions::default()).unwrap();
         writer.commit(vec![(LogIndex(1), Record::ProducerExpiry(2))]).unwrap();
     }
-    let (_cluster, client) = cluster.start_quorum().await;
+    let (_cluster, client) = start_quorum_in(cluster).await;
     let producer = ProducerName::new_unnamed(1, [7; 16]);
     let call = publish_all(&client, [create_request(producer.as_str(), 1..=1)]).await;
     call.assert_refused(RefusalReason::ProducerExpired, (1, 1), "expired");
@@ -214,7 +213,7 @@ async fn expired_unnamed_producer_is_refused() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_without_quorum_refuses_and_ends_the_stream() {
-    let mut cluster = Cluster::generate(Limits::default());
+    let mut cluster = Cluster::generate();
     cluster.start_node(0).await;
     let client = cluster.connect_client(0).await;
     let mut request = create_request("orders", 1..=2);
@@ -226,13 +225,13 @@ async fn node_without_quorum_refuses_and_ends_the_stream() {
     assert_contains(&get_status(&client).await.not_ready_reason, "quorum");
 
     // Other content under the refused number would conflict if the node had kept the message.
-    let (_cluster, client) = cluster.start_quorum().await;
+    let (_cluster, client) = start_quorum_in(cluster).await;
     publish_all(&client, [create_request("orders", 1..=2)]).await.assert_certified(1..=2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stopped_node_leaves_the_outcome_unknown() {
-    let (mut cluster, client) = Cluster::start().await;
+    let (mut cluster, client) = start_quorum().await;
     let request =
         PublishRequest { after: vec![create_id(2, 1)], ..create_request("orders", 1..=1) };
     let mut call = PublishCall::open(&client, stream::iter([request])).await;

@@ -10,10 +10,9 @@ use rivenhall_api::proto::{
     RefusalReason, Requirement, SubscribeRequest, SubscribeResponse,
 };
 use rivenhall_api::{GrpcClient, encode_cursor};
+use rivenhall_node::testing::{assert_contains, run_with_timeout};
 use rivenhall_protocol::Cursor;
 use tonic::{Status, Streaming};
-
-use crate::cluster::{assert_contains, run_with_timeout};
 
 /// Each payload is the message's number in decimal.
 pub(crate) fn create_request(producer: &str, numbers: RangeInclusive<u64>) -> PublishRequest {

@@ -2,16 +2,17 @@
 
 use futures::stream;
 use rivenhall_api::proto::{DeliveredBatch, DeliveredMessage, PublishRequest, SubscribeResponse};
+use rivenhall_node::testing::Cluster;
 use rivenhall_protocol::Limits;
 
-use crate::cluster::{Cluster, wait_for_status};
+use crate::cluster::{start_quorum, start_quorum_in, wait_for_status};
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, list_numbers, publish_all,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_of_another_firm_receives_every_field() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[create_id(2, 0)], &[]).await.unwrap();
     let expected = SubscribeResponse { has_quorum: true, ..Default::default() };
     assert_eq!(subscription.read_response().await.unwrap(), expected);
@@ -38,7 +39,7 @@ async fn subscriber_of_another_firm_receives_every_field() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn filter_hides_messages_and_still_advances_the_cursor() {
-    let (_cluster, client) = Cluster::start().await;
+    let (_cluster, client) = start_quorum().await;
     let mut request = create_request("orders", 1..=5);
     for (message, subject) in request.messages.iter_mut().zip(["a", "a.b", "a.b.c", "d.b", "e"]) {
         message.subject = subject.into();
@@ -63,7 +64,7 @@ async fn filter_hides_messages_and_still_advances_the_cursor() {
 async fn batch_above_the_response_limit_is_split() {
     let limits =
         Limits { max_batch_messages: 1 << 16, max_batch_bytes: 8 << 20, ..Limits::default() };
-    let (cluster, client) = Cluster::generate(limits).start_quorum().await;
+    let (cluster, client) = start_quorum_in(Cluster::generate_with(2, limits)).await;
     // Each message repeats the producer's name in a response, but not in the request.
     let request = create_request(&"p".repeat(255), 1..=17_000);
     publish_all(&client, [request]).await.assert_certified(1..=17_000);
@@ -75,7 +76,7 @@ async fn batch_above_the_response_limit_is_split() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn racing_copies_are_shown_once_across_a_change_of_node() {
-    let (cluster, _) = Cluster::start().await;
+    let (cluster, _) = start_quorum().await;
     let clients = futures::future::join_all((0..3).map(|node| cluster.connect_client(node))).await;
     // One delivery releases the request on both nodes of firm-0.
     let request =
@@ -114,7 +115,7 @@ async fn racing_copies_are_shown_once_across_a_change_of_node() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cursor_ahead_of_the_node_waits_and_says_so() {
-    let (cluster, client) = Cluster::start().await;
+    let (cluster, client) = start_quorum().await;
     publish_all(&client, [create_request("limits", 1..=1)]).await.assert_certified(1..=1);
     let mut subscription = SubscribeCall::open(&client, &[create_id(2, 2)], &[]).await.unwrap();
     let response = subscription.read_response().await.unwrap();
@@ -127,7 +128,7 @@ async fn cursor_ahead_of_the_node_waits_and_says_so() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_learns_when_the_quorum_is_lost_and_regained() {
-    let (mut cluster, client) = Cluster::start().await;
+    let (mut cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
     assert!(subscription.read_response().await.unwrap().has_quorum);
     cluster.stop_node(2).await;

@@ -4,16 +4,17 @@ use std::fs;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use rivenhall_node::testing::Cluster;
 use rivenhall_node::{Node, NodeConfig, NodeError, TlsFiles};
 use rivenhall_protocol::NodeId;
 
-use crate::cluster::{Cluster, assert_contains, get_start_error};
+use crate::cluster::{assert_contains_all, generate_four_firms, get_start_error};
 
 /// Loads node 3's configuration after replacing `old` with `new` in its text.
 fn load_edited_config(cluster: &Cluster, old: &str, new: &str) -> Result<NodeConfig, NodeError> {
     let path = cluster.layout.node_config_path(NodeId(3));
     let text = fs::read_to_string(&path).unwrap();
-    assert_contains(&text, &[old]);
+    assert_contains_all(&text, &[old]);
     let edited_path = path.with_file_name("edited.toml");
     fs::write(&edited_path, text.replacen(old, new, 1)).unwrap();
     NodeConfig::load(edited_path)
@@ -21,7 +22,7 @@ fn load_edited_config(cluster: &Cluster, old: &str, new: &str) -> Result<NodeCon
 
 #[test]
 fn invalid_setting_is_named_with_its_file_and_value() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     let cases: [(&str, &str, &[&str]); 11] = [
         ("node_id = 3", "", &["missing field `node_id`"]),
         ("node_id = 3", "node_id = 3\ncolor = 1", &["unknown field `color`"]),
@@ -41,14 +42,14 @@ fn invalid_setting_is_named_with_its_file_and_value() {
     ];
     for (old, new, expected_parts) in cases {
         let error = load_edited_config(&cluster, old, new).unwrap_err().to_string();
-        assert_contains(&error, &["edited.toml"]);
-        assert_contains(&error, expected_parts);
+        assert_contains_all(&error, &["edited.toml"]);
+        assert_contains_all(&error, expected_parts);
     }
 }
 
 #[test]
 fn units_are_case_insensitive() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     for text in ["20gib", "20 GIB", "20480MiB"] {
         let config = load_edited_config(&cluster, "20GiB", text).unwrap();
         assert_eq!(config.storage.disk_budget, ByteSize::gib(20), "{text}");
@@ -59,7 +60,7 @@ fn units_are_case_insensitive() {
 
 #[test]
 fn saved_configuration_loads_unchanged() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     let mut config = cluster.load_config(3);
     config.storage.disk_budget = ByteSize::b(1_234_567_891);
     config.protocol.batch_interval = Some(Duration::from_micros(2500));
@@ -70,7 +71,7 @@ fn saved_configuration_loads_unchanged() {
 
 #[tokio::test]
 async fn files_saved_on_windows_are_accepted() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     let config = cluster.load_config(3);
     let config_path = cluster.layout.node_config_path(NodeId(3));
     for path in [
@@ -89,7 +90,7 @@ async fn files_saved_on_windows_are_accepted() {
 
 #[tokio::test]
 async fn credentials_of_another_identity_are_refused_at_start() {
-    let (cluster, other_cluster) = (Cluster::generate(), Cluster::generate());
+    let (cluster, other_cluster) = (generate_four_firms(), generate_four_firms());
     let (valid, other_node) = (cluster.load_config(3), cluster.load_config(2));
     let with_key = |signing_key| NodeConfig { signing_key, ..valid.clone() };
     let with_tls = |tls| NodeConfig { tls, ..valid.clone() };
@@ -104,6 +105,6 @@ async fn credentials_of_another_identity_are_refused_at_start() {
         (with_tls(other_cluster.load_config(3).tls), &["tls.certificate", "firm-3"]),
     ];
     for (config, expected_parts) in cases {
-        assert_contains(&get_start_error(config).await, expected_parts);
+        assert_contains_all(&get_start_error(config).await, expected_parts);
     }
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use rivenhall_node::testing::wait_until;
 use rivenhall_protocol::{Fetch, FetchKind, Height, NodeId, PeerMessage};
 use tokio::io::AsyncWriteExt;
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{generate_four_firms, get_connected_peers, publish_message};
 use crate::mock_peer::{MESSAGE_KIND, MockPeer, PING_KIND, TESTED_NODE, wait_until_closed};
 
 fn create_fetch(first: u64, last: u64) -> Fetch {
@@ -19,8 +20,8 @@ fn create_fetch(first: u64, last: u64) -> Fetch {
 
 #[tokio::test]
 async fn bad_frame_closes_only_its_connection() {
-    let cluster = Cluster::generate();
-    let node = cluster.start_node(TESTED_NODE).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
     let peer = MockPeer::new(&cluster, 0);
     let empty_range = PeerMessage::Fetch(create_fetch(2, 1)).encode().to_frame();
     let cases: [(&str, u8, u32, &[u8]); 5] = [
@@ -37,23 +38,23 @@ async fn bad_frame_closes_only_its_connection() {
         wait_until(async || connection.send_frame(PING_KIND, 0, &[]).await.is_err()).await;
     }
     peer.dial_node(&cluster).await.unwrap();
-    node.shutdown().await.unwrap();
+    cluster.stop_node(TESTED_NODE).await;
 }
 
 #[tokio::test]
 async fn silent_connection_is_closed() {
-    let cluster = Cluster::generate();
-    let _node = cluster.start_node(TESTED_NODE).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
     let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
-    assert_eq!(cluster.get_connected_peers(TESTED_NODE).await, [0]);
+    assert_eq!(get_connected_peers(&cluster, TESTED_NODE).await, [0]);
     wait_until_closed(&mut connection.stream).await;
-    wait_until(async || cluster.get_connected_peers(TESTED_NODE).await.is_empty()).await;
+    wait_until(async || get_connected_peers(&cluster, TESTED_NODE).await.is_empty()).await;
 }
 
 #[tokio::test]
 async fn frame_that_arrives_slowly_is_not_silence() {
-    let cluster = Cluster::generate();
-    let _node = cluster.start_node(TESTED_NODE).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
     let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
     let body = PeerMessage::Fetch(create_fetch(1, u64::MAX)).encode().to_frame();
     connection.send_frame(MESSAGE_KIND, body.len() as u32, &[]).await.unwrap();
@@ -66,8 +67,8 @@ async fn frame_that_arrives_slowly_is_not_silence() {
 
 #[tokio::test]
 async fn new_connection_replaces_the_old_one() {
-    let cluster = Cluster::generate();
-    let _node = cluster.start_node(TESTED_NODE).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
     let peer = MockPeer::new(&cluster, 0);
     let mut old_connection = peer.dial_node(&cluster).await.unwrap();
     let mut new_connection = peer.dial_node(&cluster).await.unwrap();
@@ -81,27 +82,25 @@ async fn new_connection_replaces_the_old_one() {
         )
     })
     .await;
-    assert_eq!(cluster.get_connected_peers(TESTED_NODE).await, [0]);
+    assert_eq!(get_connected_peers(&cluster, TESTED_NODE).await, [0]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn peer_that_does_not_read_delays_no_other() {
-    let cluster = Cluster::generate();
-    let nodes = futures::future::join_all((1..4).map(|node| cluster.start_node(node))).await;
-    wait_until(async || cluster.get_connected_peers(TESTED_NODE).await == [2, 3]).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_nodes(1..4).await;
+    wait_until(async || get_connected_peers(&cluster, TESTED_NODE).await == [2, 3]).await;
     let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
     let send_pings = wait_until(async || connection.send_frame(PING_KIND, 0, &[]).await.is_err());
     let publish_messages = async {
         // More than the socket buffers of both ends hold.
         for number in 1..=16 {
-            cluster.publish_message(TESTED_NODE, number, &vec![0; 1 << 20]).await.unwrap();
+            publish_message(&cluster, TESTED_NODE, number, &vec![0; 1 << 20]).await.unwrap();
         }
     };
     tokio::select! {
         () = send_pings => panic!("the node closed a connection that was not silent"),
         () = publish_messages => {}
     }
-    for node in nodes {
-        node.shutdown().await.unwrap();
-    }
+    cluster.stop_all_nodes().await;
 }

@@ -7,12 +7,13 @@ use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 use rivenhall_api::Profile;
 use rivenhall_api::tls::get_node_tls_name;
 use rivenhall_node::TlsFiles;
+use rivenhall_node::testing::Cluster;
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::Cluster;
+use crate::cluster::generate_four_firms;
 use crate::mock_peer::{MockPeer, TESTED_NODE, get_tested_address, wait_until_closed};
 
 /// Issues a certificate with the name of `node` from the CA of `firm`.
@@ -63,24 +64,24 @@ fn create_cases(
 
 #[tokio::test]
 async fn acceptor_admits_only_compatible_members() {
-    let (cluster, other_cluster) = (Cluster::generate(), Cluster::generate());
-    let node = cluster.start_node(TESTED_NODE).await;
+    let (mut cluster, other_cluster) = (generate_four_firms(), generate_four_firms());
+    cluster.start_node(TESTED_NODE).await;
     for (description, peer, is_accepted) in create_cases(&cluster, &other_cluster, 0) {
         assert_eq!(peer.dial_node(&cluster).await.is_ok(), is_accepted, "{description}");
     }
-    node.shutdown().await.unwrap();
+    cluster.stop_node(TESTED_NODE).await;
 }
 
 #[tokio::test]
 async fn dialer_admits_only_compatible_members() {
-    let (cluster, other_cluster) = (Cluster::generate(), Cluster::generate());
+    let (mut cluster, other_cluster) = (generate_four_firms(), generate_four_firms());
     let cases = create_cases(&cluster, &other_cluster, 2);
     let listener = TcpListener::bind(cluster.load_config(2).listen.peer).await.unwrap();
-    let node = cluster.start_node(TESTED_NODE).await;
+    cluster.start_node(TESTED_NODE).await;
     for (description, peer, is_accepted) in cases {
         assert_eq!(peer.accept_node(&listener).await.is_ok(), is_accepted, "{description}");
     }
-    node.shutdown().await.unwrap();
+    cluster.stop_node(TESTED_NODE).await;
 }
 
 #[tokio::test]
@@ -88,8 +89,8 @@ async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
     // Both ends of every socket are in this process, whose soft limit may be 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
-    let cluster = Cluster::generate();
-    let node = cluster.start_node(TESTED_NODE).await;
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
     let address = get_tested_address(&cluster);
     let mut sockets = Vec::new();
     // More than the limit on pending handshakes.
@@ -101,5 +102,5 @@ async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
     for mut socket in sockets {
         wait_until_closed(&mut socket).await;
     }
-    node.shutdown().await.unwrap();
+    cluster.stop_node(TESTED_NODE).await;
 }

@@ -8,13 +8,12 @@ use rivenhall_api::tls::{
     create_config_builder, get_node_server_name, load_certificate_chain, load_private_key,
 };
 use rivenhall_node::TlsFiles;
+use rivenhall_node::testing::{Cluster, run_with_timeout};
 use rivenhall_protocol::{Committee, Digest, NodeId, PeerMessage, WIRE_VERSION};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-
-use crate::cluster::{Cluster, run_with_timeout};
 
 pub(crate) const MESSAGE_KIND: u8 = 0;
 pub(crate) const PING_KIND: u8 = 1;

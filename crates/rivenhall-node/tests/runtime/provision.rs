@@ -8,7 +8,7 @@ use rivenhall_node::provision::{ClusterLayout, ClusterPlan, generate_cluster};
 use rivenhall_protocol::NodeId;
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, assert_contains};
+use crate::cluster::{assert_contains_all, generate_four_firms, publish_message};
 
 #[test]
 fn profiles_list_the_grpc_ports_of_their_node_or_firm() {
@@ -28,7 +28,7 @@ fn profiles_list_the_grpc_ports_of_their_node_or_firm() {
 
 #[test]
 fn private_keys_are_readable_only_by_their_owner() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     for name in ["node-0/signing.key", "node-0/node.key", "firm-0/ca.key", "firm-0/client.key"] {
         let metadata = fs::metadata(cluster.layout.directory().join(name)).unwrap();
         assert_eq!(metadata.permissions().mode() & 0o777, 0o600, "{name}");
@@ -37,24 +37,24 @@ fn private_keys_are_readable_only_by_their_owner() {
 
 #[tokio::test]
 async fn moved_directory_still_works() {
-    let mut cluster = Cluster::generate();
+    let mut cluster = generate_four_firms();
     let new_path = cluster.layout.directory().with_file_name("moved");
     fs::rename(cluster.layout.directory(), &new_path).unwrap();
     cluster.layout = ClusterLayout::new(new_path);
-    let _nodes = cluster.start_quorum().await;
-    cluster.publish_message(0, 1, b"order").await.unwrap();
+    cluster.start_nodes(0..3).await;
+    publish_message(&cluster, 0, 1, b"order").await.unwrap();
 }
 
 #[test]
 fn existing_keys_are_never_overwritten() {
-    let cluster = Cluster::generate();
+    let cluster = generate_four_firms();
     let key_path = cluster.load_config(0).signing_key;
     let key = fs::read(&key_path).unwrap();
     let plan = ClusterPlan::new_local(4, 1, 7000).unwrap();
     let get_error = || generate_cluster(&plan, cluster.layout.directory()).unwrap_err().to_string();
-    assert_contains(&get_error(), &["committee.toml already exists"]);
+    assert_contains_all(&get_error(), &["committee.toml already exists"]);
     fs::remove_file(cluster.layout.committee_path()).unwrap();
-    assert_contains(&get_error(), &["node-0 already exists"]);
+    assert_contains_all(&get_error(), &["node-0 already exists"]);
     assert_eq!(fs::read(&key_path).unwrap(), key);
 }
 
@@ -67,6 +67,6 @@ fn local_plan_checks_its_parameters() {
         (4, 1, 65_525, ["base port", "1 to 65524"]),
     ] {
         let error = ClusterPlan::new_local(node_count, nodes_per_firm, base_port).unwrap_err();
-        assert_contains(&error.to_string(), &expected_parts);
+        assert_contains_all(&error.to_string(), &expected_parts);
     }
 }
