@@ -12,6 +12,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(["rivenhall/v1/service.proto"], [PROTO_ROOT])?;
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").build_transport(false).compile_fds(descriptors)?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .codec_path("crate::codec::BoundedCodec")
+        .build_transport(false)
+        .compile_fds(descriptors)?;
     Ok(())
 }

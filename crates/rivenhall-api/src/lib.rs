@@ -1,6 +1,7 @@
 //! What Rivenhall's nodes and clients share: the gRPC schema, the committee file, client profiles and TLS identities.
 
 mod address;
+mod codec;
 mod committee_file;
 mod connector;
 mod convert;

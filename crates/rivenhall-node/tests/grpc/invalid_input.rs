@@ -1,7 +1,9 @@
 //! Each malformed request gets an error that names the cause, and the node keeps working.
 
 use futures::stream;
-use rivenhall_api::proto::{GetCertificateRequest, PublishRequest, PublishResponse, RefusalReason};
+use rivenhall_api::proto::{
+    GetCertificateRequest, Publication, PublishRequest, PublishResponse, RefusalReason, Requirement,
+};
 use rivenhall_node::testing::assert_contains;
 use tonic::{Code, Request};
 
@@ -148,4 +150,29 @@ async fn certificate_of_an_unknown_message_is_an_error() {
         assert_contains(status.message(), expected);
         assert_eq!(status.code(), code);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_with_too_many_entries_is_rejected_before_it_is_decoded() {
+    const MAX_ENTRIES: usize = 65_536;
+    let (_cluster, client) = start_quorum().await;
+    let mut requests = [(); 3].map(|()| create_request("orders", 2..=3));
+    requests[0].messages.resize(MAX_ENTRIES + 1, Publication::default());
+    requests[1].after = vec![create_id(0, 1); MAX_ENTRIES - 1];
+    requests[2].messages[0].requires = vec![Requirement::default(); MAX_ENTRIES / 2];
+    requests[2].messages[1].requires = vec![Requirement::default(); MAX_ENTRIES / 2 - 1];
+    for request in requests {
+        let requests = [create_request("orders", 1..=1), request];
+        let mut call = PublishCall::open(&client, stream::iter(requests)).await;
+        let status = call.read_to_end().await.unwrap_err();
+        assert_contains(status.message(), "65537 entries");
+        assert_eq!(status.code(), Code::OutOfRange);
+        call.assert_receipts([1]);
+    }
+    let mut request = create_request("orders", 2..=3);
+    request.after = vec![create_id(0, 1); MAX_ENTRIES - 2];
+    publish_all(&client, [request]).await.assert_certified(2..=3);
+
+    let status = SubscribeCall::open(&client, &[], &vec![""; 1 << 18]).await.err().unwrap();
+    assert_contains(status.message(), "the limit is 262144");
 }

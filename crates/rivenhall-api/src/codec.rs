@@ -1,0 +1,116 @@
+//! The Protobuf codec of every call. It bounds a request's decoded size before decoding it,
+//! because a list entry of 2 encoded bytes takes up to 80 bytes in memory.
+
+use std::marker::PhantomData;
+
+use bytes::Buf;
+use prost::Message;
+use tonic::Status;
+use tonic::codec::{Codec, DecodeBuf, Decoder};
+use tonic_prost::ProstEncoder;
+
+use crate::proto;
+
+/// The limit on the sum of a request's `messages`, `requires` and `after` entries. That many take
+/// about as much memory as the largest encoded request.
+const MAX_PUBLISH_ENTRIES: usize = 65_536;
+
+/// About four times the size of the most and longest subject patterns.
+const MAX_SUBSCRIBE_REQUEST_BYTES: usize = 256 << 10;
+
+pub(crate) trait BoundedMessage: Message + Default + 'static {
+    /// The default suits requests without a list, and responses: a client trusts its firm's nodes.
+    fn check_encoding(_encoding: &[u8]) -> Result<(), Status> {
+        Ok(())
+    }
+}
+
+impl BoundedMessage for proto::GetCertificateRequest {}
+impl BoundedMessage for proto::GetCertificateResponse {}
+impl BoundedMessage for proto::GetStatusRequest {}
+impl BoundedMessage for proto::GetStatusResponse {}
+impl BoundedMessage for proto::PublishResponse {}
+impl BoundedMessage for proto::SubscribeResponse {}
+
+impl BoundedMessage for proto::SubscribeRequest {
+    fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
+        check_limit(encoding.len(), MAX_SUBSCRIBE_REQUEST_BYTES, "bytes")
+    }
+}
+
+impl BoundedMessage for proto::PublishRequest {
+    fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
+        let RequestLists { messages, after } = decode_valid_prefix(encoding);
+        let MergedRequest { merged_messages } = decode_valid_prefix(encoding);
+        let entry_count = messages.len() + merged_messages.requires.len() + after.len();
+        check_limit(entry_count, MAX_PUBLISH_ENTRIES, "entries in messages, requires and after")
+    }
+}
+
+/// A view of a `PublishRequest` that only counts: a `Vec<()>` allocates nothing.
+#[derive(Message)]
+struct RequestLists {
+    #[prost(message, repeated, tag = 3)]
+    messages: Vec<()>,
+    #[prost(message, repeated, tag = 4)]
+    after: Vec<()>,
+}
+
+/// A view in which `messages` is singular, so that Protobuf concatenates their `requires`.
+#[derive(Message)]
+struct MergedRequest {
+    #[prost(message, required, tag = 3)]
+    merged_messages: PublicationLists,
+}
+
+#[derive(Message)]
+struct PublicationLists {
+    #[prost(message, repeated, tag = 2)]
+    requires: Vec<()>,
+}
+
+/// The full decoding fails no later than a view's, and its error names the field.
+fn decode_valid_prefix<View: Message + Default>(encoding: &[u8]) -> View {
+    let mut view = View::default();
+    let _ = view.merge(encoding);
+    view
+}
+
+fn check_limit(count: usize, max_count: usize, unit: &str) -> Result<(), Status> {
+    if count > max_count {
+        return Err(Status::out_of_range(format!(
+            "the request has {count} {unit}; the limit is {max_count}, so send a smaller request"
+        )));
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub(crate) struct BoundedCodec<Sent, Received>(PhantomData<(Sent, Received)>);
+
+impl<Sent: Message + 'static, Received: BoundedMessage> Codec for BoundedCodec<Sent, Received> {
+    type Encode = Sent;
+    type Decode = Received;
+    type Encoder = ProstEncoder<Sent>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::default()
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<Sent, Received: BoundedMessage> Decoder for BoundedCodec<Sent, Received> {
+    type Item = Received;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Received>, Status> {
+        let encoding = buffer.copy_to_bytes(buffer.remaining());
+        Received::check_encoding(&encoding)?;
+        // gRPC specifies INTERNAL for a message that cannot be parsed.
+        Received::decode(encoding).map(Some).map_err(|error| Status::internal(error.to_string()))
+    }
+}
