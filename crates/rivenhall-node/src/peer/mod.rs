@@ -16,6 +16,7 @@ mod writer;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rivenhall_protocol::{Committee, NodeId, PeerMessage};
 use rivenhall_storage::StoreReader;
 use tokio::net::TcpListener;
@@ -24,6 +25,7 @@ use tokio::time::Duration;
 
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::tls::PeerTls;
+use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
 
 /// Several ack intervals of traffic from 63 peers. Each peer's byte share bounds the memory.
@@ -64,6 +66,7 @@ pub(crate) struct TransportConfig {
 struct Transport {
     config: TransportConfig,
     store: StoreReader,
+    read_failure_limiter: Mutex<LogLimiter>,
     events: mpsc::Sender<PeerEvent>,
     messages: mpsc::Sender<ReceivedMessage>,
     supervisor: Supervisor,
@@ -84,7 +87,14 @@ pub(crate) fn start_transport(
 ) -> PeerInputs {
     let (events, event_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let (messages, message_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
-    let transport = Transport { config, store, events, messages, supervisor: supervisor.clone() };
+    let transport = Transport {
+        config,
+        store,
+        read_failure_limiter: Mutex::default(),
+        events,
+        messages,
+        supervisor: supervisor.clone(),
+    };
     link::start_links(Arc::new(transport), listener);
     PeerInputs { events: event_receiver, messages: message_receiver }
 }

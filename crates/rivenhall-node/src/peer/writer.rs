@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
@@ -80,15 +81,28 @@ async fn write_live_frames(
     Ok(())
 }
 
-/// Reads from the store on the blocking pool. A storage failure stops the node.
+/// Reads from the store on the blocking pool. A failed read does not stop the node: it affects no
+/// signed statement, and any peer could repeat the request after every restart.
 async fn load_messages(
     transport: &Transport,
     outgoing: Outgoing,
 ) -> Result<Vec<PeerMessage>, ConnectionError> {
+    // An empty response lets the peer ask another node without waiting for its timeout.
+    let empty_response = match &outgoing {
+        Outgoing::Response(response) => Some(PeerMessage::FetchDone(response.request)),
+        _ => None,
+    };
     let store = transport.store.clone();
-    let load = transport.supervisor.spawn_blocking(move || Ok(store.load_outgoing(outgoing)?));
-    load.await.unwrap_or(Err(NodeError::Panicked("store read"))).map_err(|error| {
-        transport.supervisor.report_failure(error);
-        ConnectionError::Stopping
-    })
+    let load = transport.supervisor.spawn_blocking(move || store.load_outgoing(outgoing));
+    let Ok(result) = load.await else {
+        transport.supervisor.report_failure(NodeError::Panicked("store read"));
+        return Err(ConnectionError::Stopping);
+    };
+    Ok(result.unwrap_or_else(|error| {
+        let admission = transport.read_failure_limiter.lock().admit_line(Instant::now());
+        if let Some(suppressed_count) = admission {
+            tracing::error!(%error, suppressed_count, "cannot read the log for a peer");
+        }
+        Vec::from_iter(empty_response)
+    }))
 }

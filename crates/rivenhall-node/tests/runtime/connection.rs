@@ -1,5 +1,7 @@
-//! Established peer connections: bad frames, silence, replacement and a peer that does not read.
+//! Established peer connections: bad frames, silence, replacement, slow peers and failed reads.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rivenhall_node::testing::wait_until;
@@ -102,5 +104,38 @@ async fn peer_that_does_not_read_delays_no_other() {
         () = send_pings => panic!("the node closed a connection that was not silent"),
         () = publish_messages => {}
     }
+    cluster.stop_all_nodes().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_batch_ends_a_fetch_response_and_the_node_keeps_running() {
+    let mut cluster = generate_four_firms();
+    cluster.start_nodes(1..4).await;
+    for (number, payload) in (1..).zip(["first order", "damaged order", "third order"]) {
+        publish_message(&cluster, TESTED_NODE, number, payload.as_bytes()).await.unwrap();
+    }
+    // The restart empties the batch cache.
+    cluster.stop_node(TESTED_NODE).await;
+    cluster.start_nodes(1..4).await;
+    let directory = cluster.load_config(TESTED_NODE).storage.data_directory;
+    let path = directory.join("00000000000000000001.log");
+    let offset = fs::read(&path).unwrap().windows(7).position(|bytes| bytes == b"damaged");
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(b"D", offset.unwrap() as u64).unwrap();
+
+    let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
+    for (first_height, expected_heights) in [(1, &[1][..]), (2, &[]), (3, &[3])] {
+        connection.send_message(PeerMessage::Fetch(create_fetch(first_height, 3))).await.unwrap();
+        let mut heights = Vec::new();
+        loop {
+            match connection.receive_message(&cluster.committee).await {
+                PeerMessage::Batch(batch) => heights.push(batch.header().height.0),
+                PeerMessage::FetchDone(_) => break,
+                _ => {}
+            }
+        }
+        assert_eq!(heights, expected_heights);
+    }
+    publish_message(&cluster, TESTED_NODE, 4, b"fourth order").await.unwrap();
     cluster.stop_all_nodes().await;
 }

@@ -31,7 +31,12 @@ impl StoreReader {
         let mut messages = Vec::new();
         let mut body_bytes = 0;
         for index in delivered.chain(response.undelivered.iter().copied().map(Result::Ok)) {
-            let batch = self.load_batch(index?)?;
+            let batch = match index.and_then(|index| self.load_batch(index)) {
+                Ok(batch) => batch,
+                Err(error) if messages.is_empty() => return Err(error),
+                // The peer's next request starts at the batch that failed, and gets the error.
+                Err(_) => break,
+            };
             body_bytes += batch.body().len();
             messages.push(PeerMessage::Batch(batch));
             if body_bytes >= FetchResponse::MAX_BYTES {
