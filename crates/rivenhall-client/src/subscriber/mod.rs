@@ -31,7 +31,7 @@ pub struct SubscribeOptions {
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
     /// gives up.
     pub timeout: Duration,
-    /// How long a node may have no quorum, or be behind the cursor, before another one is tried.
+    /// How long a node may be not ready, or behind the cursor, before another one is tried.
     pub failover_timeout: Duration,
     /// The node to try first. The default is the profile's first.
     pub preferred_node: Option<NodeId>,

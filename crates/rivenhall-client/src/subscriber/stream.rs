@@ -71,17 +71,17 @@ impl SubscriptionStream {
             if let Some(cursor) = self.initial_cursor.take_if(|_| response.waiting_for.is_none()) {
                 self.client.observed.extend(cursor.entries());
             }
-            let is_healthy = response.has_quorum && response.waiting_for.is_none();
+            let is_healthy = response.ready && response.waiting_for.is_none();
             let update = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.send_update(Ok(update)).await;
 
-            // A node without a quorum is kept while it still has messages to send.
+            // A node that is not ready is kept while it still has messages to send.
             let may_fail_over = !is_healthy && self.selector.node_count() > 1;
             let timeout = if may_fail_over { self.options.failover_timeout } else { Duration::MAX };
             let item = timeout_at(compute_deadline(Instant::now(), timeout), responses.message());
             let item = item.await.map_err(|_| {
-                Error::Unavailable(format!("{endpoint} has no quorum or is behind the cursor"))
+                Error::Unavailable(format!("{endpoint} is not ready or is behind the cursor"))
             })?;
             response = require_response(&endpoint, item)?;
         }

@@ -146,3 +146,18 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
     }
     assert_eq!(failover_subscriber.failover_count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriber_leaves_a_node_whose_disk_is_full() {
+    let mut cluster = Cluster::generate();
+    cluster.start_nodes(1..NODE_COUNT).await;
+    let mut config = cluster.load_config(0);
+    config.storage.disk_budget = "1 B".parse().unwrap();
+    cluster.start_node_with(config).await;
+    let client = connect_to_firm(&cluster).await;
+    let mut subscriber = client.subscribe(SubscribeOptions::default()).unwrap();
+    let producer = client.create_producer(create_options(1)).unwrap();
+    let receipt = expect_receipt(producer.publish(create_order(1)).await).await;
+    assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), receipt.id);
+    assert_eq!(subscriber.node_id(), Some(NodeId(1)));
+}

@@ -21,7 +21,7 @@ pub(crate) fn create_response(
     };
     let messages = sequences.iter().map(create_message).collect();
     let batch = proto::DeliveredBatch { sender, firm: "firm-1".into(), messages, last_sequence };
-    proto::SubscribeResponse { batches: vec![batch], waiting_for: None, has_quorum: true }
+    proto::SubscribeResponse { batches: vec![batch], waiting_for: None, ready: true }
 }
 
 fn parse_cursor(text: &str) -> Cursor {
@@ -68,8 +68,8 @@ async fn failover_continues_after_the_messages_that_are_not_yet_read() {
 }
 
 #[tokio::test]
-async fn node_without_a_quorum_or_behind_the_cursor_is_left() {
-    for (has_quorum, waiting_for) in [(false, None), (true, Some(parse_id("2:1").into()))] {
+async fn node_that_is_not_ready_or_behind_the_cursor_is_left() {
+    for (ready, waiting_for) in [(false, None), (true, Some(parse_id("2:1").into()))] {
         let mut firm = ScriptedFirm::start().await;
         let options = SubscribeOptions {
             cursor: parse_cursor("2:1"),
@@ -81,7 +81,7 @@ async fn node_without_a_quorum_or_behind_the_cursor_is_left() {
         degraded_call.send_response(proto::SubscribeResponse {
             batches: vec![],
             waiting_for,
-            has_quorum,
+            ready,
         });
         let call = firm.nodes[1].accept_subscribe().await;
         // A cursor that no node has confirmed must not block the client's publishes.

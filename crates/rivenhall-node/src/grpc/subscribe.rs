@@ -10,9 +10,7 @@ use futures::stream::{self, BoxStream};
 use prost::Message;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
 use rivenhall_api::{MAX_SUBJECT_PATTERNS, decode_cursor};
-use rivenhall_protocol::{
-    Committee, Cursor, Digest, InvalidInput, MessageId, RefusalReason, SubjectPattern,
-};
+use rivenhall_protocol::{Committee, Cursor, Digest, InvalidInput, MessageId, SubjectPattern};
 use rivenhall_storage::{DeliveredBatch, Subscription};
 use tokio::sync::watch;
 use tonic::Status;
@@ -25,7 +23,7 @@ use crate::engine::{EngineStopped, Readiness};
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Availability {
     waiting_for: Option<MessageId>,
-    has_quorum: bool,
+    ready: bool,
 }
 
 pub(super) struct SubscribeStream {
@@ -86,19 +84,13 @@ impl SubscribeStream {
                 self.read_deliveries().await?;
             }
 
-            let readiness = self.readiness.borrow_and_update().clone();
-            let has_quorum = !matches!(
-                readiness,
-                Readiness::Starting
-                    | Readiness::Refusing(RefusalReason::NoQuorum { .. })
-                    | Readiness::Stopped
-            );
-            let availability = Some(Availability { waiting_for, has_quorum });
+            let ready = self.readiness.borrow_and_update().is_ready();
+            let availability = Some(Availability { waiting_for, ready });
             let batches = self.unsent_responses.pop_front().unwrap_or_default();
             if !batches.is_empty() || self.reported_availability != availability {
                 self.reported_availability = availability;
                 let waiting_for = waiting_for.map(Into::into);
-                return Ok(SubscribeResponse { batches, waiting_for, has_quorum });
+                return Ok(SubscribeResponse { batches, waiting_for, ready });
             }
             let change = tokio::select! {
                 change = self.deliveries.changed() => change,

@@ -14,7 +14,7 @@ use crate::streams::{
 async fn subscriber_of_another_firm_receives_every_field() {
     let (cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[create_id(2, 0)], &[]).await.unwrap();
-    let expected = SubscribeResponse { has_quorum: true, ..Default::default() };
+    let expected = SubscribeResponse { ready: true, ..Default::default() };
     assert_eq!(subscription.read_response().await.unwrap(), expected);
 
     let call =
@@ -130,9 +130,9 @@ async fn cursor_ahead_of_the_node_waits_and_says_so() {
 async fn subscriber_learns_when_the_quorum_is_lost_and_regained() {
     let (mut cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
-    assert!(subscription.read_response().await.unwrap().has_quorum);
+    assert!(subscription.read_response().await.unwrap().ready);
     cluster.stop_node(2).await;
-    assert!(!subscription.read_response().await.unwrap().has_quorum);
+    assert!(!subscription.read_response().await.unwrap().ready);
     cluster.start_node(3).await;
-    assert!(subscription.read_response().await.unwrap().has_quorum);
+    assert!(subscription.read_response().await.unwrap().ready);
 }
