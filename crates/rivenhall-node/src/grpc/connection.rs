@@ -76,6 +76,8 @@ pub(crate) fn create_tls_config(
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
     config.alpn_protocols = vec![b"h2".to_vec()];
+    // A resumed session skips certificate verification, so an expired client could keep resuming.
+    config.send_tls13_tickets = 0;
     Ok(config.into())
 }
 
@@ -247,7 +249,8 @@ mod tests {
             (client.get_status(GetStatusRequest {}).await.unwrap_err(), client)
         };
 
-        let _anonymous_socket = TcpStream::connect(&endpoint.address).await.unwrap();
+        let sockets = (0..=MAX_HANDSHAKES).map(|_| TcpStream::connect(&endpoint.address));
+        let _anonymous_sockets = future::try_join_all(sockets).await.unwrap();
         let (status, admitted_client) = connect_and_call().await;
         assert_eq!(status.code(), Code::Unimplemented);
         let (status, _) = connect_and_call().await;

@@ -8,7 +8,7 @@ use rivenhall_api::proto::{GetStatusRequest, SubscribeRequest};
 use rivenhall_api::{CommitteeFile, ConnectError, Connector, GrpcClient, Profile, tls};
 use rivenhall_node::testing::{Cluster, assert_contains, run_with_timeout};
 use rivenhall_protocol::NodeId;
-use rustls::ClientConfig;
+use rustls::{ClientConfig, HandshakeKind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -53,6 +53,25 @@ async fn client_without_a_certificate_is_rejected() {
     let mut stream = connector.connect(tls::get_node_server_name(NodeId(0)), socket).await.unwrap();
     let error = run_with_timeout(stream.read_u8()).await.unwrap_err();
     assert_contains(&error.to_string(), "CertificateRequired");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_connection_verifies_the_client_certificate() {
+    let cluster = start_single_node().await;
+    let profile = load_profile(&cluster, 0);
+    let chain = tls::load_certificate_chain(&profile.certificate).unwrap();
+    let config = tls::create_config_builder(ClientConfig::builder_with_provider)
+        .with_root_certificates(cluster.committee_file.firms[0].parse_root_store().unwrap())
+        .with_client_auth_cert(chain, tls::load_private_key(&profile.key).unwrap());
+    let connector = TlsConnector::from(std::sync::Arc::new(config.unwrap()));
+    for _ in 0..2 {
+        let socket = TcpStream::connect(&profile.endpoints[0].address).await.unwrap();
+        let name = tls::get_node_server_name(NodeId(0));
+        let mut stream = connector.connect(name, socket).await.unwrap();
+        // Any session ticket precedes the node's HTTP/2 settings.
+        run_with_timeout(stream.read_u8()).await.unwrap();
+        assert_eq!(stream.get_ref().1.handshake_kind(), Some(HandshakeKind::Full));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
