@@ -106,13 +106,16 @@ async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     }
     requests.extend((401..=440).map(|number| create_large_request("bulk", number)));
     let mut call = PublishCall::open(&client, stream::iter(requests)).await;
-    // The node reads between 0 and 32 MiB of further requests before the receipts block it.
+    // The node reads 0 to 29 further requests before the receipts block it, because the second
+    // request keeps 3.3 MiB of the stream's 32 MiB. The required message has sequence 1.
     wait_for_status(&client, |status| status.delivered[0].sequence > 400).await;
     for number in 1..=20 {
-        publish_all(&client, [create_request("orders", number..=number)]).await;
+        publish_all(&client, [create_request("orders", number..=number)])
+            .await
+            .assert_certified(number..=number);
     }
     let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
-    assert!(bulk_count <= 432, "{bulk_count}");
+    assert!(bulk_count <= 429, "{bulk_count}");
     call.read_to_end().await.unwrap();
     call.assert_certified(1..=440);
 }

@@ -209,6 +209,8 @@ async fn expired_unnamed_producer_is_refused() {
     let producer = ProducerName::new_unnamed(1, [7; 16]);
     let call = publish_all(&client, [create_request(producer.as_str(), 1..=1)]).await;
     call.assert_refused(RefusalReason::ProducerExpired, (1, 1), "expired");
+    let producer = ProducerName::new_unnamed(2, [7; 16]);
+    publish_all(&client, [create_request(producer.as_str(), 1..=1)]).await.assert_certified(1..=1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
