@@ -11,7 +11,7 @@ fn create_certificate_options() -> ProducerOptions {
 }
 
 async fn certify_order(cluster: &Cluster) -> Certified {
-    let client = connect_to_firm(&cluster).await;
+    let client = connect_to_firm(cluster).await;
     let producer = client.create_producer(create_certificate_options()).unwrap();
     run_with_timeout(producer.publish(create_order(1)).await).await.into_result().unwrap()
 }

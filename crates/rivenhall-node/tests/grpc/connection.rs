@@ -52,7 +52,7 @@ async fn client_without_a_certificate_is_rejected() {
     let connector = TlsConnector::from(std::sync::Arc::new(config));
     let mut stream = connector.connect(tls::get_node_server_name(NodeId(0)), socket).await.unwrap();
     let error = run_with_timeout(stream.read_u8()).await.unwrap_err();
-    assert_contains(&error.to_string(), "CertificateRequired");
+    assert_contains(&error, "CertificateRequired");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -80,7 +80,7 @@ async fn client_of_another_firm_is_rejected() {
     let profile =
         Profile { endpoints: load_profile(&cluster, 0).endpoints, ..load_profile(&cluster, 2) };
     let error = connect_with_profile(profile).await.unwrap_err();
-    assert_contains(&error.to_string(), "rejected the client certificate");
+    assert_contains(&error, "rejected the client certificate");
     assert!(!error.is_temporary());
 }
 
@@ -108,7 +108,7 @@ async fn client_rejects_the_wrong_node_or_cluster() {
         assert!(connect_with_profile(profile.clone()).await.unwrap_err().is_temporary());
         profile.endpoints[0].address = cluster.load_config(0).listen.grpc.to_string();
         let error = connect_with_profile(profile).await.unwrap_err();
-        assert_contains(&error.to_string(), "node ID, address and committee file");
+        assert_contains(&error, "node ID, address and committee file");
         assert!(!error.is_temporary());
     }
 }
