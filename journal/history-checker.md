@@ -45,7 +45,8 @@ copy. With more than 32 producers the check is thus a sample, biased towards the
 The completion time of a message is a maximum over subscribers, so per-subscriber histograms cannot give it; a common sample
 can. Keys would be most of a sample's size. Since a subscriber receives a producer's messages in order, the index in a
 per-producer list identifies a message, and an entry is one varint of at most 4 bytes below 268 s. Receipt latency uses the
-same sample and no histogram, so that the two figures describe the same messages.
+same sample and no histogram, so that the two figures describe the same messages. A sample can miss a rare outlier,
+so each subscriber also keeps one coarse histogram of all its messages.
 
 ## Measurements
 

@@ -33,6 +33,7 @@ pub struct Report {
     throughput_per_second: f64,
     #[serde(flatten)]
     latency: Latency,
+    delivery: Percentiles,
     node_cpu_seconds: f64,
     cpu_us_per_message_and_node: f64,
     max_node_rss_bytes: u64,
@@ -122,6 +123,7 @@ impl Report {
             duration_seconds: clients.duration.as_secs_f64(),
             throughput_per_second: verdict.completed_count as f64 / clients.duration.as_secs_f64(),
             latency: Latency::new(verdict.completion, verdict.receipt),
+            delivery: verdict.delivery,
             node_cpu_seconds: node_usage.cpu_seconds,
             cpu_us_per_message_and_node: node_usage.cpu_seconds * 1e6 / delivery_count,
             max_node_rss_bytes: node_usage.peak_rss_bytes,

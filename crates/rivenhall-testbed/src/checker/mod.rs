@@ -7,6 +7,7 @@
 //! All times are microseconds since one origin that the recorders share, normally the start of the load.
 
 mod chain_digest;
+mod histogram;
 mod latency;
 mod payload;
 mod plan;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::chain_digest::{ChainDigest, SetDigest};
+use super::histogram::LatencyHistogram;
 use super::payload::{CausalPast, Envelope, Header, Instruction, Position, decode_payload};
 use super::plan::{Plan, Sampler};
 use super::violation::{Promise, ViolationLog};
@@ -43,6 +44,7 @@ pub struct SubscriberSummary {
     pub(super) producers: Vec<ProducerSummary>,
     /// By sender.
     pub(super) chains: Vec<ChainDigest>,
+    pub(super) latencies: LatencyHistogram,
     pub(super) violations: ViolationLog,
 }
 
@@ -72,6 +74,7 @@ pub struct SubscriberRecorder {
     read_past: CausalPast,
     /// The causal past of the current message; a field so that its allocation is reused.
     message_past: Vec<Position>,
+    latencies: LatencyHistogram,
     violations: ViolationLog,
 }
 
@@ -87,6 +90,7 @@ impl SubscriberRecorder {
             producers: Vec::new(),
             read_past: CausalPast::default(),
             message_past: Vec::new(),
+            latencies: LatencyHistogram::default(),
             violations: ViolationLog::default(),
         }
     }
@@ -128,8 +132,10 @@ impl SubscriberRecorder {
         let summary = &mut self.producers[producer as usize].summary;
         summary.count += 1;
         summary.digest.merge(SetDigest::from_hash(checksum));
+        let latency_us = receive_time_us.saturating_sub(instruction.send_time_us);
+        self.latencies.record_latency(latency_us, 1);
         if self.sampler.is_sampled(producer, number) {
-            summary.latencies_us.push(receive_time_us.saturating_sub(instruction.send_time_us));
+            summary.latencies_us.push(latency_us);
         }
         let position = Position { producer, producer_sequence };
         self.read_past.insert(position);
@@ -151,6 +157,7 @@ impl SubscriberRecorder {
             subscriber: self.subscriber,
             producers: self.producers.iter().map(|state| state.summary.clone()).collect(),
             chains: self.chains.iter().map(|chain| chain.digest.clone()).collect(),
+            latencies: self.latencies.clone(),
             violations: self.violations.clone(),
         }
     }

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::chain_digest::{ChainDigest, Fork, SetDigest, compare_digests};
+use super::histogram::LatencyHistogram;
 use super::latency::{Latency, LatencyOptions, Percentiles, PhaseLatency, Window, measure_latency};
 use super::plan::Plan;
 use super::publisher::PublisherSummary;
@@ -32,6 +33,8 @@ pub struct Verdict {
     pub completion: Percentiles,
     /// From the intended send time to the receipt. Infinite for a message without one.
     pub receipt: Percentiles,
+    /// From the intended send time to each subscriber, of all received messages, outages included.
+    pub delivery: Percentiles,
     /// One per entry of [`LatencyOptions::phase_starts_us`].
     pub phases: Vec<PhaseLatency>,
     pub windows: Vec<Window>,
@@ -77,6 +80,9 @@ pub fn judge_history(
         partially_compared_block_count,
         completion: overall.completion,
         receipt: overall.receipt,
+        delivery: (subscribers.iter().map(|summary| &summary.latencies))
+            .fold(LatencyHistogram::default(), LatencyHistogram::merge)
+            .compute_percentiles(),
         phases,
         windows,
     }

@@ -91,3 +91,14 @@ fn outage_does_not_exempt_from_delivery() {
     history.assert_violates(&[Promise::P1, Promise::P5], "subscriber 1");
     assert_eq!(history.compute_verdict().completion.max_ms, f64::INFINITY);
 }
+
+#[test]
+fn delivery_histogram_covers_every_message_at_every_subscriber() {
+    let mut history = create_history();
+    history.options.outages.push(Outage { subscriber: 1, start_us: 0, end_us: u64::MAX });
+    history.streams[1][99].receive_time_us += 98_000;
+    let delivery = history.assert_correct().delivery;
+    assert_eq!(delivery.sample_count, 100 * history.streams.len());
+    assert!((2.0..2.2).contains(&delivery.p99_ms), "{delivery:?}");
+    assert!((100.0..107.0).contains(&delivery.max_ms), "{delivery:?}");
+}
