@@ -39,6 +39,7 @@ impl<'a> SubmissionBuilder<'a> {
             after,
             dependency_timeout,
             encoding: Bytes::new(),
+            requirement_count: 0,
             messages: VecDeque::new(),
         };
         Ok(Self { committee, firm: committee.firm_name(node), encoding: Vec::new(), submission })
@@ -67,6 +68,7 @@ impl<'a> SubmissionBuilder<'a> {
             payload,
         };
         message.validate(self.committee)?;
+        self.submission.requirement_count += message.requires.len();
         let offset = self.encoding.len();
         message.encode(&mut self.encoding);
         self.submission.messages.push_back(SubmittedMessage {
@@ -93,6 +95,7 @@ pub struct Submission {
     pub(crate) dependency_timeout: Duration,
     pub(crate) messages: VecDeque<SubmittedMessage>,
     encoding: Bytes,
+    requirement_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -109,12 +112,18 @@ impl Submission {
 
     /// Roughly the memory that the remaining messages hold.
     pub fn size_bytes(&self) -> usize {
-        self.encoding.len() + self.message_count() * size_of::<SubmittedMessage>()
+        /// The struct and the allocations of its two names.
+        const REQUIREMENT_BYTES: usize = 128;
+        self.encoding.len()
+            + self.message_count() * size_of::<SubmittedMessage>()
+            + self.requirement_count * REQUIREMENT_BYTES
     }
 
     /// Removes the first `count` messages, and returns their encoding and fingerprints.
     pub(crate) fn take_prefix(&mut self, count: usize) -> (Bytes, Vec<Digest>) {
         let size_bytes = self.messages.range(..count).map(|message| message.size_bytes).sum();
+        self.requirement_count -=
+            self.messages.range(..count).map(|message| message.requires.len()).sum::<usize>();
         let fingerprints = self.messages.drain(..count).map(|message| message.fingerprint);
         self.first_number += count as u64;
         (self.encoding.split_to(size_bytes), fingerprints.collect())

@@ -1,5 +1,7 @@
 //! B2 and B3 at a receiver: which batches it acks, and when.
 
+use std::time::Duration;
+
 use crate::harness::*;
 
 #[test]
@@ -187,11 +189,11 @@ fn full_disk_suspends_acks_until_there_is_space() {
 #[test]
 fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
     let fixture = Fixture::with_byte_window();
-    let requires: Vec<rivenhall_protocol::Requirement> =
+    let requires: Vec<Requirement> =
         (0..64).map(|index| format!("firm-2/p{index}/1").parse().unwrap()).collect();
     let mut batches = Vec::new();
     for number in 1..=20 {
-        let mut message = crate::harness::create_message("p", number, "a");
+        let mut message = create_message("p", number, "a");
         message.requires = requires.as_slice().into();
         let draft =
             batches.last().map_or(fixture.draft_first(1), |parent| fixture.draft_child(parent));
@@ -203,4 +205,36 @@ fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
     node.receive_batches(&batches);
     let stored_count = node.get_member(1).stored_height.0 as usize;
     assert!((1..=2 * window_bytes / (64 << 10) + 1).contains(&stored_count), "{stored_count}");
+}
+
+#[test]
+fn r4_batch_that_outweighs_the_reorder_buffer_is_stored() {
+    let fixture = Fixture::new();
+    let requires: Vec<Requirement> = vec!["firm-2/q/1".parse().unwrap(); 64];
+    let draft = (1..=600).fold(fixture.draft_first(1), |draft, number| {
+        draft.add_message(Message {
+            requires: requires.as_slice().into(),
+            ..create_message("p", number, "a")
+        })
+    });
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches(&[draft.sign()]);
+    assert_eq!(node.get_member(1).stored_height, Height(1));
+}
+
+#[test]
+fn late_timeouts_stretch_the_ack_interval() {
+    let fixture = Fixture::new();
+    let batches = fixture.create_chain(1, 2, "a");
+    for (lateness_ms, expected_height) in [(0, 2), (100, 1)] {
+        let mut node = Node::new(&fixture, 0);
+        for _ in 0..20 {
+            node.now = node.replica.poll_timeout() + Duration::from_millis(lateness_ms);
+            node.advance_replica();
+        }
+        node.run_for(Duration::from_millis(100));
+        batches.iter().for_each(|batch| node.handle_frame(1, batch));
+        node.run_for(Duration::from_micros(700));
+        assert_eq!(node.get_acked_tip(1).height, Height(expected_height));
+    }
 }

@@ -32,7 +32,7 @@ pub(crate) fn create_message_certificates(fixture: &Fixture) -> Vec<MessageCerti
 #[test]
 fn verifier_checks_each_message_of_a_batch_that_it_has_verified() {
     let fixture = Fixture::new();
-    let mut verifier = rivenhall_protocol::CertificateVerifier::new(&fixture.committee);
+    let mut verifier = CertificateVerifier::new(&fixture.committee);
     for certificate in create_message_certificates(&fixture) {
         assert_eq!(verifier.verify_message(&certificate), Ok(()));
         let [mut wrong_salt, mut wrong_signature] = [certificate.clone(), certificate];
