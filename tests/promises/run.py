@@ -1,0 +1,122 @@
+"""Records clients while nodes fail under load, and checks the record against the promises."""
+
+import argparse
+import signal
+import sys
+import time
+from collections import Counter
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+from contextlib import closing
+from pathlib import Path
+from random import Random
+from tempfile import TemporaryDirectory
+
+from checks import CHECKS, list_identities
+from cluster import HANG_TIMEOUT_S, MAX_FAULTY, NODE_COUNT, Cluster
+from corruptions import find_ineffective_checks
+from record import CERTIFIED, KILLED, REFUSED, UNKNOWN, History, Record
+from recorder import Recorder
+
+# Firm, producer name and the most messages per command. Firms reuse a name on purpose.
+PRODUCERS = [("firm-0", "a", 300), ("firm-0", "b", 60), ("firm-1", "a", 30), ("firm-2", "a", 5)]
+# A run at least this long continues until a node has restarted from a checkpoint.
+LONG_RUN_S = 60
+
+
+def inject_faults(cluster: Cluster, rng: Random, duration_s: float) -> None:
+    deadline_s = time.monotonic() + duration_s
+    faulty_counts: list[int] = []
+    while time.monotonic() < deadline_s or (
+        duration_s >= LONG_RUN_S and not cluster.fault_counts["checkpoint restarts"]
+    ):
+        if time.monotonic() > deadline_s + 5 * HANG_TIMEOUT_S:
+            raise TimeoutError("no node has sealed a segment and written a checkpoint")
+        if not faulty_counts:
+            faulty_counts = rng.sample([1, MAX_FAULTY, MAX_FAULTY, MAX_FAULTY + 1, NODE_COUNT], 5)
+        time.sleep(rng.uniform(0.1, 2))
+        cluster.inject_fault(rng, faulty_counts.pop())
+
+
+def wait_for_tasks(tasks: list[Future[None]], timeout_s: float) -> None:
+    for task in as_completed(tasks, timeout_s):
+        task.result()
+
+
+def record_run(cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s: float) -> Record:
+    rng, recorder = Random(seed), Recorder(cluster)
+    timeout_s = HANG_TIMEOUT_S + duration_s
+    nodes = list(range(NODE_COUNT))
+    started_s = time.monotonic()
+
+    def log_phase(name: str) -> None:
+        print(f"{time.monotonic() - started_s:.0f} s: {name}", flush=True)
+
+    def fork_rng() -> Random:
+        return Random(rng.getrandbits(64))
+
+    for node in nodes:
+        cluster.restore_node(node)
+    publishers = [pool.submit(recorder.run_producer, fork_rng(), *row) for row in PRODUCERS]
+    publishers += [pool.submit(recorder.provoke_refusals, fork_rng()) for _ in range(2)]
+    histories = [History("moving-0"), History("moving-1"), History("filtered", "order.")]
+    subscribers = [pool.submit(recorder.run_subscriber, fork_rng(), row) for row in histories]
+    inject_faults(cluster, fork_rng(), duration_s)
+    recorder.load_ended.set()
+    log_phase("faults ended")
+    wait_for_tasks(publishers, timeout_s)
+    log_phase("publishers finished")
+
+    for node in nodes:
+        recorder.publish_marker(rng, node)
+        history = History(f"node-{node}")
+        subscribers.append(pool.submit(recorder.run_subscriber, fork_rng(), history, node))
+    wait_for_tasks(subscribers, timeout_s)
+    log_phase("subscribers finished")
+    certified = recorder.record.list_certified()
+    for node in nodes * 3:
+        recorder.verify_certificate(node, *rng.choice(certified))
+    cluster.kill_nodes(nodes)
+    return recorder.record
+
+
+def print_coverage(record: Record, fault_counts: Counter[str]) -> None:
+    statuses = Counter(attempt.exit_status for attempt in record.attempts)
+    copies = Counter(message for _, _, message in list_identities(record))
+    print("faults:", ", ".join(f"{count} {name}" for name, count in fault_counts.items()))
+    print(
+        f"publish commands: {statuses[CERTIFIED]} certified, {statuses[REFUSED]} refused, "
+        f"{statuses[UNKNOWN]} unknown, {statuses[KILLED]} killed\n"
+        f"messages: {len(copies)}, {sum(count > 1 for count in copies.values())} with several IDs, "
+        f"{sum(receipt.duplicate for _, receipt in record.list_certified())} duplicate receipts\n"
+        f"dependent commands: {sum(bool(row.after) for row in record.attempts)} with --after, "
+        f"{sum(bool(row.messages[0].requires) for row in record.attempts)} with --requires"
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, required=True, help="the rivenhall executable")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration-s", type=float, default=20)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # The cluster closes first: killing its processes ends the tasks that the pool waits for.
+    with (
+        TemporaryDirectory(prefix="rivenhall-promises-") as directory,
+        ThreadPoolExecutor(max_workers=32) as pool,
+        closing(Cluster(options.binary.resolve(), Path(directory, "cluster"))) as cluster,
+    ):
+        record = record_run(cluster, pool, options.seed, options.duration_s)
+    print_coverage(record, cluster.fault_counts)
+
+    failures = []
+    for check in CHECKS:
+        if violations := list(check(record)):
+            failures += [f"{check.__name__}: {len(violations)} violations", *violations[:5]]
+    failures = failures or list(find_ineffective_checks(record))
+    print("\n".join(failures) or f"{len(CHECKS)} checks pass, and each rejects a corrupted record")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
