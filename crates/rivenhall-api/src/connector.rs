@@ -62,6 +62,8 @@ pub enum ConnectError {
          that the profile has the right node ID, address and committee file"
     )]
     NodeCertificateRejected { endpoint: NodeEndpoint, firm: String, cause: String },
+    #[error("{endpoint} does not serve gRPC; use the node's listen.grpc port, not listen.peer")]
+    WrongProtocol { endpoint: NodeEndpoint },
 }
 
 impl ConnectError {
@@ -151,6 +153,9 @@ impl Connector {
         let cause = iterate_causes(error).last().unwrap_or(error).to_string();
         let firm = self.firm.clone();
         match tls_error {
+            Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+                ConnectError::WrongProtocol { endpoint }
+            }
             Some(rustls::Error::AlertReceived(_)) => {
                 ConnectError::ClientCertificateRejected { endpoint, firm, cause }
             }

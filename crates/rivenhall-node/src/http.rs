@@ -36,7 +36,9 @@ pub(crate) async fn serve_http(
 
 async fn get_readiness(State(engine): State<EngineHandle>) -> (StatusCode, String) {
     let readiness = engine.watch_ready().borrow().clone();
-    let status =
-        if readiness.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (status, format!("{readiness}\n"))
+    if readiness.is_ready() {
+        (StatusCode::OK, format!("{readiness}\n"))
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {readiness}\n"))
+    }
 }

@@ -37,10 +37,10 @@ impl Readiness {
 impl fmt::Display for Readiness {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Starting => write!(formatter, "not ready: the node is starting"),
+            Self::Starting => write!(formatter, "the node is starting"),
             Self::Ready => write!(formatter, "ready"),
-            Self::Refusing(reason) => write!(formatter, "not ready: {reason}"),
-            Self::Stopped => write!(formatter, "not ready: {EngineStopped}"),
+            Self::Refusing(reason) => write!(formatter, "{reason}"),
+            Self::Stopped => write!(formatter, "{EngineStopped}"),
         }
     }
 }

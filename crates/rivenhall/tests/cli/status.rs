@@ -23,7 +23,19 @@ async fn status_reports_deliveries_and_lost_peers() {
     cluster.kill_node(2).await;
     cluster.kill_node(3).await;
     cluster.wait_for_status(0, "has_quorum", false).await;
-    let expected = ["not ready", "2 of 4", "1 firm-0 connected", "3 firm-1 disconnected"];
+    let expected =
+        ["State: not ready: no quorum", "2 of 4", "1 firm-0 connected", "3 firm-1 disconnected"];
     cluster.run(STATUS_COMMAND).await.expect_output(&expected);
     cluster.run("status --profile node-3/client.toml").await.expect_failure(FAILED, &["node 3"]);
+}
+
+#[tokio::test]
+async fn a_profile_with_the_peer_port_gets_an_error_about_the_port() {
+    let cluster = Cluster::start().await;
+    let peer_port = cluster.base_port();
+    let profile = cluster
+        .read_file("node-0/client.toml")
+        .replace(&format!(":{}", peer_port + 1), &format!(":{peer_port}"));
+    cluster.write_file("node-0/client.toml", profile);
+    cluster.run(STATUS_COMMAND).await.expect_failure(FAILED, &["node 0", "listen.grpc"]);
 }
