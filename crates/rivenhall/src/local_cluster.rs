@@ -9,12 +9,14 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, Stream, TryStreamExt};
 use rivenhall_node::NodeConfig;
-use rivenhall_node::process::NodeProcess;
+use rivenhall_node::process::{NodeProcess, ProcessError};
 use rivenhall_node::provision::ClusterLayout;
 use rivenhall_protocol::NodeId;
 
 /// Allows for many nodes that recover large logs on few cores. A node that exits fails at once.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A node is normally ready within a second. After this long, the user sees the end of its log.
+const WARNING_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) struct LocalCluster {
     layout: ClusterLayout,
@@ -49,7 +51,11 @@ impl LocalCluster {
         }
         // Concurrently, since a node that has exited may be the reason why another is not ready.
         let waits = self.processes.iter_mut().map(async |(node, process)| {
-            let result = process.wait_until_ready(READY_TIMEOUT).await;
+            let mut result = process.wait_until_ready(WARNING_TIMEOUT).await;
+            if let Err(error @ ProcessError::NotReady { .. }) = &result {
+                eprintln!("still waiting for node {node}: {error}");
+                result = process.wait_until_ready(READY_TIMEOUT).await;
+            }
             result.with_context(|| format!("cannot start node {node}"))
         });
         FuturesUnordered::from_iter(waits).try_collect().await

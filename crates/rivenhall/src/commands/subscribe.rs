@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use rivenhall_client::{DeliveredMessage, SubscribeOptions};
+use rivenhall_api::decode_cursor;
+use rivenhall_client::{Client, DeliveredMessage, SubscribeOptions, Subscriber};
 use rivenhall_protocol::{Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern};
 use serde::Serialize;
 use tokio::time::timeout;
@@ -87,13 +88,29 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 
     let mut output = JsonLineWriter::new();
     for _ in 0..arguments.message_count.unwrap_or(u64::MAX) {
-        let read = timeout(idle_timeout, subscriber.read_message());
-        let Ok(message) = output.flush_if_pending(read).await? else {
-            // An unreachable node must not look like the end of the messages.
-            client.get_status().await.context("no node is reachable at --idle-timeout")?;
-            break;
-        };
-        output.write_line(&MessageLine::new(&message?, subscriber.cursor().to_token(committee)))?;
+        let read = read_until_idle(&client, &mut subscriber, idle_timeout);
+        let Some(message) = output.flush_if_pending(read).await?? else { break };
+        output.write_line(&MessageLine::new(&message, subscriber.cursor().to_token(committee)))?;
     }
     output.flush()
+}
+
+/// Returns `None` once `idle_timeout` has passed and the subscription covers what the node had
+/// delivered by then. An unreachable or stalled node must not look like the end of the messages.
+async fn read_until_idle(
+    client: &Client,
+    subscriber: &mut Subscriber,
+    idle_timeout: Duration,
+) -> Result<Option<DeliveredMessage>> {
+    let mut end_cursor = None;
+    loop {
+        if let Ok(message) = timeout(idle_timeout, subscriber.read_message()).await {
+            return Ok(Some(message?));
+        }
+        let status = client.get_status().await.context("no node is reachable at --idle-timeout")?;
+        if subscriber.cursor().includes(end_cursor.get_or_insert(decode_cursor(&status.delivered)?))
+        {
+            return Ok(None);
+        }
+    }
 }

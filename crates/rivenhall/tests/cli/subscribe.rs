@@ -78,3 +78,11 @@ async fn bad_input_and_unreachable_nodes_are_errors() {
         result.expect_failure(status, &expected);
     }
 }
+
+#[tokio::test]
+async fn idle_timeout_does_not_end_before_the_delivered_messages() {
+    let cluster = Cluster::start().await;
+    cluster.publish("node-0", "--lines", &"line\n".repeat(2000)).await.expect_success();
+    let result = cluster.run("subscribe --profile node-0/client.toml --idle-timeout 1ms").await;
+    assert_eq!(result.expect_json_lines().len(), 2000);
+}
