@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, setpriority_pgrp};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{sleep, timeout};
 
@@ -135,10 +135,23 @@ impl NodeProcess {
         self.send_signal(Signal::CONT)
     }
 
-    /// Does nothing once the exit status has been collected, because the process ID may have been reused.
+    /// Gives every thread of the node the lowest scheduling priority.
+    pub fn lower_priority(&self) -> Result<(), ProcessError> {
+        const MAX_NICE_VALUE: i32 = 19;
+        self.call_with_pid(|pid| setpriority_pgrp(Some(pid), MAX_NICE_VALUE))
+    }
+
     fn send_signal(&self, signal: Signal) -> Result<(), ProcessError> {
+        self.call_with_pid(|pid| kill_process(pid, signal))
+    }
+
+    /// Does nothing once the exit status has been collected, because the ID may have been reused.
+    fn call_with_pid(
+        &self,
+        call: impl FnOnce(Pid) -> rustix::io::Result<()>,
+    ) -> Result<(), ProcessError> {
         if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
-            kill_process(pid, signal).map_err(io::Error::from)?;
+            call(pid).map_err(io::Error::from)?;
         }
         Ok(())
     }

@@ -25,7 +25,10 @@ pub(super) struct NodeCommand {
 impl NodeCommand {
     fn spawn_process(&self) -> Result<NodeProcess> {
         let Self { binary_path, config_path, log_path, http_address } = self;
-        Ok(NodeProcess::spawn(binary_path, config_path, log_path, *http_address)?)
+        let process = NodeProcess::spawn(binary_path, config_path, log_path, *http_address)?;
+        // This process is the network and the clients, which real nodes could not starve.
+        process.lower_priority()?;
+        Ok(process)
     }
 }
 
