@@ -1,0 +1,16 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed.
+
+| Entry | Decision |
+|---|---|
+| [ack-scheme](ack-scheme.md) | Cumulative signed acks to every node; linear certificates |
+| [dependency-representation](dependency-representation.md) | A varint vector clock in each header |
+| [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
+| [pacing](pacing.md) | Intervals follow the lateness of timeouts |
+| [log-index](log-index.md) | One immutable index per segment |
+| [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
+| [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
+| [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
+| [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
+| [baseline](baseline.md) | The commit that later versions are measured against |
