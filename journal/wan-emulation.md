@@ -66,3 +66,19 @@ with no violation, at a p50 of 12 s. The report now includes the lag of the test
 
 Congestion control is missing from the model, so it cannot compare BBR with CUBIC, or TCP with datagrams and parity. Those
 need real packet loss.
+
+## Scheduling priority
+
+In `local-64.toml` the testbed's timers ran 90 to 200 ms late: its few threads competed on equal terms with over 300 of the
+nodes. The backlog sat in the proxies, where the nodes' pacing could not see it. Nodes now run at nice 19. Three alternating
+runs, pinned to 8 cores of an idle 32-core machine, which became faster from run to run:
+
+| | Equal priority | Nodes at nice 19 |
+|---|---|---|
+| Mean timer lag | 122, 96, 45 ms | 1.6, 1.6, 1.4 ms |
+| Completion p50 | 4,574, 4,296, 1,071 ms | 898, 868, 763 ms |
+| `local-throughput.toml`, messages/s | 68,000, 85,000, 101,500 | 85,600, 91,000, 102,700 |
+
+This corrects the emulation and is no gain of the product. The throughput difference is inside the noise. On the development
+machine, three runs of 4 nodes at 60,000/s had a p99 of 209 to 514 ms before the change and 907 to 2,953 ms after it. Those runs
+did not alternate, and that rate is near the disk's limit, so the cause is unknown; the reported rate is the lower one.
