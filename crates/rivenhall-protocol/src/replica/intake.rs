@@ -115,9 +115,8 @@ pub(super) fn store_certificate(
     let chain = state.get_chain(certificate.chain());
     let (first_height, last_height) =
         (certificate.headers[0].height, certificate.certified_height());
-    let capacity = chain.delivered_height() + state.committee().max_pending_batches();
-    let is_new =
-        (first_height..=last_height.min(capacity)).contains(&chain.certified_height().next());
+    let usable_heights = first_height..=state.get_last_certifiable_height(&certificate);
+    let is_new = usable_heights.contains(&chain.certified_height().next());
     // B1: a header of this node that its log lacks was signed with another disk. Replacing the
     // log's branch would make this node sign those heights again, and issue wrong receipts.
     let last_header = &certificate.headers[last_height.count_above(first_height)];

@@ -273,8 +273,7 @@ impl Fetcher {
         sources: &mut [Source],
         outbox: &mut Outbox,
     ) {
-        let (chain, committee) = (view.state.get_chain(self.chain), view.state.committee());
-        let limits = committee.limits();
+        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
         if self.height > chain.delivered_height() + limits.window_batches
             || (self.kind == FetchKind::Batches && chain.pending_bytes() > limits.window_bytes)
         {
@@ -288,7 +287,7 @@ impl Fetcher {
                 (is_demoted, backoff, view.peers[offer.peer].round_trip.unwrap_or(Duration::MAX))
             });
         let Some(&Offer { peer, mut fetch }) = nearest else { return };
-        fetch.last = fetch.last.min(chain.delivered_height() + committee.max_pending_batches());
+        fetch.last = fetch.last.min(view.state.get_max_pending_height(self.chain));
         sources[peer.index()].request_count += 1;
         let first_needed = fetch.first;
         if self.is_fork_suspected(peer, chain) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
 use self::producers::FirmProducers;
+use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
@@ -115,9 +116,8 @@ impl DurableState {
                 self.chains[quorum.chain.index()].certify_stored(quorum.height, index);
             }
             Record::Certificate(certificate) => {
+                let last_height = self.get_last_certifiable_height(certificate);
                 let chain = &mut self.chains[certificate.chain().index()];
-                let capacity = chain.delivered_height() + self.committee.max_pending_batches();
-                let last_height = certificate.certified_height().min(capacity);
                 for header in certificate.headers.iter().filter(|it| it.height <= last_height) {
                     if header.height == chain.certified_height().next() {
                         chain.certify_next(header.digest(), index);
@@ -151,6 +151,16 @@ impl DurableState {
 
     pub(crate) fn get_chain(&self, sender: NodeId) -> &Chain {
         &self.chains[sender.index()]
+    }
+
+    /// R4: the highest height of the chain of `sender` that this node has room for.
+    pub(crate) fn get_max_pending_height(&self, sender: NodeId) -> Height {
+        self.get_chain(sender).delivered_height() + self.committee.max_pending_batches()
+    }
+
+    /// The highest height that `certificate` certifies and this node has room for.
+    pub(crate) fn get_last_certifiable_height(&self, certificate: &VerifiedCertificate) -> Height {
+        certificate.certified_height().min(self.get_max_pending_height(certificate.chain()))
     }
 
     pub(crate) fn chains(&self) -> &[Chain] {
