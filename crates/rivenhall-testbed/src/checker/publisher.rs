@@ -144,10 +144,6 @@ impl PublisherRecorder {
         }
     }
 
-    pub fn get_certified_count(&self) -> u64 {
-        self.summary.certified_count
-    }
-
     pub fn create_summary(&self) -> PublisherSummary {
         let unknown_digests = self.unresolved.values().copied().map(SetDigest::from_hash).collect();
         PublisherSummary { unknown_digests, ..self.summary.clone() }

@@ -147,11 +147,6 @@ impl SubscriberRecorder {
         &self.read_past
     }
 
-    /// The run has drained once, for every producer, this is equal at all subscribers and at least its certified count.
-    pub fn get_received_count(&self, producer: u32) -> u64 {
-        self.producers.get(producer as usize).map_or(0, |state| state.summary.count)
-    }
-
     pub fn create_summary(&self) -> SubscriberSummary {
         SubscriberSummary {
             subscriber: self.subscriber,
