@@ -30,6 +30,8 @@ pub enum Record {
     Evidence(Evidence),
     /// D1: unnamed producers created before this Unix time in milliseconds are refused.
     ProducerExpiry(u64),
+    /// S3: the log may lack statements that this node has signed.
+    DiskLoss,
 }
 
 /// A certificate that this node assembled, as references to earlier records. An ack covers every
@@ -78,6 +80,7 @@ enum Metadata<'a> {
     Delivery(Cow<'a, Delivery>),
     Evidence(Cow<'a, Evidence>),
     ProducerExpiry(u64),
+    DiskLoss,
 }
 
 impl Record {
@@ -94,6 +97,7 @@ impl Record {
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
+            Self::DiskLoss => Metadata::DiskLoss,
         };
         Encoded { metadata: codec::encode(&metadata).into(), payload }
     }
@@ -116,6 +120,7 @@ impl Record {
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
+            Metadata::DiskLoss => Self::DiskLoss,
         })
     }
 

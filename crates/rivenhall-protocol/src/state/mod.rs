@@ -129,6 +129,7 @@ impl DurableState {
                 self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
             }
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
+            Record::DiskLoss => {}
         }
     }
 

@@ -1,0 +1,1 @@
+//! Runs the production protocol and storage against simulated faults and lying members.
