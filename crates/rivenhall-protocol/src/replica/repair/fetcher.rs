@@ -1,0 +1,184 @@
+//! The requests for one kind of data of one chain: what they ask for, and when they have failed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::gap::{GapDetector, get_stall_timeout};
+use super::source::{Backoff, Sources};
+use super::{Offer, View};
+use crate::ids::{Height, NodeId};
+use crate::output::{FetchResponse, Outgoing, Output};
+use crate::replica::outbox::Outbox;
+use crate::state::Chain;
+use crate::wire::{Fetch, FetchKind, PeerMessage};
+
+/// How long a request may go without progress, beyond the stall timeout and its round trip.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request also ends after this many timeouts, or a peer could keep it open by sending slowly.
+const MAX_REQUEST_TIMEOUTS: u32 = 4;
+
+fn get_request_timeout(peer: NodeId, view: View) -> Duration {
+    REQUEST_TIMEOUT + get_stall_timeout(view) + view.peers[peer].round_trip.unwrap_or_default()
+}
+
+/// Sends one request at a time.
+#[derive(Clone, Debug)]
+pub(super) struct Fetcher {
+    chain: NodeId,
+    kind: FetchKind,
+    detector: GapDetector,
+    request: Option<Request>,
+    backoffs: BTreeMap<NodeId, Backoff>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    peer: NodeId,
+    fetch: Fetch,
+    /// The first height that this node needs; above `fetch.first` if the request probes for a fork.
+    first_needed: Height,
+    sent_at: Duration,
+    /// The chain's stored bytes at that time.
+    stored_bytes: u64,
+}
+
+impl Fetcher {
+    pub(super) fn new(chain: NodeId, kind: FetchKind) -> Self {
+        Self {
+            chain,
+            kind,
+            detector: GapDetector::default(),
+            request: None,
+            backoffs: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether a request or a claim is outstanding.
+    pub(super) fn advance(
+        &mut self,
+        view: View,
+        sources: &mut Sources,
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.update_height(view);
+        if let Some(request) = self.request {
+            let timeout = get_request_timeout(request.peer, view);
+            let deadline = (self.detector.progressed_at + timeout)
+                .min(request.sent_at + timeout * MAX_REQUEST_TIMEOUTS);
+            if view.peers[request.peer].is_connected && view.now < deadline {
+                return true;
+            }
+            self.finish_request(view, sources);
+        }
+        let mut offers: Vec<_> =
+            view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
+        let has_claim = !offers.is_empty();
+        offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
+        if self.detector.update_gap(self.chain, &offers, view) {
+            self.send_request(&offers, view, sources, outbox);
+        }
+        has_claim
+    }
+
+    pub(super) fn has_requested(&self, peer: NodeId, fetch: Fetch) -> bool {
+        self.request.is_some_and(|request| (request.peer, request.fetch) == (peer, fetch))
+    }
+
+    fn update_height(&mut self, view: View) {
+        let chain = view.state.get_chain(self.chain);
+        let height = match self.kind {
+            FetchKind::Batches => chain.stored_height(),
+            FetchKind::Certificate => chain.certified_height(),
+        };
+        self.detector.update_height(height, view.now);
+    }
+
+    fn find_offer(&self, peer: NodeId, view: View) -> Option<Offer> {
+        let claims = view.tally.get_claims(self.chain);
+        let (acked, delivered) = (claims.acked[peer.index()], claims.delivered[peer.index()]);
+        let (first, last) = match self.kind {
+            FetchKind::Certificate => (self.detector.height.next(), delivered),
+            // B1: the log has every batch that this node has sent.
+            FetchKind::Batches if self.chain == view.state.node() => return None,
+            FetchKind::Batches if self.has_other_branch(peer, acked, view) => (acked, acked),
+            FetchKind::Batches => (self.detector.height.next(), acked.max(delivered)),
+        };
+        let fetch = Fetch { kind: self.kind, chain: self.chain, first, last };
+        (first <= last).then_some(Offer { peer, fetch })
+    }
+
+    /// Whether `peer` acked another batch at `height` than the stored one. Fetching that batch
+    /// exposes the fork (B7). Of two nodes on different branches, the higher one notices.
+    fn has_other_branch(&self, peer: NodeId, height: Height, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        let stored = chain.get_pending(height).filter(|_| chain.evidence.is_none());
+        (stored.zip(view.tally.get_newest_ack(peer)))
+            .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
+    }
+
+    /// Asks the nearest peer, if the chain has room for at least a window.
+    fn send_request(
+        &mut self,
+        offers: &[Offer],
+        view: View,
+        sources: &mut Sources,
+        outbox: &mut Outbox,
+    ) {
+        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
+        if self.detector.height > chain.delivered_height() + limits.window_batches
+            || (self.kind == FetchKind::Batches && chain.pending_bytes() > limits.window_bytes)
+        {
+            return;
+        }
+        let nearest = sources.acquire_nearest(offers, &self.backoffs, view);
+        let Some(Offer { peer, mut fetch }) = nearest else { return };
+        fetch.last = fetch.last.min(view.state.get_max_pending_height(self.chain));
+        let first_needed = fetch.first;
+        if self.is_fork_suspected(peer, chain) {
+            fetch.first = fetch.first.min(self.detector.height);
+        }
+        let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
+        self.request = Some(Request { peer, fetch, first_needed, sent_at, stored_bytes });
+        self.detector.progressed_at = sent_at;
+        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
+    }
+
+    /// R1: a request may have failed because the peer's batches extend another branch than the
+    /// stored one. If this node has not acked its own, the peer cannot notice, so this node asks
+    /// for the peer's batch at the stored height.
+    fn is_fork_suspected(&self, peer: NodeId, chain: &Chain) -> bool {
+        self.kind == FetchKind::Batches
+            && self.detector.height > chain.certified_height()
+            && chain.evidence.is_none()
+            && self.backoffs.get(&peer).is_some_and(|backoff| backoff.is_probe_due)
+    }
+
+    /// Whether a response came in time, with as much as an honest peer sends. Otherwise the
+    /// nearest peer could limit a catch-up to one batch per request.
+    fn is_response_adequate(&self, request: Request, view: View) -> bool {
+        let window_batches = view.state.committee().limits().window_batches;
+        let stored_bytes = view.state.get_chain(self.chain).stored_bytes();
+        let is_complete = self.detector.height
+            >= request.fetch.last.min(request.fetch.first + (window_batches - 1))
+            || stored_bytes >= request.stored_bytes + FetchResponse::MAX_BYTES as u64;
+        is_complete && view.now < request.sent_at + get_request_timeout(request.peer, view)
+    }
+
+    /// R3: a claim that its peer does not back up costs one request, with backoff.
+    pub(super) fn finish_request(&mut self, view: View, sources: &mut Sources) {
+        let Some(request @ Request { peer, .. }) = self.request.take() else { return };
+        sources.release_peer(peer);
+        self.update_height(view);
+        let remaining = self.find_offer(peer, view);
+        let has_progressed = remaining
+            .is_none_or(|offer| offer.fetch.first > request.first_needed.max(self.detector.height));
+        if has_progressed {
+            self.backoffs.remove(&peer);
+        } else {
+            self.backoffs.entry(peer).or_default().record_failure(view.now);
+        }
+        if !(has_progressed && self.is_response_adequate(request, view)) {
+            sources.demote_peer(peer, view.now);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! When a gap between peers' claims and this node's data is due for repair.
+//!
+//! Claims are normally a little ahead of what has arrived, so a gap is repaired only once it
+//! stops closing or grows old.
+
+use std::time::Duration;
+
+use super::{Offer, View};
+use crate::ids::{Height, NodeId};
+
+/// An urgent gap is repaired once it has not shrunk for this long, plus a few ack intervals.
+/// That is above the jitter of a WAN path and of a sync.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(40);
+const STALL_TIMEOUT_INTERVALS: u32 = 3;
+/// Any gap is repaired once it is this much older still: three of the longest round trips.
+const AGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) fn get_stall_timeout(view: View) -> Duration {
+    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
+}
+
+/// Follows one kind of data of one chain.
+#[derive(Clone, Debug, Default)]
+pub(super) struct GapDetector {
+    /// The height up to which this node has the data.
+    pub(super) height: Height,
+    /// When `height` last rose, a gap opened or a request was sent.
+    pub(super) progressed_at: Duration,
+    gap: Option<Gap>,
+}
+
+#[derive(Clone, Debug)]
+struct Gap {
+    target: Height,
+    opened_at: Duration,
+    is_due: bool,
+}
+
+impl GapDetector {
+    pub(super) fn update_height(&mut self, height: Height, now: Duration) {
+        if height > self.height {
+            self.progressed_at = now;
+        }
+        self.height = height;
+    }
+
+    /// Returns whether the gap is due for repair.
+    pub(super) fn update_gap(&mut self, chain: NodeId, offers: &[Offer], view: View) -> bool {
+        self.gap.take_if(|gap| offers.is_empty() || gap.target <= self.height);
+        if offers.is_empty() {
+            return false;
+        }
+        // R3: only a height that f + 1 peers claim sets a target, because one of them is honest.
+        let mut heights: Vec<_> = offers.iter().map(|offer| offer.fetch.last).collect();
+        heights.sort_unstable();
+        let max_faulty = view.state.committee().max_faulty();
+        let proven_height = heights.into_iter().nth_back(max_faulty).unwrap_or_default();
+        let gap = self.gap.get_or_insert_with(|| {
+            self.progressed_at = view.now;
+            Gap {
+                target: proven_height.max(self.height.next()),
+                opened_at: view.now,
+                is_due: false,
+            }
+        });
+
+        // What a peer has delivered, its next batch depends on.
+        let delivered = &view.tally.get_claims(chain).delivered;
+        let is_urgent = proven_height > self.height
+            || offers.iter().any(|offer| delivered[offer.peer.index()] > self.height);
+        gap.is_due |= is_urgent && view.now >= self.progressed_at + get_stall_timeout(view);
+        gap.is_due |= view.now >= gap.opened_at + get_stall_timeout(view) + AGE_TIMEOUT;
+        gap.is_due
+    }
+}

@@ -1,0 +1,99 @@
+//! Fetches the batches (R1) and certificates (R2) that peers claim and this node lacks, and
+//! answers their requests.
+
+mod fetcher;
+mod gap;
+mod response;
+mod source;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use self::fetcher::Fetcher;
+use self::gap::STALL_TIMEOUT;
+pub(super) use self::response::build_response;
+use self::source::Sources;
+use super::outbox::Outbox;
+use super::peers::Peers;
+use super::tally::Tally;
+use crate::ids::NodeId;
+use crate::state::DurableState;
+use crate::wire::{Fetch, FetchKind};
+
+/// What repair reads of the rest of the replica.
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    pub(super) now: Duration,
+    pub(super) ack_interval: Duration,
+    pub(super) state: &'a DurableState,
+    pub(super) tally: &'a Tally,
+    pub(super) peers: &'a Peers,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Repair {
+    fetchers: BTreeMap<(NodeId, FetchKind), Fetcher>,
+    sources: Sources,
+    scanned_at: Duration,
+    /// Whether the next scan could find anything. An idle node does not scan.
+    is_active: bool,
+}
+
+/// What one peer claims to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Offer {
+    peer: NodeId,
+    fetch: Fetch,
+}
+
+impl Repair {
+    pub(super) fn new(chains: impl Iterator<Item = NodeId> + Clone) -> Self {
+        let keys = (chains.clone())
+            .flat_map(|chain| [(chain, FetchKind::Batches), (chain, FetchKind::Certificate)]);
+        Self {
+            fetchers: keys.map(|key| (key, Fetcher::new(key.0, key.1))).collect(),
+            sources: Sources::new(chains.count()),
+            scanned_at: Duration::ZERO,
+            is_active: false,
+        }
+    }
+
+    /// Notes that claims or connections have changed.
+    pub(super) fn activate(&mut self) {
+        self.is_active = true;
+    }
+
+    /// A scan reads every claim, so scans are no more frequent than rounds of acks.
+    pub(super) fn get_timeout(&self, ack_interval: Duration) -> Option<Duration> {
+        self.is_active.then(|| self.scanned_at + ack_interval.max(STALL_TIMEOUT / 4))
+    }
+
+    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+        if self.get_timeout(view.ack_interval).is_none_or(|timeout| view.now < timeout) {
+            return;
+        }
+        self.scanned_at = view.now;
+        // A backlogged node reads nothing from its peers, so its gaps mean nothing.
+        if !outbox.is_backlogged() {
+            self.is_active = false;
+            for fetcher in self.fetchers.values_mut() {
+                self.is_active |= fetcher.advance(view, &mut self.sources, outbox);
+            }
+        }
+    }
+
+    pub(super) fn handle_done(
+        &mut self,
+        peer: NodeId,
+        fetch: Fetch,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(fetcher) = self.fetchers.get_mut(&(fetch.chain, fetch.kind))
+            && fetcher.has_requested(peer, fetch)
+        {
+            fetcher.finish_request(view, &mut self.sources);
+            fetcher.advance(view, &mut self.sources, outbox);
+        }
+    }
+}
