@@ -89,6 +89,10 @@ impl VerifiedBatch {
         &self.batch.header
     }
 
+    pub fn to_batch(&self) -> Batch {
+        self.batch.clone()
+    }
+
     pub fn body(&self) -> &Bytes {
         &self.batch.body
     }
@@ -157,7 +161,7 @@ impl BatchBuilder {
         SALT_BYTES + self.encoding_bytes
     }
 
-    /// Fills in the three `fields` that describe the body, and signs.
+    /// Fills in the `fields` that describe the body, and signs.
     pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
         let mut body = Vec::new();
         if self.message_count() > 0 {
@@ -168,6 +172,7 @@ impl BatchBuilder {
         }
         fields.message_count = self.message_count() as u32;
         fields.body_bytes = body.len() as u32;
+        fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());
         fields.body_digest = merkle::compute_root(hash_leaves(&body, &self.fingerprints));
         Batch { header: SignedHeader::new(fields, committee, key), body: body.into() }
     }

@@ -30,6 +30,8 @@ pub struct Limits {
     pub window_batches: usize,
     /// B2: how many undelivered bytes a chain may have.
     pub window_bytes: usize,
+    /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
+    pub range_bytes: usize,
 }
 
 impl Default for Limits {
@@ -42,6 +44,8 @@ impl Default for Limits {
             max_batch_messages: 2048,
             window_batches: 256,
             window_bytes: 32 << 20,
+            // At 64 nodes, a shard is then six times as large as the certificate beside it.
+            range_bytes: 2 << 20,
         }
     }
 }
@@ -59,6 +63,7 @@ impl Limits {
         check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
         check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
         check_range("window_batches", self.window_batches, 1, 1 << 12)?;
+        check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
         check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
     }
 }

@@ -6,6 +6,7 @@ use crate::committee::Committee;
 use crate::crypto::{Digest, Domain};
 use crate::error::{PeerFault, ensure};
 use crate::ids::{Height, Incarnation, NodeId, Sequence};
+use crate::range::RangePosition;
 use crate::signed::{Hashable, Hashed, Signable, Signed};
 
 pub type Header = Hashed<HeaderFields>;
@@ -24,6 +25,7 @@ pub struct HeaderFields {
     pub body_bytes: u32,
     /// The Merkle root of the salted message fingerprints.
     pub body_digest: Digest,
+    pub range: RangePosition,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Vec<Height>,
 }
@@ -51,6 +53,8 @@ impl HeaderFields {
         dependencies: Vec<Height>,
     ) -> Self {
         let parent_tip = Tip::from_header(parent);
+        let mut range = RangePosition::new_child(parent);
+        range.is_last = range.is_closed_by(0, committee.limits());
         Self {
             epoch: committee.epoch(),
             sender,
@@ -61,6 +65,7 @@ impl HeaderFields {
             message_count: 0,
             body_bytes: 0,
             body_digest: Digest::default(),
+            range,
             dependencies,
         }
     }
@@ -94,6 +99,8 @@ impl HeaderFields {
         check(self.dependencies[self.sender.index()] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
+        let is_last = self.range.is_closed_by(self.body_bytes, limits);
+        check(self.range.is_last == is_last, "range.is_last contradicts the limits")?;
         check(self.body_bytes as usize <= limits.max_batch_bytes, "the body is too large")
     }
 
@@ -105,6 +112,8 @@ impl HeaderFields {
         check(self.parent == parent_tip.digest, "it names another parent")?;
         check(self.height == parent_tip.height.next(), "it skips a height")?;
         check(self.first_sequence == get_next_sequence(parent), "sequences are not contiguous")?;
+        let range = RangePosition { is_last: false, ..self.range };
+        check(range == RangePosition::new_child(parent), "range does not follow the parent's")?;
         check(self.incarnation >= parent_tip.incarnation, "incarnation below the parent's")?;
         check(
             parent_dependencies.zip(&self.dependencies).all(|(earlier, later)| earlier <= later),

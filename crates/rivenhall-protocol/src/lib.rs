@@ -23,6 +23,7 @@ mod message;
 mod message_certificate;
 mod names;
 mod output;
+mod range;
 mod record;
 mod replica;
 mod signed;
@@ -49,6 +50,7 @@ pub use output::{
     Comparison, FetchResponse, MemberStatus, Outgoing, Output, Receipt, Refusal, RefusalReason,
     SessionEvent, SessionId, Status,
 };
+pub use range::{RangeId, RangePosition};
 pub use record::{Delivery, DuplicateRun, Quorum, Record};
 pub use replica::{Replica, Settings};
 pub use signed::{Hashed, Signed};

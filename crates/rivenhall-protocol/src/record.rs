@@ -15,6 +15,7 @@ use crate::committee::Committee;
 use crate::error::PeerFault;
 use crate::header::{Evidence, Header, SignedHeader};
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::range::RangePosition;
 use crate::summary::ProducerRun;
 
 #[derive(Clone, Debug)]
@@ -52,6 +53,7 @@ pub struct Delivery {
     pub height: Height,
     pub first_sequence: Sequence,
     pub message_count: u32,
+    pub range: RangePosition,
     pub batch: LogIndex,
     /// The [`Record::Quorum`] or [`Record::Certificate`] that lists and certifies the header.
     pub proof: LogIndex,
@@ -126,8 +128,13 @@ impl Record {
 
     /// Decodes the header of a [`Record::Batch`] without its body.
     pub fn decode_header(metadata: &[u8]) -> Result<Header, PeerFault> {
+        Ok(Self::decode_signed_header(metadata)?.content)
+    }
+
+    /// Like [`Self::decode_header`], with the sender's signature.
+    pub fn decode_signed_header(metadata: &[u8]) -> Result<SignedHeader, PeerFault> {
         match codec::decode(metadata)? {
-            Metadata::Batch(header) => Ok(header.content.clone()),
+            Metadata::Batch(header) => Ok(header.into_owned()),
             _ => Err(PeerFault::Header("the record is not a batch")),
         }
     }

@@ -36,12 +36,14 @@ pub(crate) struct LogProgress {
 pub(crate) struct ChainProgress {
     pub(crate) height: Height,
     pub(crate) sequence: Sequence,
+    pub(crate) closed_range_count: u64,
 }
 
 impl From<&Delivery> for ChainProgress {
     fn from(delivery: &Delivery) -> Self {
         let sequence = Sequence(delivery.first_sequence.0 - 1 + u64::from(delivery.message_count));
-        Self { height: delivery.height, sequence }
+        let closed_range_count = delivery.range.number + u64::from(delivery.range.is_last);
+        Self { height: delivery.height, sequence, closed_range_count }
     }
 }
 

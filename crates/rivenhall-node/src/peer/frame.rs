@@ -9,7 +9,7 @@
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use rivenhall_protocol::PeerMessage;
+use rivenhall_protocol::Encoded;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::error::ConnectionError;
@@ -71,9 +71,8 @@ pub(super) async fn write_header(
 
 pub(super) async fn write_message(
     stream: &mut (impl AsyncWrite + Unpin),
-    message: &PeerMessage,
+    encoded: &Encoded,
 ) -> io::Result<()> {
-    let encoded = message.encode();
     let size_bytes = u32::try_from(encoded.size_bytes()).map_err(io::Error::other)?;
     write_header(stream, FrameHeader::Message { size_bytes }).await?;
     stream.write_all(&encoded.metadata).await?;

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use rivenhall_protocol::{FetchResponse, Outgoing, PeerMessage};
+use rivenhall_protocol::{Encoded, FetchResponse, Outgoing, PeerMessage};
 use tokio::io::{AsyncWriteExt, BufWriter, WriteHalf};
 use tokio::sync::mpsc;
 
@@ -67,11 +67,11 @@ async fn write_live_frames(
     }
     for outgoing in frames.messages {
         if let Outgoing::Message(message) = &outgoing {
-            write_message(stream, message).await?;
+            write_message(stream, &message.encode()).await?;
         } else if let Outgoing::Batch(index) = outgoing
             && let Some(batch) = connection.transport.store.get_cached_batch(index)
         {
-            write_message(stream, &PeerMessage::Batch(batch)).await?;
+            write_message(stream, &PeerMessage::Batch(batch).encode()).await?;
         } else {
             for message in load_messages(&connection.transport, outgoing).await? {
                 write_message(stream, &message).await?;
@@ -86,10 +86,10 @@ async fn write_live_frames(
 async fn load_messages(
     transport: &Transport,
     outgoing: Outgoing,
-) -> Result<Vec<PeerMessage>, ConnectionError> {
+) -> Result<Vec<Encoded>, ConnectionError> {
     // An empty response lets the peer ask another node without waiting for its timeout.
     let empty_response = match &outgoing {
-        Outgoing::Response(response) => Some(PeerMessage::FetchDone(response.request)),
+        Outgoing::Response(response) => Some(PeerMessage::FetchDone(response.request).encode()),
         _ => None,
     };
     let store = transport.store.clone();

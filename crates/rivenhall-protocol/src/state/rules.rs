@@ -45,6 +45,7 @@ impl DurableState {
             height,
             first_sequence: batch.header.first_sequence,
             message_count: batch.header.message_count,
+            range: batch.header.range,
             batch: batch.index,
             proof,
             duplicates: self.get_producers(firm).find_copies(batch).duplicates,

@@ -50,6 +50,7 @@ pub(crate) fn create_records(fixture: &Fixture) -> Vec<(&'static str, Record)> {
         height,
         first_sequence,
         message_count: 2,
+        range: RangePosition { number: 9, batch_index: 10, offset_bytes: 11, is_last: true },
         batch: LogIndex(3),
         proof: LogIndex(4),
         duplicates: vec![DuplicateRun {

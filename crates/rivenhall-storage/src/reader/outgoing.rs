@@ -1,52 +1,72 @@
-//! Resolution of a replica's references to the log into messages for a peer (R1, R2, R4).
+//! Resolution of a replica's references to the log into frames for a peer (R1, R2, R4).
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, FetchKind, FetchResponse, Height, Outgoing, PeerMessage};
+use rivenhall_protocol::{
+    Batch, Delivery, Encoded, FetchKind, FetchResponse, Height, LogIndex, Outgoing, PeerMessage,
+    Record, encode_batch, encode_certificate,
+};
 
 use super::StoreReader;
 use crate::error::{Result, StorageError};
 
 impl StoreReader {
-    /// Returns the messages to send, in order. The records that `outgoing` names must be committed.
-    pub fn load_outgoing(&self, outgoing: Outgoing) -> Result<Vec<PeerMessage>> {
+    /// Returns the frames to send, in order. The records that `outgoing` names must be committed.
+    /// Only their checksums are verified, since the peer verifies digests and signatures.
+    pub fn load_outgoing(&self, outgoing: Outgoing) -> Result<Vec<Encoded>> {
         match outgoing {
-            Outgoing::Message(message) => Ok(vec![message]),
-            Outgoing::Batch(index) => Ok(vec![PeerMessage::Batch(self.load_batch(index)?)]),
+            Outgoing::Message(message) => Ok(vec![message.encode()]),
+            Outgoing::Batch(index) => Ok(vec![self.load_batch_frame(index)?]),
             Outgoing::Response(response) => {
-                let mut messages = match response.request.kind {
+                let mut frames = match response.request.kind {
                     FetchKind::Batches => self.load_batch_range(&response)?,
                     FetchKind::Certificate => {
                         Vec::from_iter(self.load_range_certificate(&response)?)
                     }
                 };
-                messages.push(PeerMessage::FetchDone(response.request));
-                Ok(messages)
+                frames.push(PeerMessage::FetchDone(response.request).encode());
+                Ok(frames)
             }
         }
     }
 
-    fn load_batch_range(&self, response: &FetchResponse) -> Result<Vec<PeerMessage>> {
+    /// Loads the batch at `index` without decoding or hashing its body.
+    pub(crate) fn load_raw_batch(&self, index: LogIndex) -> Result<Batch> {
+        if let Some(batch) = self.get_cached_batch(index) {
+            return Ok(batch.to_batch());
+        }
+        let (mut reader, position) = self.open_record(index)?;
+        let (_, Encoded { metadata, payload }) = reader.read_record(position)?;
+        let header = Record::decode_signed_header(&metadata)
+            .map_err(|fault| StorageError::from_record(index, fault))?;
+        Ok(Batch { header, body: payload })
+    }
+
+    fn load_batch_frame(&self, index: LogIndex) -> Result<Encoded> {
+        self.load_raw_batch(index).map(|batch| encode_batch(&batch.header, &batch.body))
+    }
+
+    fn load_batch_range(&self, response: &FetchResponse) -> Result<Vec<Encoded>> {
         let delivered = self.list_delivered_range(response).map(|delivery| Ok(delivery?.batch));
-        let mut messages = Vec::new();
+        let mut frames = Vec::new();
         let mut body_bytes = 0;
         for index in delivered.chain(response.undelivered.iter().copied().map(Result::Ok)) {
-            let batch = match index.and_then(|index| self.load_batch(index)) {
-                Ok(batch) => batch,
-                Err(error) if messages.is_empty() => return Err(error),
+            let frame = match index.and_then(|index| self.load_batch_frame(index)) {
+                Ok(frame) => frame,
+                Err(error) if frames.is_empty() => return Err(error),
                 // The peer's next request starts at the batch that failed, and gets the error.
                 Err(_) => break,
             };
-            body_bytes += batch.body().len();
-            messages.push(PeerMessage::Batch(batch));
+            body_bytes += frame.payload.len();
+            frames.push(frame);
             if body_bytes >= FetchResponse::MAX_BYTES {
                 break;
             }
         }
-        Ok(messages)
+        Ok(frames)
     }
 
-    fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<PeerMessage>> {
+    fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<Encoded>> {
         let deliveries = self.list_delivered_range(response).collect::<Result<Vec<_>>>()?;
         let Some((last, earlier)) = deliveries.split_last() else { return Ok(None) };
         let committee = &self.store.committee;
@@ -59,9 +79,7 @@ impl StoreReader {
             // first delivery always fits, and a response may cover any prefix of the range.
             certificate = self.load_proof(&deliveries[0])?;
         }
-        let certificate = (certificate.verify(committee))
-            .map_err(|fault| StorageError::from_record(last.proof, fault))?;
-        Ok(Some(PeerMessage::Certificate(Arc::new(certificate))))
+        Ok(Some(encode_certificate(&certificate)))
     }
 
     fn list_delivered_range(

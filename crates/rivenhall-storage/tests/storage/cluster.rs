@@ -159,8 +159,8 @@ impl Cluster {
                     Output::Broadcast(outgoing) => (list_peers(sender).collect(), outgoing),
                     Output::Session(..) => continue,
                 };
-                for message in node.reader.load_outgoing(outgoing).unwrap() {
-                    let frame = message.encode().to_frame();
+                for encoded in node.reader.load_outgoing(outgoing).unwrap() {
+                    let frame = encoded.to_frame();
                     frames.extend(
                         receivers.iter().map(|&receiver| (sender, receiver, frame.clone())),
                     );

@@ -58,7 +58,9 @@ fn create_response(kind: FetchKind, first: u64, last_delivered: u64) -> FetchRes
 /// Returns the messages before the final `FetchDone`.
 fn load_response(reader: &StoreReader, response: FetchResponse) -> Vec<PeerMessage> {
     let request = response.request;
-    let mut messages = reader.load_outgoing(Outgoing::Response(response)).unwrap();
+    let frames = reader.load_outgoing(Outgoing::Response(response)).unwrap().into_iter();
+    let mut messages: Vec<_> =
+        frames.map(|frame| PeerMessage::decode(frame.to_frame(), &COMMITTEE).unwrap()).collect();
     assert!(matches!(messages.pop(), Some(PeerMessage::FetchDone(done)) if done == request));
     messages
 }
