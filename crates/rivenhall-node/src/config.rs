@@ -57,11 +57,14 @@ pub struct StorageConfig {
     /// At this log size, the node refuses publishes and stores no new batch.
     #[serde(with = "size_text")]
     pub disk_budget: ByteSize,
+    /// S2: `--restored`. It applies to one start, so the file cannot set it.
+    #[serde(skip)]
+    pub is_restored: bool,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { data_directory: "data".into(), disk_budget: ByteSize::gib(20) }
+        Self { data_directory: "data".into(), disk_budget: ByteSize::gib(20), is_restored: false }
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rivenhall_protocol::{Committee, NodeId, Replica};
-use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store};
+use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store, prepare_store};
 use tokio_util::sync::DropGuard;
 
 use crate::config::NodeConfig;
@@ -47,8 +47,10 @@ impl Node {
         // configuration reports the directory lock.
         let recovery = tokio::task::spawn_blocking(move || -> Result<_> {
             let identity = Identity::load(&config)?;
-            let file_system = Arc::new(OsFileSystem::open(&config.storage.data_directory)?);
+            let file_system = Arc::new(OsFileSystem::create(&config.storage.data_directory)?);
             let committee = identity.committee.clone();
+            let is_restored = config.storage.is_restored;
+            prepare_store(file_system.clone(), &committee, node, rand::random(), is_restored)?;
             Ok((identity, open_store(file_system, committee, node, StoreOptions::default())?))
         });
         let (identity, (state, writer, store)) =

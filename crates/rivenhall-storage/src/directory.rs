@@ -17,6 +17,7 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileName {
     Identity,
+    DiskLoss,
     Checkpoint,
     Segment(LogIndex),
     Index(LogIndex),
@@ -27,6 +28,7 @@ impl FileName {
         let name = match text.split_once('.') {
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
+            None if text == "disk-loss" => Self::DiskLoss,
             None if text == "identity" => Self::Identity,
             None if text == "checkpoint" => Self::Checkpoint,
             _ => return None,
@@ -38,6 +40,7 @@ impl FileName {
 impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::DiskLoss => formatter.write_str("disk-loss"),
             Self::Identity => formatter.write_str("identity"),
             Self::Checkpoint => formatter.write_str("checkpoint"),
             Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),
@@ -86,14 +89,16 @@ impl Directory {
         Ok(parts.iter().map(|part| part.len() as u64).sum())
     }
 
+    pub(crate) fn remove_file(&self, name: impl ToString) -> Result<()> {
+        let result = self.0.remove_file(&name.to_string());
+        result.map_err(|error| StorageError::from_io("remove", &self.get_file_path(name), error))
+    }
+
     /// Removes what an interrupted `replace_file` left.
     pub(crate) fn remove_temporary_files(&self) -> Result<()> {
         for name in self.list_entries()? {
             if name.strip_suffix(TEMPORARY_SUFFIX).and_then(FileName::parse).is_some() {
-                let path = self.get_file_path(&name);
-                self.0
-                    .remove_file(&name)
-                    .map_err(|error| StorageError::from_io("remove", &path, error))?;
+                self.remove_file(name)?;
             }
         }
         Ok(())

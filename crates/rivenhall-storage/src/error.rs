@@ -17,9 +17,7 @@ pub enum StorageError {
         "data directory {path} is locked by another process; stop that process or use another directory"
     )]
     Locked { path: PathBuf },
-    #[error(
-        "data directory {path} is not initialized; check the path, or run `rivenhall node init` if this node has never run"
-    )]
+    #[error("data directory {path} is not initialized")]
     NotFormatted { path: PathBuf },
     #[error(
         "data directory {path} is already initialized; start it with `rivenhall node run`, or use an empty directory"
@@ -37,12 +35,10 @@ pub enum StorageError {
         "{path} has format version {version}, but this program reads version {FORMAT_VERSION}; run the release that wrote it"
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
-    /// S1: data that is proven synced is unreadable. It is never truncated.
-    #[error(
-        "{path} is damaged at offset {offset}, in data that was synced: {damage}; check the disk and restore the file"
-    )]
+    /// S1: data that is proven synced is unreadable.
+    #[error("{path} is damaged at offset {offset}: {damage}")]
     Damaged { path: PathBuf, offset: u64, damage: Damage },
-    #[error("log segment {path} is missing; restore the file")]
+    #[error("log segment {path} is missing")]
     MissingSegment { path: PathBuf },
     /// The checksums match, so the cause is a defect in the program and not in the disk.
     #[error("log record {index} is invalid: {reason}")]
@@ -56,8 +52,6 @@ pub enum StorageError {
 /// The part of a file that failed verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
-    #[error("invalid file header")]
-    FileHeader,
     #[error("invalid header of record {0}")]
     RecordHeader(LogIndex),
     #[error("checksum mismatch in the metadata of record {0}")]
@@ -69,6 +63,11 @@ pub enum Damage {
 }
 
 impl StorageError {
+    /// Whether stored data is lost, as opposed to an operation having failed.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. } | Self::MissingSegment { .. })
+    }
+
     pub(crate) fn from_io(operation: &'static str, path: &Path, error: io::Error) -> Self {
         Self::Io { operation, path: path.to_owned(), error }
     }

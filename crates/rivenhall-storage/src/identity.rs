@@ -3,6 +3,7 @@
 use rivenhall_protocol::{Committee, Digest, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::FIRST_INDEX;
 use crate::directory::{Directory, FileName};
 use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
 use crate::error::{Result, StorageError};
@@ -27,11 +28,38 @@ impl Identity {
         Self { committee_digest: committee.digest().0, node: node.0, salt }
     }
 
+    /// Returns the identity in the first readable segment header, or else in the identity file.
+    /// Either is an error if it is another node's.
+    pub(crate) fn find(
+        directory: &Directory,
+        committee: &Committee,
+        node: NodeId,
+    ) -> Result<Option<Self>> {
+        let from_segment = (directory.list_files()?.into_iter())
+            .filter(|name| matches!(name, FileName::Segment(_)))
+            .find_map(|name| Self::read(directory, name).transpose())
+            .transpose()?;
+        let from_file = Self::read(directory, FileName::Identity)?;
+        for identity in from_segment.iter().chain(&from_file) {
+            identity.check_owner(directory, committee, node)?;
+        }
+        Ok(from_segment.or(from_file))
+    }
+
+    pub(crate) fn format_directory(&self, directory: &Directory) -> Result<()> {
+        // The segment is first: recovery can rebuild the identity file from it, but not the reverse.
+        self.create_file(directory, FileName::Segment(FIRST_INDEX))?;
+        self.create_file(directory, FileName::Identity)
+    }
+
     /// Durably creates the identity file or an empty segment.
     pub(crate) fn create_file(&self, directory: &Directory, name: FileName) -> Result<()> {
+        directory.replace_file(name, &[&self.encode_header(name)]).map(drop)
+    }
+
+    pub(crate) fn encode_header(&self, name: FileName) -> Vec<u8> {
         let body = encode_body(self);
-        directory.replace_file(name, &[&get_envelope(name).encode_prefix(&body), &body])?;
-        Ok(())
+        [get_envelope(name).encode_prefix(&body), body].concat()
     }
 
     /// Returns `None` if the file is missing or its header is damaged.
@@ -41,7 +69,7 @@ impl Identity {
         Ok(body.and_then(|body| postcard::from_bytes(&body).ok()))
     }
 
-    pub(crate) fn check_owner(
+    fn check_owner(
         &self,
         directory: &Directory,
         committee: &Committee,

@@ -15,6 +15,7 @@ mod error;
 mod file_system;
 mod identity;
 mod index;
+mod loss;
 mod reader;
 mod recovery;
 mod scan;
@@ -28,6 +29,7 @@ pub use file_system::{File, FileSystem, OsFileSystem};
 #[cfg(feature = "simulation")]
 pub use file_system::{MemoryFileSystem, UnsyncedChange};
 pub use identity::Salt;
+pub use loss::prepare_store;
 pub use reader::{DeliveredBatch, StoreReader, Subscription};
 pub use store::{StoreOptions, format_store, open_store};
 pub use writer::StoreWriter;

@@ -2,15 +2,15 @@
 //!
 //! | Case | Finding | Action |
 //! |---|---|---|
-//! | 1 | No file of a store | `NotFormatted` |
+//! | 1 | No store | `prepare_store` marks the loss and creates one |
 //! | 2 | The identity file is missing or damaged | Rewrite it from a segment header |
 //! | 3 | Another committee's or node's identity | `WrongCommittee`, `WrongNode` |
 //! | 4 | A temporary file | Remove it |
 //! | 5 | The checkpoint is missing or damaged | Replay the whole log |
 //! | 6 | A sealed segment's index is missing or damaged | Rebuild it from the segment |
-//! | 7 | No segment starts where the log starts or a sealed segment ends | `MissingSegment` |
-//! | 8 | A segment header is damaged or from another store | `Damaged` |
-//! | 9 | An unreadable record that is proven synced (S1) | `Damaged` |
+//! | 7 | A segment that replay needs is missing | Mark the loss; end the log before it |
+//! | 8 | A segment header is damaged | Rewrite it if a readable record follows; otherwise case 7 |
+//! | 9 | Replay needs an unreadable record that is proven synced (S1) | Mark the loss; end the log there |
 //! | 10 | Any other unreadable record: a torn tail | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
 
@@ -18,14 +18,15 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId};
 
-use crate::catalog::{Catalog, FIRST_INDEX};
+use crate::catalog::Catalog;
 use crate::checkpoint::read_checkpoint;
 use crate::directory::{Directory, FileName};
 use crate::error::{Damage, Result, StorageError};
 use crate::identity::Identity;
 use crate::index::read_summary;
+use crate::loss::{mark_loss, remove_files, truncate_log};
 use crate::scan::Scanner;
-use crate::segment::Segment;
+use crate::segment::{Position, Segment, SegmentReader};
 
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
@@ -46,12 +47,25 @@ impl<'a> Recovery<'a> {
         committee: &'a Arc<Committee>,
         node: NodeId,
     ) -> Result<Self> {
-        let files = directory.list_files()?;
-        let identity = recover_identity(directory, &files, committee, node)?;
+        let identity = recover_identity(directory, committee, node)?;
         // Case 4. A killed process may also have left entries that a power loss would revert.
         directory.remove_temporary_files()?;
         directory.sync_entries()?;
+        loop {
+            let mut recovery = Self::load_checkpoint(directory, committee, node, identity)?;
+            match recovery.recover_log() {
+                Err(error) if error.is_damage() => recovery.discard_unreadable_suffix(&error)?,
+                result => return result.map(|()| recovery),
+            }
+        }
+    }
 
+    fn load_checkpoint(
+        directory: &'a Directory,
+        committee: &'a Arc<Committee>,
+        node: NodeId,
+        identity: Identity,
+    ) -> Result<Self> {
         let mut catalog = Catalog::new(identity.salt);
         let checkpoint = read_checkpoint(directory, &identity.salt, committee)?;
         catalog.checkpoint_bytes =
@@ -61,49 +75,57 @@ impl<'a> Recovery<'a> {
             .and_then(|checkpoint| checkpoint.state)
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
         let synced_index = state.last_index();
-        let mut recovery = Self {
-            directory,
-            committee,
-            identity,
-            state,
-            catalog,
-            replayed_bytes: 0,
-            synced_index,
-        };
+        Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
+    }
 
-        while is_sealed(&files, recovery.catalog.active.first_index()) {
-            recovery.recover_sealed_segment()?;
+    fn recover_log(&mut self) -> Result<()> {
+        let files = self.directory.list_files()?;
+        while is_sealed(&files, self.catalog.active.first_index()) {
+            self.recover_sealed_segment()?;
         }
-        recovery.recover_active_segment()?;
-        Ok(recovery)
+        self.recover_active_segment()
+    }
+
+    /// Cases 7 and 9. A record is valid only in the state that its predecessors produce, so the
+    /// readable records after the damage are discarded too.
+    fn discard_unreadable_suffix(&self, cause: &StorageError) -> Result<()> {
+        let (first_index, end) = (self.catalog.active.first_index(), self.catalog.active.get_end());
+        mark_loss(self.directory, &cause.to_string())?;
+        if end.index <= self.state.last_index() {
+            remove_files(self.directory, |name| name == FileName::Checkpoint)?;
+        }
+        truncate_log(self.directory, &self.identity, first_index, end)
     }
 
     /// Opens the segment that follows the recovered sealed ones.
     pub(crate) fn open_segment(&self) -> Result<Segment> {
-        let first_index = self.catalog.active.first_index();
         // Case 7
-        let segment = Segment::open(self.directory, first_index, self.identity.salt)?;
-        // Case 8
-        if Identity::read(self.directory, FileName::Segment(first_index))? != Some(self.identity) {
-            return Err(StorageError::Damaged {
-                path: segment.file.path,
-                offset: 0,
-                damage: Damage::FileHeader,
-            });
+        Segment::open(self.directory, self.catalog.active.first_index(), self.identity.salt)
+    }
+
+    fn start_scan(&self) -> Result<Scanner<'a>> {
+        let segment = self.open_segment()?;
+        let name = FileName::Segment(segment.first_index);
+        // Case 8. Without the check, an overwritten file would pass for an empty one.
+        if Identity::read(self.directory, name)? != Some(self.identity) {
+            SegmentReader::new(self.open_segment()?)?
+                .read_metadata(Position::at_segment_start(segment.first_index))?;
+            tracing::warn!(%name, "rewriting a damaged segment header");
+            segment.file.write_at([&self.identity.encode_header(name)[..]], 0)?;
+            segment.file.sync_data()?;
         }
-        Ok(segment)
+        Scanner::new(segment, self.committee)
     }
 
     fn recover_sealed_segment(&mut self) -> Result<()> {
         let first_index = self.catalog.active.first_index();
-        let mut scanner = Scanner::new(self.open_segment()?, self.committee)?;
         let index_file = read_summary(self.directory, first_index, &self.identity.salt)?;
         // A segment is sealed only when it has a record and is completely synced.
         let last_index =
             index_file.as_ref().map_or(first_index, |(summary, _)| summary.progress.last_index);
-        let index_file =
-            index_file.filter(|(summary, _)| summary.segment_bytes == scanner.reader.size_bytes());
+        // Otherwise the segment holds nothing that peers cannot replace.
         if index_file.is_none() || last_index > self.state.last_index() {
+            let mut scanner = self.start_scan()?;
             // Case 9
             self.scan_segment(&mut scanner)?;
             check_end(&scanner, last_index)?;
@@ -123,7 +145,7 @@ impl<'a> Recovery<'a> {
     }
 
     fn recover_active_segment(&mut self) -> Result<()> {
-        let mut scanner = Scanner::new(self.open_segment()?, self.committee)?;
+        let mut scanner = self.start_scan()?;
         let result = self.scan_segment(&mut scanner);
         let (file, end) = (self.open_segment()?.file, scanner.position);
         match result {
@@ -167,33 +189,18 @@ impl<'a> Recovery<'a> {
 
 fn recover_identity(
     directory: &Directory,
-    files: &[FileName],
     committee: &Committee,
     node: NodeId,
 ) -> Result<Identity> {
-    // Case 1
-    if files.is_empty() {
-        return Err(StorageError::NotFormatted { path: directory.get_path() });
+    // Cases 1 and 3
+    let identity = Identity::find(directory, committee, node)?
+        .ok_or_else(|| StorageError::NotFormatted { path: directory.get_path() })?;
+    // Case 2
+    if Identity::read(directory, FileName::Identity)? != Some(identity) {
+        tracing::warn!("rebuilding a missing or damaged identity file");
+        identity.create_file(directory, FileName::Identity)?;
     }
-    let first_segment = FileName::Segment(FIRST_INDEX);
-    for source in [FileName::Identity, first_segment] {
-        let Some(identity) = Identity::read(directory, source)? else { continue };
-        // Case 3
-        identity.check_owner(directory, committee, node)?;
-        // Case 2
-        if source != FileName::Identity {
-            tracing::warn!(%source, "rebuilding a missing or damaged identity file");
-            identity.create_file(directory, FileName::Identity)?;
-        }
-        return Ok(identity);
-    }
-    // Cases 7 and 8
-    let path = directory.get_file_path(first_segment);
-    Err(if files.contains(&first_segment) {
-        StorageError::Damaged { path, offset: 0, damage: Damage::FileHeader }
-    } else {
-        StorageError::MissingSegment { path }
-    })
+    Ok(identity)
 }
 
 /// An index file is written only after the next segment is durable, so it also reveals the loss
@@ -202,7 +209,7 @@ fn is_sealed(files: &[FileName], first_index: LogIndex) -> bool {
     files.iter().rev().any(|&name| match name {
         FileName::Segment(other) => other > first_index,
         FileName::Index(other) => other >= first_index,
-        FileName::Identity | FileName::Checkpoint => false,
+        _ => false,
     })
 }
 

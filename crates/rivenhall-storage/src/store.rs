@@ -6,12 +6,13 @@ use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
 
 use crate::cache::Cache;
-use crate::catalog::{Catalog, FIRST_INDEX};
-use crate::directory::{Directory, FileName};
+use crate::catalog::Catalog;
+use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::file_system::FileSystem;
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
+use crate::loss::commit_loss;
 use crate::reader::StoreReader;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
@@ -60,13 +61,11 @@ pub fn format_store(
     if !directory.list_files()?.is_empty() {
         return Err(StorageError::AlreadyFormatted { path: directory.get_path() });
     }
-    // The segment is first: recovery can rebuild the identity file from it, but not the reverse.
-    let identity = Identity::new(committee, node, salt);
-    identity.create_file(&directory, FileName::Segment(FIRST_INDEX))?;
-    identity.create_file(&directory, FileName::Identity)
+    Identity::new(committee, node, salt).format_directory(&directory)
 }
 
-/// Recovers a store. Every record that the returned state reflects is durable.
+/// Recovers a store. Every record that the returned state reflects is durable. If signing state
+/// was lost, the last one is `Record::DiskLoss`.
 pub fn open_store(
     file_system: Arc<dyn FileSystem>,
     committee: Arc<Committee>,
@@ -76,7 +75,7 @@ pub fn open_store(
     let directory = Directory(file_system);
     let recovery = Recovery::recover_directory(&directory, &committee, node)?;
     let segment = recovery.open_segment()?;
-    let Recovery { identity, state, catalog, replayed_bytes, .. } = recovery;
+    let Recovery { identity, mut state, catalog, replayed_bytes, .. } = recovery;
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
         directory,
@@ -91,7 +90,8 @@ pub fn open_store(
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
         index_repair: Mutex::new(()),
     });
-    let writer = StoreWriter::new(store.clone(), options, segment, replayed_bytes);
+    let mut writer = StoreWriter::new(store.clone(), options, segment, replayed_bytes);
+    commit_loss(&store.directory, &mut state, &mut writer)?;
     Ok((state, writer, StoreReader { store }))
 }
 

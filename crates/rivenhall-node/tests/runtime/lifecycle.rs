@@ -76,11 +76,10 @@ async fn second_node_on_one_data_directory_is_refused() {
 }
 
 #[tokio::test]
-async fn only_init_creates_a_data_directory_and_only_once() {
+async fn init_creates_a_data_directory_only_once() {
     let cluster = generate_four_firms();
     let mut config = cluster.load_config(3);
     config.storage.data_directory.set_file_name("other-data");
-    assert_contains_all(&get_start_error(config.clone()).await, &["other-data", "node init"]);
     init_node(&config).unwrap();
     assert_contains_all(&init_node(&config).unwrap_err().to_string(), &["already initialized"]);
     Node::start(config).await.unwrap().shutdown().await.unwrap();

@@ -1,4 +1,4 @@
-//! S1: damage to synced data is reported and never truncated; derived files are rebuilt.
+//! S1: damage that costs no signing state. Derived files are rebuilt.
 
 use std::sync::Arc;
 
@@ -9,24 +9,10 @@ use rivenhall_storage::{Damage, FileSystem, MemoryFileSystem, StorageError, Stor
 
 use crate::cluster::{COMMITTEE, Cluster, SUBJECT, create_key};
 use crate::fixture::{
-    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES,
-    SMALL_OPTIONS, format_node, get_record_bytes, list_files, open_node, read_file,
+    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
+    find_first_batch, format_node, get_record_bytes, list_files, open_node, read_file,
     read_visible_ids, store_history, write_file,
 };
-
-/// Asserts that opening fails without changing a segment, and returns the error.
-fn get_open_error(file_system: &MemoryFileSystem) -> StorageError {
-    let read_segments = || {
-        Vec::from_iter(
-            list_files(file_system, ".log").iter().map(|name| read_file(file_system, name)),
-        )
-    };
-    let segments = read_segments();
-    let error =
-        HistoryStore::open(file_system.clone(), SMALL_OPTIONS).err().expect("open succeeded");
-    assert!(segments == read_segments(), "a segment changed before the error: {error}");
-    error
-}
 
 fn assert_damage(error: StorageError, expected: Damage) {
     assert!(
@@ -39,51 +25,6 @@ fn assert_history_is_complete(file_system: &MemoryFileSystem) {
     HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap().assert_complete();
 }
 
-/// The index and the offset of the first batch of `HISTORY`, with the record.
-fn find_first_batch() -> (LogIndex, u64, &'static Record) {
-    let mut offset = SEGMENT_HEADER_BYTES;
-    for (index, record) in HISTORY.iter().flatten() {
-        if matches!(record, Record::Batch(_)) {
-            return (*index, offset, record);
-        }
-        offset += get_record_bytes(record);
-    }
-    panic!("HISTORY has no batch");
-}
-
-#[test]
-fn bit_flip_in_any_byte_of_an_old_record_is_not_a_torn_tail() {
-    let (index, start, record) = find_first_batch();
-    let payload_start = start + RECORD_HEADER_BYTES + record.encode().metadata.len() as u64;
-    // The record is in the active segment, then in a sealed one.
-    for options in [StoreOptions::default(), SMALL_OPTIONS] {
-        let file_system = store_history(options, None);
-        for offset in (0..SEGMENT_HEADER_BYTES).chain(start..start + get_record_bytes(record)) {
-            let expected = match offset {
-                ..SEGMENT_HEADER_BYTES => Damage::FileHeader,
-                _ if offset < start + RECORD_HEADER_BYTES => Damage::RecordHeader(index),
-                _ if offset < payload_start => Damage::Metadata(index),
-                _ => Damage::Payload(index),
-            };
-            file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
-            assert_damage(get_open_error(&file_system), expected);
-            file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
-        }
-        assert_history_is_complete(&file_system);
-    }
-}
-
-#[test]
-fn checkpoint_proves_that_the_last_commit_was_synced() {
-    let file_system = store_history(StoreOptions::default(), Some(usize::MAX));
-    let (index, record) = HISTORY.iter().flatten().last().unwrap();
-    let start = read_file(&file_system, FIRST_SEGMENT).len() as u64 - get_record_bytes(record);
-    file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
-    assert_damage(get_open_error(&file_system), Damage::RecordHeader(*index));
-    file_system.open_file(FIRST_SEGMENT).unwrap().truncate(start).unwrap();
-    assert_damage(get_open_error(&file_system), Damage::UnexpectedEnd(*index));
-}
-
 #[test]
 fn damaged_payload_before_the_checkpoint_is_neither_served_nor_skipped() {
     let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
@@ -94,33 +35,6 @@ fn damaged_payload_before_the_checkpoint_is_neither_served_nor_skipped() {
     for _ in 0..2 {
         assert_damage(read_visible_ids(&mut subscription).unwrap_err(), Damage::Payload(index));
         assert_eq!(subscription.cursor().get(NODE).0, 0);
-    }
-}
-
-#[test]
-fn sealed_segment_cut_between_records_is_reported() {
-    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
-    let size_bytes = SEGMENT_HEADER_BYTES + get_record_bytes(&HISTORY[0][0].1);
-    file_system.open_file(FIRST_SEGMENT).unwrap().truncate(size_bytes).unwrap();
-    assert_damage(get_open_error(&file_system), Damage::UnexpectedEnd(LogIndex(2)));
-}
-
-#[test]
-fn any_missing_segment_is_named() {
-    for checkpoint_after in [None, Some(usize::MAX)] {
-        let file_system = store_history(SMALL_OPTIONS, checkpoint_after);
-        let names = list_files(&file_system, ".log");
-        assert!(names.len() > 2);
-        for name in names {
-            file_system.rename_file(&name, "backup").unwrap();
-            let error = get_open_error(&file_system);
-            assert!(
-                matches!(&error, StorageError::MissingSegment { path } if path.ends_with(&name)),
-                "{name}: {error}"
-            );
-            file_system.rename_file("backup", &name).unwrap();
-        }
-        assert_history_is_complete(&file_system);
     }
 }
 

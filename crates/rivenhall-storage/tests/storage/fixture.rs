@@ -162,6 +162,18 @@ pub(crate) fn read_visible_ids(
     }
 }
 
+/// The index and the offset of the first batch of `HISTORY`, with the record.
+pub(crate) fn find_first_batch() -> (LogIndex, u64, &'static Record) {
+    let mut offset = SEGMENT_HEADER_BYTES;
+    for (index, record) in HISTORY.iter().flatten() {
+        if matches!(record, Record::Batch(_)) {
+            return (*index, offset, record);
+        }
+        offset += get_record_bytes(record);
+    }
+    panic!("HISTORY has no batch");
+}
+
 pub(crate) fn get_record_bytes(record: &Record) -> u64 {
     RECORD_HEADER_BYTES + record.encode().size_bytes() as u64
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod damage;
 mod directory;
+mod disk_loss;
 mod fixture;
 mod lookups;
 mod memory_file_system;

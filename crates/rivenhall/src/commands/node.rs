@@ -23,12 +23,16 @@ pub(crate) enum Command {
     },
     /// Run a node until SIGINT or SIGTERM
     ///
-    /// The node recovers its data directory and catches up with its peers. It logs to standard
-    /// error; RUST_LOG sets the level.
+    /// The node opens its data directory and catches up with its peers. If the directory is
+    /// missing, empty or damaged, it first recovers from them. It logs to standard error; RUST_LOG
+    /// sets the level.
     Run {
         /// The node's private settings, such as DIR/node-0/node.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// The data directory is a backup or snapshot: recover from peers before signing anything
+        #[arg(long)]
+        restored: bool,
         /// Also stop at the end of standard input, so that a pipe ties the node to its parent
         #[arg(long)]
         stop_on_stdin_close: bool,
@@ -38,8 +42,8 @@ pub(crate) enum Command {
 pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
-        Command::Run { config, stop_on_stdin_close } => {
-            run_node(&config, stop_on_stdin_close).await
+        Command::Run { config, restored, stop_on_stdin_close } => {
+            run_node(&config, restored, stop_on_stdin_close).await
         }
     }
 }
@@ -51,7 +55,9 @@ fn init_data_directory(config_path: &Path) -> Result<()> {
     print_line(format_args!("initialized {directory} for node {}", config.node_id))
 }
 
-async fn run_node(config_path: &Path, stop_on_stdin_close: bool) -> Result<()> {
+async fn run_node(config_path: &Path, is_restored: bool, stop_on_stdin_close: bool) -> Result<()> {
+    let mut config = NodeConfig::load(config_path)?;
+    config.storage.is_restored = is_restored;
     raise_open_file_limit();
     let stop_signal = register_stop_signals()?;
     let mut stop_request = pin!(async {
@@ -61,7 +67,7 @@ async fn run_node(config_path: &Path, stop_on_stdin_close: bool) -> Result<()> {
         }
     });
     let node = tokio::select! {
-        node = Node::start(NodeConfig::load(config_path)?) => node?,
+        node = Node::start(config) => node?,
         // Recovery tolerates a crash at any point, so it can be abandoned.
         _ = &mut stop_request => return Ok(()),
     };

@@ -18,7 +18,6 @@ async fn init_formats_only_a_new_data_directory() {
     workspace.run(INIT_COMMAND).await.expect_failure(FAILED, &["node-0/data"]);
 
     std::fs::remove_dir_all(workspace.get_path("node-0/data")).unwrap();
-    workspace.spawn_node(0).wait_for_exit().await.expect_failure(FAILED, &["node init"]);
     workspace.run(INIT_COMMAND).await.expect_output(&["initialized"]);
     Cluster::start_in(workspace).await.publish("node-0", "", "order").await.expect_success();
 }

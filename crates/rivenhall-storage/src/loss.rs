@@ -1,0 +1,87 @@
+//! S1, S2: what a directory that may lack signed statements goes through.
+//!
+//! The loss is first recorded in a marker file, before anything is formatted or truncated, and the
+//! marker is removed only once [`Record::DiskLoss`] is durable. So no crash can hide a loss.
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, Record};
+
+use crate::directory::{Directory, FileName};
+use crate::error::Result;
+use crate::file_system::FileSystem;
+use crate::identity::{Identity, Salt};
+use crate::segment::{Position, Segment};
+use crate::writer::StoreWriter;
+
+/// Precedes [`open_store`](crate::open_store) when a node starts. If the directory holds no store,
+/// creates one with `salt`, which must be random. In that case, or if `is_restored`, `open_store`
+/// will append [`Record::DiskLoss`].
+pub fn prepare_store(
+    file_system: Arc<dyn FileSystem>,
+    committee: &Committee,
+    node: NodeId,
+    salt: Salt,
+    is_restored: bool,
+) -> Result<()> {
+    let directory = Directory(file_system);
+    if Identity::find(&directory, committee, node)?.is_none() {
+        mark_loss(&directory, "the data directory holds no store")?;
+        remove_files(&directory, |name| name != FileName::DiskLoss)?;
+        Identity::new(committee, node, salt).format_directory(&directory)?;
+    } else if is_restored {
+        mark_loss(&directory, "the data directory was restored from a backup")?;
+    }
+    Ok(())
+}
+
+pub(crate) fn mark_loss(directory: &Directory, cause: &str) -> Result<()> {
+    tracing::warn!(path = ?directory.get_path(), cause, "signing state is lost; recovering it from peers");
+    directory.replace_file(FileName::DiskLoss, &[]).map(drop)
+}
+
+/// Moves the mark, if there is one, from its file to the log.
+pub(crate) fn commit_loss(
+    directory: &Directory,
+    state: &mut DurableState,
+    writer: &mut StoreWriter,
+) -> Result<()> {
+    if directory.open_file(FileName::DiskLoss)?.is_none() {
+        return Ok(());
+    }
+    state.apply(&Record::DiskLoss);
+    writer.commit(vec![(state.last_index(), Record::DiskLoss)])?;
+    remove_files(directory, |name| name == FileName::DiskLoss)
+}
+
+/// Removes the records from `end` on, which is in the segment that starts at `first_index`. The
+/// loss must be marked.
+pub(crate) fn truncate_log(
+    directory: &Directory,
+    identity: &Identity,
+    first_index: LogIndex,
+    end: Position,
+) -> Result<()> {
+    // The later files are first, so that a restart after a crash finds the same damage.
+    remove_files(directory, |name| match name {
+        FileName::Segment(other) => other > first_index,
+        FileName::Index(other) => other >= first_index,
+        _ => false,
+    })?;
+    if end.index == first_index {
+        return identity.create_file(directory, FileName::Segment(first_index));
+    }
+    let file = Segment::open(directory, first_index, identity.salt)?.file;
+    file.truncate(end.offset)?;
+    file.sync_data()
+}
+
+pub(crate) fn remove_files(
+    directory: &Directory,
+    is_obsolete: impl Fn(FileName) -> bool,
+) -> Result<()> {
+    for name in directory.list_files()?.into_iter().filter(|&name| is_obsolete(name)) {
+        directory.remove_file(name)?;
+    }
+    directory.sync_entries()
+}

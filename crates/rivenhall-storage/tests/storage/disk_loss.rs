@@ -1,0 +1,159 @@
+//! S1, S2: a log that may lack signed statements ends in `Record::DiskLoss`, whatever crashes.
+
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rivenhall_protocol::{Cursor, DurableState, NodeId, Record};
+use rivenhall_storage::{
+    FileSystem, MemoryFileSystem, StorageError, StoreOptions, format_store, prepare_store,
+};
+
+use crate::cluster::COMMITTEE;
+use crate::fixture::{
+    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
+    find_first_batch, get_record_bytes, list_delivered_ids, list_files, read_file,
+    read_from_cursor, store_history, write_file,
+};
+
+fn start_store(
+    file_system: &MemoryFileSystem,
+    is_restored: bool,
+) -> Result<HistoryStore, StorageError> {
+    prepare_store(Arc::new(file_system.clone()), &COMMITTEE, NODE, [5; 32], is_restored)?;
+    HistoryStore::open(file_system.clone(), SMALL_OPTIONS)
+}
+
+/// Asserts that the log holds `record_count` records of `HISTORY`, then marks. Returns their number.
+#[track_caller]
+fn count_marks_after(store: &HistoryStore, record_count: u64) -> u64 {
+    let records = || HISTORY.iter().flatten().take(record_count as usize);
+    let mut expected = DurableState::new(COMMITTEE.clone(), NODE);
+    records().for_each(|(_, record)| expected.apply(record));
+    let mark_count = store.state.last_index().0 - record_count;
+    (0..mark_count).for_each(|_| expected.apply(&Record::DiskLoss));
+    assert_eq!(store.state.encode(), expected.encode());
+    assert_eq!(read_from_cursor(&store.reader, Cursor::default()), list_delivered_ids(records()));
+    mark_count
+}
+
+/// The second start must not add a mark.
+#[track_caller]
+fn assert_loss_after(file_system: &MemoryFileSystem, record_count: u64) {
+    for _ in 0..2 {
+        assert_eq!(count_marks_after(&start_store(file_system, false).unwrap(), record_count), 1);
+    }
+}
+
+fn count_history_records() -> u64 {
+    HISTORY.iter().flatten().count() as u64
+}
+
+/// Returns a store without its segment at `position`, and the number of records before that one.
+fn remove_segment(position: usize) -> (MemoryFileSystem, u64) {
+    let file_system = store_history(SMALL_OPTIONS, None);
+    let name = &list_files(&file_system, ".log")[position];
+    file_system.remove_file(name).unwrap();
+    file_system.sync_directory().unwrap();
+    (file_system, name.strip_suffix(".log").unwrap().parse::<u64>().unwrap() - 1)
+}
+
+#[test]
+fn empty_directory_is_a_loss_and_a_formatted_one_is_not() {
+    assert_loss_after(&MemoryFileSystem::new(), 0);
+    let file_system = MemoryFileSystem::new();
+    format_store(Arc::new(file_system.clone()), &COMMITTEE, NODE, [1; 32]).unwrap();
+    assert_eq!(count_marks_after(&start_store(&file_system, false).unwrap(), 0), 0);
+}
+
+#[test]
+fn restored_directory_keeps_its_records() {
+    let file_system = store_history(SMALL_OPTIONS, Some(HISTORY.len() / 2));
+    start_store(&file_system, true).unwrap();
+    assert_loss_after(&file_system, count_history_records());
+}
+
+#[test]
+fn backup_of_another_node_is_refused_and_not_marked() {
+    let file_system = store_history(SMALL_OPTIONS, None);
+    let result = prepare_store(Arc::new(file_system.clone()), &COMMITTEE, NodeId(1), [5; 32], true);
+    assert!(matches!(result, Err(StorageError::WrongNode { .. })));
+    start_store(&file_system, false).unwrap().assert_complete();
+}
+
+#[test]
+fn bit_flip_in_any_byte_of_a_replayed_record_is_not_a_torn_tail() {
+    let (index, start, record) = find_first_batch();
+    // The record is in the active segment, then in a sealed one.
+    for options in [StoreOptions::default(), SMALL_OPTIONS] {
+        for offset in start..start + get_record_bytes(record) {
+            let file_system = store_history(options, None);
+            file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
+            assert_loss_after(&file_system, index.0 - 1);
+        }
+    }
+}
+
+#[test]
+fn bit_flip_in_a_segment_header_is_repaired() {
+    let file_system = store_history(SMALL_OPTIONS, None);
+    let content = read_file(&file_system, FIRST_SEGMENT);
+    for offset in 0..SEGMENT_HEADER_BYTES {
+        file_system.flip_bit(FIRST_SEGMENT, 8 * offset + offset % 8).unwrap();
+        start_store(&file_system, false).unwrap().assert_complete();
+        assert_eq!(read_file(&file_system, FIRST_SEGMENT), content);
+    }
+}
+
+#[test]
+fn zeroed_active_segment_is_not_a_torn_tail() {
+    let file_system = store_history(StoreOptions::default(), None);
+    write_file(&file_system, FIRST_SEGMENT, &[0; 4096]);
+    assert_loss_after(&file_system, 0);
+}
+
+#[test]
+fn log_ends_before_any_missing_segment_that_replay_needs() {
+    for position in 0..list_files(&store_history(SMALL_OPTIONS, None), ".log").len() {
+        let (file_system, record_count) = remove_segment(position);
+        assert_loss_after(&file_system, record_count);
+    }
+}
+
+#[test]
+fn checkpoint_without_its_log_is_discarded() {
+    let file_system = store_history(SMALL_OPTIONS, Some(usize::MAX));
+    for name in [".log", ".index"].iter().flat_map(|suffix| list_files(&file_system, suffix)) {
+        file_system.remove_file(&name).unwrap();
+    }
+    assert_loss_after(&file_system, 0);
+}
+
+#[test]
+fn power_loss_at_each_file_operation_never_hides_a_loss() {
+    let scenarios: [fn() -> (MemoryFileSystem, u64); 3] = [
+        || (MemoryFileSystem::new(), 0),
+        || remove_segment(1),
+        || {
+            let (file_system, (index, start, _)) =
+                (store_history(SMALL_OPTIONS, None), find_first_batch());
+            file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
+            (file_system, index.0 - 1)
+        },
+    ];
+    for (create_disk, seed) in scenarios.iter().cycle().zip(0..12) {
+        let mut random = StdRng::seed_from_u64(seed);
+        for operation_count in 0.. {
+            let (file_system, record_count) = create_disk();
+            file_system.fail_after_operations(operation_count);
+            let is_finished = start_store(&file_system, false).is_ok();
+            file_system.clear_faults();
+            file_system.lose_power(|_| random.random());
+            let store = start_store(&file_system, false).unwrap();
+            assert!(count_marks_after(&store, record_count) > 0, "seed {seed}, {operation_count}");
+            if is_finished {
+                break;
+            }
+        }
+    }
+}
