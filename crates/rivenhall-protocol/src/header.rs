@@ -99,9 +99,9 @@ impl HeaderFields {
         check(self.dependencies[self.sender.index()] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
+        check(self.body_bytes as usize <= limits.max_batch_bytes, "the body is too large")?;
         let is_last = self.range.is_closed_by(self.body_bytes, limits);
-        check(self.range.is_last == is_last, "range.is_last contradicts the limits")?;
-        check(self.body_bytes as usize <= limits.max_batch_bytes, "the body is too large")
+        check(self.range.is_last == is_last, "range.is_last contradicts the limits")
     }
 
     /// The part of B3 that compares a header with the `parent` whose digest it names.
