@@ -67,8 +67,14 @@ impl Node {
             TransportConfig { committee: committee.clone(), node, peer_addresses, tls: peer_tls };
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
         let replica = Replica::new(state, signing_key, protocol.to_settings());
-        let (engine_task, log_thread, engine) =
-            Engine::new(replica, writer, store.clone(), disk_budget, peer_inputs);
+        let (engine_task, log_thread, engine) = Engine::new(
+            replica,
+            writer,
+            store.clone(),
+            disk_budget,
+            peer_inputs,
+            supervisor.clone(),
+        );
         supervisor.spawn_thread("log", || log_thread.run())?;
         supervisor.spawn_service("engine", engine_task.run());
         let context = GrpcContext { committee, node, engine: engine.clone(), store, tls: grpc_tls };

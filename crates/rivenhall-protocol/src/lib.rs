@@ -23,6 +23,7 @@ mod message;
 mod message_certificate;
 mod names;
 mod output;
+mod query;
 mod range;
 mod record;
 mod replica;
@@ -50,6 +51,7 @@ pub use output::{
     Comparison, FetchResponse, MemberStatus, Outgoing, Output, Receipt, Refusal, RefusalReason,
     SessionEvent, SessionId, Status,
 };
+pub use query::{Answer, Query};
 pub use range::{RangeId, RangePosition};
 pub use record::{Delivery, DuplicateRun, Quorum, Record};
 pub use replica::{Replica, Settings};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::crypto::Digest;
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::names::{ProducerName, Requirement};
+use crate::query::Query;
 use crate::wire::{Fetch, PeerMessage};
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,8 @@ pub enum Output {
     /// To every connected peer.
     Broadcast(Outgoing),
     Session(SessionId, SessionEvent),
+    /// The driver passes the answer to [`Replica::handle_answer`](crate::Replica::handle_answer).
+    Query(Query),
 }
 
 /// Payloads are named by their position in the log and loaded when the socket is ready, so a

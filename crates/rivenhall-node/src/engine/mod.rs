@@ -12,15 +12,20 @@ use std::collections::HashMap;
 use std::pin::pin;
 
 use bytesize::ByteSize;
-use rivenhall_protocol::{Output, Replica, SessionEvent, SessionId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rivenhall_protocol::{Answer, Output, Replica, SessionEvent, SessionId};
 use rivenhall_storage::{StoreReader, StoreWriter};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
 use self::log::{Log, LogThread};
+use crate::error::NodeError;
 use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
+use crate::supervisor::Supervisor;
 
 /// Inputs per channel and iteration: a batch and an ack from each of 128 peers share one `advance`,
 /// and neither peers nor clients can starve the other.
@@ -32,6 +37,9 @@ pub(crate) struct Engine {
     clock_origin: Instant,
     log: Log,
     store: StoreReader,
+    /// Run on the blocking pool. The replica bounds their number.
+    queries: FuturesUnordered<JoinHandle<Answer>>,
+    supervisor: Supervisor,
     disk_budget: ByteSize,
     is_disk_full: bool,
     readiness: watch::Sender<Readiness>,
@@ -50,6 +58,7 @@ impl Engine {
         store: StoreReader,
         disk_budget: ByteSize,
         peer_inputs: PeerInputs,
+        supervisor: Supervisor,
     ) -> (Self, LogThread, EngineHandle) {
         let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
         let (deliveries, delivery_receiver) = watch::channel(());
@@ -61,6 +70,8 @@ impl Engine {
             clock_origin: Instant::now(),
             log,
             store,
+            queries: FuturesUnordered::new(),
+            supervisor,
             disk_budget,
             is_disk_full: false,
             readiness,
@@ -82,6 +93,10 @@ impl Engine {
                 () = &mut timer => {}
                 () = self.log.wait_for_commit() => {}
                 () = self.client_inputs.signals.wait_for_signals() => {}
+                Some(result) = self.queries.next() => match result {
+                    Ok(answer) => self.replica.handle_answer(self.clock_origin.elapsed(), answer),
+                    Err(_) => self.supervisor.report_failure(NodeError::Panicked("store query")),
+                },
                 Some(request) = self.client_inputs.requests.recv() => requests.push(request),
                 Some(event) = self.peer_inputs.events.recv() => events.push(event),
                 Some(message) = self.peer_inputs.messages.recv(), if !is_backlogged => {
@@ -211,6 +226,11 @@ impl Engine {
                     for sender in self.peers.iter_mut().flatten() {
                         sender.enqueue(outgoing.clone());
                     }
+                }
+                Output::Query(query) => {
+                    let store = self.store.clone();
+                    self.queries
+                        .push(self.supervisor.spawn_blocking(move || store.answer_query(query)));
                 }
                 Output::Session(session, event) => {
                     // A session that loses an event must not see any later one.

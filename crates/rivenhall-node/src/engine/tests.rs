@@ -50,9 +50,9 @@ impl Fixture {
 
         let (peer_messages, messages) = mpsc::channel(1);
         let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
-        let (engine_task, log_thread, engine) =
-            Engine::new(replica, writer, store, ByteSize::gib(1), peer_inputs);
         let supervisor = Supervisor::default();
+        let (engine_task, log_thread, engine) =
+            Engine::new(replica, writer, store, ByteSize::gib(1), peer_inputs, supervisor.clone());
         supervisor.spawn_service("engine", engine_task.run());
         (Self { committee, disk, engine, peer_messages, supervisor }, log_thread)
     }

@@ -32,6 +32,7 @@ use self::tally::Tally;
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
 use crate::output::{MemberStatus, Outgoing, Output, RefusalReason, SessionId, Status};
+use crate::query::Answer;
 use crate::record::Record;
 use crate::state::DurableState;
 use crate::submission::Submission;
@@ -132,6 +133,11 @@ impl Replica {
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
     pub fn handle_fault(&mut self, peer: NodeId) {
         self.peers[peer].fault_count += 1;
+    }
+
+    /// Takes the answer to an [`Output::Query`].
+    pub fn handle_answer(&mut self, _now: Duration, answer: Answer) {
+        match answer {}
     }
 
     /// Reports that the records up to `index` are synced.

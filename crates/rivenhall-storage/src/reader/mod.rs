@@ -2,6 +2,7 @@
 
 mod certificates;
 mod outgoing;
+mod queries;
 mod receipts;
 mod subscription;
 
