@@ -153,8 +153,8 @@ impl Tip {
 pub struct Evidence(Box<[SignedHeader; 2]>);
 
 impl Evidence {
-    /// `None` unless the headers conflict. Their signatures have been verified.
-    pub(crate) fn new(first: &SignedHeader, second: &SignedHeader) -> Option<Self> {
+    /// `None` unless the headers conflict. Only [`Self::verify`] checks their signatures.
+    pub fn new(first: &SignedHeader, second: &SignedHeader) -> Option<Self> {
         is_conflict(first, second).then(|| Self(Box::new([first.clone(), second.clone()])))
     }
 
@@ -162,7 +162,11 @@ impl Evidence {
         self.0[0].sender
     }
 
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+    pub fn headers(&self) -> &[SignedHeader; 2] {
+        &self.0
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         ensure(is_conflict(&self.0[0], &self.0[1]), PeerFault::Evidence)?;
         self.0.iter().try_for_each(|header| {
             header.validate(committee)?;

@@ -1,1 +1,3 @@
 //! Runs the production protocol and storage against simulated faults and lying members.
+
+pub mod liar;

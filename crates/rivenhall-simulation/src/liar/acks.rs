@@ -1,0 +1,117 @@
+//! Lies in acks. Each peer gets its own variant of the replica's newest ack.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rivenhall_protocol::{
+    Ack, AckStatement, Height, Incarnation, NodeId, Progress, Signed, Tip, VerifiedAck, encode_ack,
+};
+
+use super::Behavior;
+use super::chain::ChainForger;
+use super::context::Context;
+
+/// What an ack states.
+#[derive(Clone, PartialEq)]
+struct Claims {
+    tips: Vec<Tip>,
+    progress: Progress,
+    incarnations: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Claims {
+    fn from_ack(ack: &Ack) -> Self {
+        Self {
+            tips: ack.tips.clone(),
+            progress: Progress::clone(&ack.progress),
+            incarnations: ack.statement.incarnations.iter().copied().collect(),
+        }
+    }
+
+    fn falsify(&mut self, context: &mut Context) {
+        if context.should_lie(Behavior::WithholdAcks) {
+            for chain in context.peer_ids().filter(|&chain| context.is_honest(chain)) {
+                self.tips[chain.index()] = Tip::default();
+            }
+        }
+        if context.should_lie(Behavior::ZeroProgress) {
+            self.progress.delivered.fill(Height(0));
+            self.progress.released.fill(Height(0));
+        }
+        if context.draw_lie(Behavior::FalseProgress, 0.5) {
+            let index = context.draw_node().index();
+            let height = context.draw_height_above(self.tips[index].height);
+            self.tips[index].height = height;
+            self.progress.delivered[index] = height;
+            self.progress.released[index] = height;
+        }
+        if context.draw_lie(Behavior::FalseIncarnations, 0.5) {
+            let incarnation = self.incarnations.entry(context.draw_node()).or_default();
+            let step = if context.rng.random_bool(0.25) { u32::MAX } else { 1 };
+            incarnation.0 = incarnation.0.saturating_add(step);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct AckForger {
+    replica_ack: Option<Arc<VerifiedAck>>,
+    /// The counter of the last forged ack. Peers ignore an ack whose counter does not rise.
+    forged_counter: u64,
+}
+
+impl AckForger {
+    /// Takes an ack that the replica has signed and sends to `peer`.
+    pub(super) fn handle_own_ack(
+        &mut self,
+        peer: NodeId,
+        ack: Arc<VerifiedAck>,
+        chain: &ChainForger,
+        context: &mut Context,
+    ) {
+        let mut tips = ack.tips.clone();
+        if let Some(header) = chain.get_forged_tip(peer, context) {
+            tips[context.node.index()] = header.tip();
+        }
+        self.replica_ack = Some(ack);
+        self.send_ack(peer, tips, context);
+    }
+
+    /// Votes for whatever an honest peer has acked. That needs no knowledge of the branches, so it
+    /// also supports the forks of other liars and of twins.
+    pub(super) fn handle_peer_ack(&mut self, ack: &Ack, context: &mut Context) {
+        if context.should_lie(Behavior::AckEverything) {
+            self.send_ack(ack.signer(), ack.tips.clone(), context);
+        }
+    }
+
+    fn send_ack(&mut self, peer: NodeId, tips: Vec<Tip>, context: &mut Context) {
+        let Some(original) = &self.replica_ack else { return };
+        if context.should_lie_to(peer, Behavior::SelectiveAcks) {
+            return;
+        }
+        let true_claims = Claims::from_ack(original);
+        let mut claims = Claims { tips, ..true_claims.clone() };
+        claims.falsify(context);
+        if claims == true_claims && original.statement.counter > self.forged_counter {
+            return context.send_frame(peer, encode_ack(original));
+        }
+        self.forged_counter = self.forged_counter.max(original.statement.counter) + 1;
+        let ack = sign_ack(context.node, self.forged_counter, claims, context);
+        context.send_frame(peer, encode_ack(&ack));
+    }
+}
+
+/// The claims of `ack` in the name of `signer`, with the liar's signature.
+pub(super) fn impersonate_ack(ack: &Ack, signer: NodeId, context: &Context) -> Ack {
+    sign_ack(signer, u64::MAX, Claims::from_ack(ack), context)
+}
+
+fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
+    let Context { committee, key, .. } = context;
+    let ack = Ack::sign(signer, counter, claims.tips, claims.progress, committee, key);
+    let incarnations = claims.incarnations.into_iter().collect();
+    let statement = AckStatement { incarnations, ..AckStatement::clone(&ack.statement) };
+    Ack { statement: Signed::new(statement, committee, key), ..ack }
+}

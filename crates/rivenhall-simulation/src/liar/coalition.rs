@@ -1,0 +1,108 @@
+//! Who lies, how, and against whom.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rivenhall_protocol::{Committee, NodeId};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_behaviors {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// One way to deviate from the protocol. Any subset can be combined.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Behavior {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Behavior {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+define_behaviors! {
+    /// Sends the victims a second branch of its chain.
+    Equivocate,
+    /// Depends on heights that do not exist yet, or never will.
+    InventDependencies,
+    /// Sends messages that require other firms' messages, without depending on their batches.
+    OmitDependencies,
+    /// Leaves a gap in its heights or its sequences.
+    SkipHeights,
+    /// Sends other content under producer numbers that are in the batch's causal past.
+    ReuseNumbers,
+    /// Sends other content under the numbers that another node of its firm is sending. Both
+    /// contents are certified.
+    ConflictingContent,
+    /// Acks to each peer whatever that peer has acked, and so both branches of a fork.
+    AckEverything,
+    /// Acks no batch of an honest sender.
+    WithholdAcks,
+    /// Claims heights that it does not have, up to the maximum, and lowers them again.
+    FalseProgress,
+    /// Reports that it has delivered and released nothing.
+    ZeroProgress,
+    /// Names incarnations that were never announced, its own and other nodes'.
+    FalseIncarnations,
+    /// Sends the victims no batch.
+    SelectiveBatches,
+    /// Sends the victims no ack.
+    SelectiveAcks,
+    /// Sends the victims no certificate.
+    SelectiveCertificates,
+    /// Sends the victims everything late, but steadily.
+    DelayFrames,
+    /// Never answers a fetch request.
+    IgnoreFetches,
+    /// Answers fetch requests with altered bodies, invalid certificates and unrelated data.
+    WrongRepairData,
+    /// Resends old messages of any node.
+    Replay,
+    /// Sends batches at future heights with invented dependencies, and requests whole chains.
+    Flood,
+    /// Signs batches, acks and evidence in other nodes' names.
+    BadSignatures,
+    /// Stays connected and sends nothing.
+    Silent,
+}
+
+impl fmt::Display for Behavior {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for Behavior {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+/// What colluding liars agree on in advance. They exchange nothing else.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coalition {
+    pub members: BTreeSet<NodeId>,
+    /// Each behavior with the time at which it starts.
+    pub behaviors: BTreeMap<Behavior, Duration>,
+    pub seed: u64,
+}
+
+impl Coalition {
+    /// As many honest nodes as a quorum can do without, so that the coalition can have a batch
+    /// certified that none of them has seen.
+    pub fn select_victims(&self, committee: &Committee) -> BTreeSet<NodeId> {
+        let mut honest: Vec<_> =
+            committee.node_ids().filter(|node| !self.members.contains(node)).collect();
+        honest.shuffle(&mut SmallRng::seed_from_u64(self.seed));
+        honest.into_iter().take(committee.size() - committee.quorum()).collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! Lying members, for the simulator and for the testbed's real processes.
+//!
+//! A [`Liar`] holds a member's key and sits between an honest replica and the network. Like the
+//! replica, it has no I/O and no clock, and its seed determines all that it does.
+
+mod acks;
+mod chain;
+mod coalition;
+mod context;
+mod noise;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_protocol::{Committee, Encoded, FetchKind, NodeId, PeerMessage, SigningKey};
+
+use self::acks::AckForger;
+use self::chain::{ChainForger, copy_batch};
+pub use self::coalition::{Behavior, Coalition};
+use self::context::Context;
+use self::noise::Noise;
+
+pub struct Liar {
+    context: Context,
+    chain: ChainForger,
+    acks: AckForger,
+    noise: Noise,
+}
+
+impl Liar {
+    pub fn new(
+        committee: Arc<Committee>,
+        node: NodeId,
+        key: SigningKey,
+        coalition: Coalition,
+    ) -> Self {
+        Self {
+            context: Context::new(committee, node, key, coalition),
+            chain: ChainForger::default(),
+            acks: AckForger::default(),
+            noise: Noise::default(),
+        }
+    }
+
+    /// Sees a message from `peer`, and returns it if the replica is to see it too.
+    pub fn filter_incoming(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        let Self { context, chain, acks, noise } = self;
+        context.advance(now);
+        noise.record_message(&message, context);
+        // Liars react to honest nodes only, or two of them would answer each other forever.
+        match &message {
+            PeerMessage::Batch(batch) if context.is_honest(batch.header().sender) => {
+                chain.handle_peer_batch(batch, context);
+                noise::impersonate_sender(batch, context);
+            }
+            PeerMessage::Ack(ack) if ack.signer() == peer && context.is_honest(peer) => {
+                acks.handle_peer_ack(ack, context);
+                noise.handle_peer_ack(ack, chain.height(), context);
+            }
+            PeerMessage::Fetch(_) if context.should_lie(Behavior::IgnoreFetches) => return None,
+            PeerMessage::Fetch(request)
+                if (request.kind, request.chain) == (FetchKind::Batches, context.node) =>
+            {
+                chain.handle_fetch(peer, *request, context);
+            }
+            // The replica would halt (S2), or stop acking the coalition's chains (B7).
+            PeerMessage::Ack(ack) if ack.signer() == context.node => return None,
+            PeerMessage::Certificate(certificate)
+                if certificate.chain() == context.node && chain.has_diverged() =>
+            {
+                return None;
+            }
+            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {
+                return None;
+            }
+            _ => {}
+        }
+        Some(message)
+    }
+
+    /// Takes a message that the replica sends to `peer`.
+    pub fn handle_outgoing(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
+        let Self { context, chain, acks, noise } = self;
+        context.advance(now);
+        noise.record_message(&message, context);
+        match message {
+            PeerMessage::Batch(batch) if batch.header().sender == context.node => {
+                chain.handle_own_batch(peer, &batch, context);
+            }
+            PeerMessage::Ack(ack) if ack.signer() == context.node => {
+                acks.handle_own_ack(peer, ack, chain, context);
+            }
+            PeerMessage::Batch(_) | PeerMessage::Certificate(_)
+                if context.draw_lie(Behavior::WrongRepairData, 0.5) =>
+            {
+                noise.send_wrong_data(peer, &message, context);
+            }
+            PeerMessage::Batch(batch) => context.send_batch(peer, &copy_batch(&batch)),
+            PeerMessage::Certificate(_)
+                if context.should_lie_to(peer, Behavior::SelectiveCertificates) => {}
+            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {}
+            message => context.send_frame(peer, message.encode()),
+        }
+    }
+
+    /// Releases the frames that are due. Call it at [`Self::poll_timeout`].
+    pub fn advance(&mut self, now: Duration) {
+        self.context.advance(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.context.poll_timeout()
+    }
+
+    /// The next frame to send, which need not be valid. Drain these after every other call.
+    pub fn poll_frame(&mut self) -> Option<(NodeId, Encoded)> {
+        self.context.poll_frame()
+    }
+
+    /// How often each behavior has had an occasion to lie.
+    pub fn lie_counts(&self) -> &BTreeMap<Behavior, u64> {
+        &self.context.lie_counts
+    }
+}
