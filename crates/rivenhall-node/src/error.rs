@@ -33,6 +33,8 @@ pub enum NodeError {
     ClusterExists(PathBuf),
     #[error("cannot generate a TLS certificate: {0}")]
     CertificateGeneration(rcgen::Error),
+    #[error("cannot handle SIGINT and SIGTERM: {0}")]
+    Signal(io::Error),
     #[error("cannot start the {name} thread: {error}")]
     Thread { name: &'static str, error: io::Error },
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]

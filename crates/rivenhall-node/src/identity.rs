@@ -74,7 +74,8 @@ impl Identity {
     }
 }
 
-fn load_signing_key(path: &Path) -> Result<SigningKey> {
+/// Reads the file that `signing_key` names in `node.toml`.
+pub fn load_signing_key(path: &Path) -> Result<SigningKey> {
     // The error omits the content, which may be most of a secret.
     let seed = FromHex::from_hex(read_text(path)?.trim()).map_err(|_| {
         NodeError::from_credential("signing_key", path, "expected 64 hexadecimal digits")

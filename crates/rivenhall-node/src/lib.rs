@@ -11,6 +11,7 @@
 mod config;
 mod engine;
 mod error;
+mod foreground;
 mod grpc;
 mod http;
 mod identity;
@@ -26,4 +27,7 @@ pub mod testing;
 
 pub use config::{ListenAddresses, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
 pub use error::NodeError;
+pub use foreground::{register_stop_signals, run_until_stopped};
+pub use identity::load_signing_key;
 pub use node::{Node, init_node};
+pub use peer::PeerInterceptor;

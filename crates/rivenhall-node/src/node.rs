@@ -14,7 +14,7 @@ use crate::grpc::{self, GrpcContext};
 use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::bind_listener;
-use crate::peer::{TransportConfig, start_transport};
+use crate::peer::{PeerInterceptor, TransportConfig, start_transport};
 use crate::supervisor::Supervisor;
 
 /// Formats the node's data directory. Fails if that directory is already initialized.
@@ -41,6 +41,14 @@ pub struct Node {
 impl Node {
     /// Returns once the log is recovered and all three ports listen.
     pub async fn start(config: NodeConfig) -> Result<Self> {
+        Self::start_with_interceptor(config, None).await
+    }
+
+    /// Like [`Self::start`], with all peer messages passing through `interceptor`.
+    pub async fn start_with_interceptor(
+        config: NodeConfig,
+        interceptor: Option<Arc<dyn PeerInterceptor>>,
+    ) -> Result<Self> {
         let NodeConfig { node_id: node, listen, protocol, .. } = config;
         let disk_budget = config.storage.disk_budget;
         // The store is opened before the ports, so that a second process with the same
@@ -63,8 +71,13 @@ impl Node {
         let supervisor = Supervisor::default();
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
 
-        let transport =
-            TransportConfig { committee: committee.clone(), node, peer_addresses, tls: peer_tls };
+        let transport = TransportConfig {
+            committee: committee.clone(),
+            node,
+            peer_addresses,
+            tls: peer_tls,
+            interceptor,
+        };
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
         let replica = Replica::new(state, signing_key, protocol.to_settings());
         let (engine_task, log_thread, engine) = Engine::new(

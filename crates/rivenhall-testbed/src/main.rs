@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
-use rivenhall_testbed::{RunOptions, Scenario, run_scenario};
+use rivenhall_testbed::{CompareCommand, LiarCommand, RunOptions, Scenario, run_scenario};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Parser)]
@@ -17,6 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 enum Command {
     /// Run a scenario with real node processes on this machine, and check every promise
     Run(RunArguments),
+    Compare(CompareCommand),
+    #[command(subcommand)]
+    Node(LiarCommand),
 }
 
 #[derive(Args)]
@@ -36,8 +39,12 @@ struct RunArguments {
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    let Command::Run(arguments) = Command::parse();
-    match run_command(arguments).await {
+    let result = match Command::parse() {
+        Command::Run(arguments) => run_command(arguments).await,
+        Command::Compare(command) => command.run(),
+        Command::Node(command) => command.run().await,
+    };
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -6,7 +6,6 @@ mod exit_status;
 mod input;
 mod local_cluster;
 mod output;
-mod signals;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

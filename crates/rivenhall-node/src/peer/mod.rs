@@ -8,6 +8,7 @@ mod error;
 mod frame;
 mod handshake;
 mod heartbeat;
+mod interceptor;
 mod link;
 mod reader;
 mod send_queue;
@@ -23,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::Duration;
 
+pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::tls::PeerTls;
 use crate::log_limiter::LogLimiter;
@@ -60,6 +62,7 @@ pub(crate) struct TransportConfig {
     /// `HOST:PORT`, indexed by node.
     pub(crate) peer_addresses: Vec<String>,
     pub(crate) tls: PeerTls,
+    pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
 }
 
 /// What all tasks of the transport share.

@@ -41,8 +41,14 @@ pub(super) async fn read_frames(
                 let _byte_permit = wait_for_engine(&connection, acquisition).await?;
                 let frame = read_body(&mut stream, size_bytes as usize, record_input).await?;
                 let message = PeerMessage::decode(frame, committee)?;
-                let received = ReceivedMessage { peer, message, _byte_permit };
-                wait_for_engine(&connection, transport.messages.send(received)).await?;
+                let message = match &transport.config.interceptor {
+                    Some(interceptor) => interceptor.filter_incoming(peer, message),
+                    None => Some(message),
+                };
+                if let Some(message) = message {
+                    let received = ReceivedMessage { peer, message, _byte_permit };
+                    wait_for_engine(&connection, transport.messages.send(received)).await?;
+                }
             }
         }
         // Buffered frames involve no socket operation, so a flood of small ones would never yield.

@@ -33,8 +33,13 @@ pub(super) async fn write_frames(
     let mut stream = BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream);
     // A response loads in the background, so that live frames do not wait for the disk.
     let mut response_load = pin!(Fuse::terminated());
+    let interceptor = connection.transport.config.interceptor.as_ref();
+    let mut intercepted_frames = interceptor.map(|it| it.open_connection(connection.peer));
     loop {
         tokio::select! {
+            Some(frame) = async { intercepted_frames.as_mut()?.recv().await } => {
+                write_message(&mut stream, &frame).await?;
+            }
             () = connection.live.wait_for_frames() => {
                 write_live_frames(&connection, &mut stream).await?;
             }
@@ -46,7 +51,7 @@ pub(super) async fn write_frames(
                 // Live traffic waits for at most one frame of a response, and cannot starve it.
                 for message in messages? {
                     write_live_frames(&connection, &mut stream).await?;
-                    write_message(&mut stream, &message).await?;
+                    send_message(&connection, &mut stream, &message).await?;
                 }
             }
         }
@@ -67,16 +72,28 @@ async fn write_live_frames(
     }
     for outgoing in frames.messages {
         if let Outgoing::Message(message) = &outgoing {
-            write_message(stream, &message.encode()).await?;
+            send_message(connection, stream, &message.encode()).await?;
         } else if let Outgoing::Batch(index) = outgoing
             && let Some(batch) = connection.transport.store.get_cached_batch(index)
         {
-            write_message(stream, &PeerMessage::Batch(batch).encode()).await?;
+            send_message(connection, stream, &PeerMessage::Batch(batch).encode()).await?;
         } else {
             for message in load_messages(&connection.transport, outgoing).await? {
-                write_message(stream, &message).await?;
+                send_message(connection, stream, &message).await?;
             }
         }
+    }
+    Ok(())
+}
+
+async fn send_message(
+    connection: &Connection,
+    stream: &mut BufferedStream,
+    message: &Encoded,
+) -> Result<(), ConnectionError> {
+    match &connection.transport.config.interceptor {
+        Some(interceptor) => interceptor.handle_outgoing(connection.peer, message),
+        None => write_message(stream, message).await?,
     }
     Ok(())
 }

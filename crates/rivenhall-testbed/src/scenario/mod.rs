@@ -95,7 +95,9 @@ fn get_default_drain_timeout() -> Duration {
 }
 
 /// Unlike `humantime_serde`, accepts units in any letter case.
-fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+pub(crate) fn deserialize_duration<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Duration, D::Error> {
     let text = String::deserialize(deserializer)?;
     humantime::parse_duration(&text.to_lowercase()).map_err(|_| {
         D::Error::custom(format!("{text:?} is not a duration; write it like \"10s\" or \"250ms\""))

@@ -9,12 +9,12 @@ use clap::Args;
 use futures::TryStreamExt;
 use rivenhall_api::CommitteeFile;
 use rivenhall_node::provision::{ClusterLayout, ClusterPlan, generate_cluster};
+use rivenhall_node::register_stop_signals;
 use rivenhall_node::{ListenAddresses, NodeConfig};
 use rivenhall_protocol::{Committee, NodeId};
 
 use crate::local_cluster::{LocalCluster, get_log_path};
 use crate::output::{format_table, print_diagnostic, print_line};
-use crate::signals::register_stop_signals;
 
 /// Leaves room for the largest committee below the ephemeral ports.
 const DEFAULT_BASE_PORT: u16 = 7100;

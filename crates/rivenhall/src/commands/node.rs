@@ -1,16 +1,12 @@
 //! `rivenhall node`: initializes and runs one node.
 
-use std::io;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 
 use anyhow::Result;
 use clap::Subcommand;
-use rivenhall_node::{Node, NodeConfig, init_node};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rivenhall_node::{Node, NodeConfig, init_node, run_until_stopped};
 
 use crate::output::print_line;
-use crate::signals::register_stop_signals;
 
 /// Initialize or run one node
 #[derive(Subcommand)]
@@ -43,7 +39,9 @@ pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
         Command::Run { config, restored, stop_on_stdin_close } => {
-            run_node(&config, restored, stop_on_stdin_close).await
+            let mut config = NodeConfig::load(config)?;
+            config.storage.is_restored = restored;
+            Ok(run_until_stopped(Node::start(config), stop_on_stdin_close).await?)
         }
     }
 }
@@ -53,40 +51,4 @@ fn init_data_directory(config_path: &Path) -> Result<()> {
     init_node(&config)?;
     let directory = config.storage.data_directory.display();
     print_line(format_args!("initialized {directory} for node {}", config.node_id))
-}
-
-async fn run_node(config_path: &Path, is_restored: bool, stop_on_stdin_close: bool) -> Result<()> {
-    let mut config = NodeConfig::load(config_path)?;
-    config.storage.is_restored = is_restored;
-    raise_open_file_limit();
-    let stop_signal = register_stop_signals()?;
-    let mut stop_request = pin!(async {
-        tokio::select! {
-            () = stop_signal => "received SIGINT or SIGTERM",
-            () = wait_for_stdin_close(), if stop_on_stdin_close => "standard input is closed",
-        }
-    });
-    let node = tokio::select! {
-        node = Node::start(config) => node?,
-        // Recovery tolerates a crash at any point, so it can be abandoned.
-        _ = &mut stop_request => return Ok(()),
-    };
-    tokio::select! {
-        () = node.wait() => {}
-        reason = stop_request => tracing::info!(reason, "stopping"),
-    }
-    Ok(node.shutdown().await?)
-}
-
-/// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.
-fn raise_open_file_limit() {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, current, "cannot raise the open-file limit; set it with ulimit -n");
-    }
-}
-
-async fn wait_for_stdin_close() {
-    // A read error also means that the parent is gone.
-    let _ = tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await;
 }

@@ -19,6 +19,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use rivenhall_api::CommitteeFile;
 use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
+use rivenhall_node::register_stop_signals;
 use rivenhall_protocol::NodeId;
 use tokio::time::sleep;
 
@@ -27,7 +28,6 @@ use self::progress::Progress;
 use self::workload::Workload;
 use crate::local_cluster::LocalCluster;
 use crate::output::print_line;
-use crate::signals::register_stop_signals;
 
 /// The smallest committee in which a firm with two nodes does not exceed f.
 const NODE_COUNT: usize = 7;

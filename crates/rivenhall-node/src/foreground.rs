@@ -1,0 +1,63 @@
+//! A node as the main job of a process: resource limits, and the events that stop it.
+
+use std::io;
+use std::pin::pin;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::error::{NodeError, Result};
+use crate::node::Node;
+
+/// Runs the node that `start` yields until it fails or the process is asked to stop.
+pub async fn run_until_stopped(
+    start: impl Future<Output = Result<Node>>,
+    stop_on_stdin_close: bool,
+) -> Result<()> {
+    raise_open_file_limit();
+    let stop_signal = register_stop_signals()?;
+    let mut stop_request = pin!(async {
+        tokio::select! {
+            () = stop_signal => "received SIGINT or SIGTERM",
+            () = wait_for_stdin_close(), if stop_on_stdin_close => "standard input is closed",
+        }
+    });
+    let node = tokio::select! {
+        node = start => node?,
+        // Recovery tolerates a crash at any point, so it can be abandoned.
+        _ = &mut stop_request => return Ok(()),
+    };
+    tokio::select! {
+        () = node.wait() => {}
+        reason = stop_request => tracing::info!(reason, "stopping"),
+    }
+    node.shutdown().await
+}
+
+/// Installs the handlers at once, and returns a future that completes at SIGINT or SIGTERM.
+pub fn register_stop_signals() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::Signal)?;
+    let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::Signal)?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.
+fn raise_open_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, current, "cannot raise the open-file limit; set it with ulimit -n");
+    }
+}
+
+async fn wait_for_stdin_close() {
+    let (sender, closed) = tokio::sync::oneshot::channel();
+    // Not on the blocking pool, whose shutdown would wait for this read. A read error also means
+    // that the parent is gone.
+    std::thread::spawn(move || sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    let _ = closed.await;
+}
