@@ -27,6 +27,8 @@ pub(crate) trait BoundedMessage: Message + Default + 'static {
 
 impl BoundedMessage for proto::GetCertificateRequest {}
 impl BoundedMessage for proto::GetCertificateResponse {}
+impl BoundedMessage for proto::GetEvidenceRequest {}
+impl BoundedMessage for proto::GetEvidenceResponse {}
 impl BoundedMessage for proto::GetStatusRequest {}
 impl BoundedMessage for proto::GetStatusResponse {}
 impl BoundedMessage for proto::PublishResponse {}

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rivenhall_api::{Connector, GrpcClient, proto};
 use rivenhall_protocol::{
-    CertificateVerifier, Committee, Cursor, MessageCertificate, MessageId, NodeId,
+    CertificateVerifier, Committee, Cursor, EquivocationProof, MessageCertificate, MessageId,
+    NodeId,
 };
 use tokio::time::Instant;
 use tonic::{Response, Status};
@@ -93,6 +94,17 @@ impl Client {
         .map_err(|cause| Error::new_invalid_response(node, cause))
     }
 
+    /// Returns the proof that `node` equivocated, verified against the committee, from the first
+    /// node that has one. Each node is tried once.
+    pub async fn get_evidence(&self, node: NodeId) -> Result<EquivocationProof, Error> {
+        let request_evidence = move |mut connection: GrpcClient| async move {
+            connection.get_evidence(proto::GetEvidenceRequest { node: node.0.into() }).await
+        };
+        let (source, response) = self.call_any_node(Duration::MAX, request_evidence).await?;
+        verify_evidence(&response.evidence_json, node, self.committee())
+            .map_err(|cause| Error::new_invalid_response(source, cause))
+    }
+
     async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         timeout: Duration,
@@ -109,6 +121,19 @@ impl Client {
 
 async fn request_status(mut connection: GrpcClient) -> Result<Response<NodeStatus>, Status> {
     connection.get_status(proto::GetStatusRequest {}).await
+}
+
+fn verify_evidence(
+    json: &str,
+    node: NodeId,
+    committee: &Committee,
+) -> Result<EquivocationProof, Box<dyn std::error::Error>> {
+    let proof: EquivocationProof = serde_json::from_str(json)?;
+    proof.verify(committee)?;
+    if proof.node != node {
+        return Err(format!("the evidence is against node {}; expected {node}", proof.node).into());
+    }
+    Ok(proof)
 }
 
 /// Decodes a certificate, and checks that a quorum of `committee` signed it for message `id`.

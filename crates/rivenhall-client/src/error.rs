@@ -19,7 +19,7 @@ pub enum Error {
     /// A TLS certificate, the committee or the request is wrong. A retry cannot succeed.
     #[error("{0}")]
     Rejected(String),
-    /// No reachable node has delivered the requested message.
+    /// No reachable node has the requested message or evidence.
     #[error("{0}")]
     NotFound(String),
     /// No node is reachable, or a connection failed. A retry can succeed.

@@ -36,8 +36,8 @@ pub use publication::Publication;
 pub use rivenhall_api::Profile;
 pub use rivenhall_api::proto::{GetStatusResponse as NodeStatus, RefusalReason};
 pub use rivenhall_protocol::{
-    Committee, Cursor, Digest, InvalidInput, MessageCertificate, MessageId, NodeId, ProducerName,
-    Receipt, Requirement, Sequence, SubjectPattern,
+    Committee, Cursor, Digest, EquivocationProof, InvalidInput, MessageCertificate, MessageId,
+    NodeId, ProducerName, Receipt, Requirement, Sequence, SubjectPattern,
 };
 pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 

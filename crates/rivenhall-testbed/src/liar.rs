@@ -69,7 +69,7 @@ struct StartTime(#[serde(deserialize_with = "deserialize_duration")] Duration);
 pub async fn start_liar(config_path: &Path) -> Result<Node, NodeError> {
     let config = NodeConfig::load(config_path)?;
     let LiarConfig { seed, liars: mut members, behaviors } =
-        load_toml(&config_path.with_file_name("liar.toml"))?;
+        load_toml(config_path.with_file_name("liar.toml"))?;
     let (_, committee) = CommitteeFile::load_with_committee(&config.committee)?;
     if let Some(node) = members.last().filter(|&&node| !committee.contains(node)) {
         let rule = format!("the committee has only nodes 0 to {}", committee.size() - 1);

@@ -229,6 +229,13 @@ impl BroadcastService for Service {
         Ok(Response::new(proto::GetStatusResponse { node: self.node.into(), ..Default::default() }))
     }
 
+    async fn get_evidence(
+        &self,
+        _request: Request<proto::GetEvidenceRequest>,
+    ) -> Result<Response<proto::GetEvidenceResponse>, Status> {
+        Err(Status::not_found("no evidence"))
+    }
+
     async fn get_certificate(
         &self,
         _: Request<proto::GetCertificateRequest>,

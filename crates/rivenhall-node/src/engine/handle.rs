@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{RefusalReason, SessionEvent, SessionId, Status, Submission};
+use rivenhall_protocol::{
+    Evidence, NodeId, RefusalReason, SessionEvent, SessionId, Status, Submission,
+};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 /// A submission holds at most one Publish request, so this also bounds the queued payload.
@@ -53,6 +55,7 @@ pub(super) enum Request {
         submission: Submission,
     },
     GetStatus(oneshot::Sender<Status>),
+    GetEvidence(NodeId, oneshot::Sender<Option<Evidence>>),
 }
 
 pub(super) enum SessionSignal {
@@ -124,6 +127,15 @@ impl EngineHandle {
         let (reply, status) = oneshot::channel();
         self.requests.send(Request::GetStatus(reply)).await.map_err(|_| EngineStopped)?;
         status.await.map_err(|_| EngineStopped)
+    }
+
+    pub(crate) async fn get_evidence(
+        &self,
+        node: NodeId,
+    ) -> Result<Option<Evidence>, EngineStopped> {
+        let (reply, evidence) = oneshot::channel();
+        self.requests.send(Request::GetEvidence(node, reply)).await.map_err(|_| EngineStopped)?;
+        evidence.await.map_err(|_| EngineStopped)
     }
 
     /// Changes after each commit that makes further deliveries readable from the store.

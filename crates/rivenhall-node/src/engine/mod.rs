@@ -201,6 +201,9 @@ impl Engine {
                     self.replica.handle_submission(session, submission);
                 }
             }
+            Request::GetEvidence(node, reply) => {
+                let _ = reply.send(self.replica.durable_state().get_evidence(node).cloned());
+            }
             Request::GetStatus(reply) => {
                 // The caller may have been cancelled.
                 let _ = reply.send(self.replica.get_status());

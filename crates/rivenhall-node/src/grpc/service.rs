@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{COMMITTEE_DIGEST_KEY, encode_cursor, get_max_request_bytes, proto};
-use rivenhall_protocol::{Committee, Cursor, InvalidInput, MemberStatus, MessageId, NodeId};
+use rivenhall_protocol::{
+    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId,
+};
 use rivenhall_storage::{StorageError, StoreReader};
 use tonic::{Request, Response, Status, Streaming};
 use tracing::error;
@@ -108,6 +110,24 @@ impl BroadcastService for NodeService {
             max_request_bytes: get_max_request_bytes(&self.committee) as u64,
             members: status.members.iter().map(|member| self.encode_member(member)).collect(),
         }))
+    }
+
+    async fn get_evidence(
+        &self,
+        request: Request<proto::GetEvidenceRequest>,
+    ) -> Result<Response<proto::GetEvidenceResponse>, Status> {
+        let id = request.get_ref().node;
+        let node = self.committee.node_ids().nth(id as usize).ok_or_else(|| {
+            let rule = format!("the committee has only nodes 0 to {}", self.committee.size() - 1);
+            reject_input(InvalidInput::new("node", id, rule))
+        })?;
+        let evidence = self.engine.get_evidence(node).await?.ok_or_else(|| {
+            Status::not_found(format!("node {} has no evidence against node {node}", self.node))
+        })?;
+        let evidence_json =
+            serde_json::to_string(&EquivocationProof::new(evidence, &self.committee))
+                .map_err(|error| Status::internal(error.to_string()))?;
+        Ok(Response::new(proto::GetEvidenceResponse { evidence_json }))
     }
 
     async fn get_certificate(

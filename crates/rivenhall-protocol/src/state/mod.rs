@@ -13,6 +13,7 @@ use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
+use crate::header::Evidence;
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::names::ProducerName;
 use crate::record::Record;
@@ -87,6 +88,11 @@ impl DurableState {
     /// The index of the last applied record.
     pub fn last_index(&self) -> LogIndex {
         self.last_index
+    }
+
+    /// B7: the proof against `sender`, if it is a member that has equivocated.
+    pub fn get_evidence(&self, sender: NodeId) -> Option<&Evidence> {
+        self.chains.get(sender.index())?.evidence.as_ref()
     }
 
     /// Applies the record that follows [`Self::last_index`].

@@ -4,6 +4,7 @@ mod certificate;
 mod committee;
 mod demo;
 mod dev;
+mod evidence;
 mod node;
 mod publish;
 mod status;
@@ -31,6 +32,8 @@ pub(crate) enum Command {
     #[command(subcommand)]
     Certificate(certificate::Command),
     #[command(subcommand)]
+    Evidence(evidence::Command),
+    #[command(subcommand)]
     Committee(committee::Command),
 }
 
@@ -44,6 +47,7 @@ impl Command {
             Self::Subscribe(arguments) => subscribe::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Certificate(command) => certificate::run(command).await,
+            Self::Evidence(command) => evidence::run(command).await,
             Self::Committee(command) => committee::run(command),
         }
     }

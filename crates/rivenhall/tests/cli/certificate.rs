@@ -31,7 +31,7 @@ async fn verify_document(workspace: &Workspace, document: &str, flags: &str) -> 
 }
 
 /// Returns the JSON pointer of every string, number and non-empty array, with a different value.
-fn list_modifications(value: &Value, pointer: &str) -> Vec<(String, Value)> {
+pub(crate) fn list_modifications(value: &Value, pointer: &str) -> Vec<(String, Value)> {
     let list_child =
         |(key, child): (String, _)| list_modifications(child, &format!("{pointer}/{key}"));
     match value {

@@ -5,6 +5,7 @@ mod cluster;
 mod committee;
 mod demo;
 mod dev;
+mod evidence;
 mod node;
 mod process;
 mod publish;

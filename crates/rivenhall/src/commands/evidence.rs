@@ -1,0 +1,64 @@
+//! `rivenhall evidence`: fetches the proof that a node equivocated, and verifies one offline.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_protocol::{Committee, EquivocationProof, NodeId};
+
+use crate::arguments::ProfileArgument;
+use crate::output::{format_table, print_line};
+
+/// Export or verify the proof that a node signed two batches at one height
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Print the evidence against a node as JSON
+    ///
+    /// The evidence holds two signed batch headers, and discloses no message.
+    Export {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// A node that `rivenhall status` shows as equivocating
+        node: u16,
+    },
+    /// Verify evidence offline; the exit status is 0 only if it is valid
+    Verify {
+        /// The committee file, from a source that you trust
+        #[arg(long, value_name = "FILE")]
+        committee: PathBuf,
+        /// The output of `rivenhall evidence export`
+        evidence_file: PathBuf,
+    },
+}
+
+pub(super) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Export { profile, node } => {
+            let proof = profile.connect_client().await?.get_evidence(NodeId(node)).await?;
+            print_line(serde_json::to_string_pretty(&proof)?)
+        }
+        Command::Verify { committee, evidence_file } => {
+            let (_, committee) = CommitteeFile::load_with_committee(committee)?;
+            verify_evidence(&committee, &evidence_file)
+        }
+    }
+}
+
+fn verify_evidence(committee: &Committee, path: &Path) -> Result<()> {
+    let proof: EquivocationProof = serde_json::from_str(&read_text(path)?).with_context(|| {
+        format!("{} is not evidence from `rivenhall evidence export`", path.display())
+    })?;
+    proof.verify(committee).with_context(|| format!("{} is invalid", path.display()))?;
+    let [first, second] = proof.evidence.headers();
+    let fields = format_table([
+        format!("Firm:\t{}", proof.firm),
+        format!("Public key:\t{}", committee.public_key(proof.node)),
+        format!("Incarnation:\t{}", first.incarnation),
+        format!("First batch:\t{}", first.digest()),
+        format!("Second batch:\t{}", second.digest()),
+        format!("Committee:\t{}", proof.committee_digest),
+    ]);
+    let (node, height) = (proof.node, first.height);
+    print_line(format_args!("valid: node {node} signed two batches at height {height}\n{fields}"))
+}
