@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     tonic_prost_build::configure()
         .bytes(".")
         .codec_path("crate::codec::BoundedCodec")
+        .generate_default_stubs(true)
         .build_transport(false)
         .compile_fds(descriptors)?;
     Ok(())

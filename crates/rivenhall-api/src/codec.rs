@@ -25,18 +25,27 @@ pub(crate) trait BoundedMessage: Message + Default + 'static {
     }
 }
 
+impl BoundedMessage for proto::CommitCursorResponse {}
 impl BoundedMessage for proto::GetCertificateRequest {}
 impl BoundedMessage for proto::GetCertificateResponse {}
 impl BoundedMessage for proto::GetEvidenceRequest {}
 impl BoundedMessage for proto::GetEvidenceResponse {}
 impl BoundedMessage for proto::GetStatusRequest {}
 impl BoundedMessage for proto::GetStatusResponse {}
+impl BoundedMessage for proto::ListConsumersRequest {}
+impl BoundedMessage for proto::ListConsumersResponse {}
 impl BoundedMessage for proto::PublishResponse {}
 impl BoundedMessage for proto::SubscribeResponse {}
 
 impl BoundedMessage for proto::SubscribeRequest {
     fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
         check_limit(encoding.len(), MAX_SUBSCRIBE_REQUEST_BYTES, "bytes")
+    }
+}
+
+impl BoundedMessage for proto::CommitCursorRequest {
+    fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
+        proto::SubscribeRequest::check_encoding(encoding)
     }
 }
 

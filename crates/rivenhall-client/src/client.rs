@@ -105,6 +105,13 @@ impl Client {
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
+    /// One selector per node of the profile, each with that node selected.
+    pub(crate) fn select_each_node(&self) -> Vec<NodeSelector> {
+        let select_node = |node| NodeSelector::new(self.connector.clone(), Some(node));
+        let selectors: Result<_, _> = self.node_ids().into_iter().map(select_node).collect();
+        selectors.expect("the profile has an endpoint for each of its nodes")
+    }
+
     async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         timeout: Duration,

@@ -19,6 +19,7 @@
 //! ```
 
 mod client;
+mod consumer;
 mod error;
 mod observed;
 mod outcome;
@@ -29,15 +30,16 @@ mod subscriber;
 
 pub use bytes::Bytes;
 pub use client::Client;
+pub use consumer::Consumer;
 pub use error::Error;
 pub use outcome::{Certified, Failure, FailureReason, Outcome, PendingOutcome, PublishError};
 pub use producer::{Producer, ProducerCounters, ProducerOptions};
 pub use publication::Publication;
 pub use rivenhall_api::Profile;
-pub use rivenhall_api::proto::{GetStatusResponse as NodeStatus, RefusalReason};
+pub use rivenhall_api::proto::{ConsumerStatus, GetStatusResponse as NodeStatus, RefusalReason};
 pub use rivenhall_protocol::{
-    Committee, Cursor, Digest, EquivocationProof, InvalidInput, MessageCertificate, MessageId,
-    NodeId, ProducerName, Receipt, Requirement, Sequence, SubjectPattern,
+    Committee, ConsumerName, Cursor, Digest, EquivocationProof, InvalidInput, MessageCertificate,
+    MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence, SubjectPattern,
 };
 pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 

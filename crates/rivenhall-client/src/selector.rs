@@ -109,6 +109,17 @@ impl NodeSelector {
         }))
     }
 
+    /// Calls the selected node once, and keeps it selected.
+    pub(crate) async fn call_without_failover<
+        T,
+        F: Future<Output = Result<Response<T>, Status>>,
+    >(
+        &mut self,
+        call: &impl Fn(GrpcClient) -> F,
+    ) -> Result<T, Error> {
+        self.call_selected_node(Instant::now() + CALL_TIMEOUT, call).await
+    }
+
     async fn call_selected_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &mut self,
         deadline: Instant,

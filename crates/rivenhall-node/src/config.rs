@@ -1,12 +1,13 @@
 //! `node.toml`: one node's private settings.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use rivenhall_api::{FileError, load_toml, resolve_path, save_toml};
-use rivenhall_protocol::{InvalidInput, NodeId, Settings};
+use rivenhall_protocol::{ConsumerName, InvalidInput, MAX_CONSUMERS, NodeId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{NodeError, Result};
@@ -25,6 +26,9 @@ pub struct NodeConfig {
     pub committee: PathBuf,
     /// The file with the node's Ed25519 seed, as 64 hexadecimal digits.
     pub signing_key: PathBuf,
+    /// The node keeps every message until all of these have committed it.
+    #[serde(default)]
+    pub consumers: BTreeSet<ConsumerName>,
     pub listen: ListenAddresses,
     pub tls: TlsFiles,
     #[serde(default)]
@@ -111,6 +115,10 @@ impl NodeConfig {
     }
 
     pub(crate) fn validate(&self) -> Result<(), InvalidInput> {
+        if self.consumers.len() > MAX_CONSUMERS {
+            let rule = format!("the limit is {MAX_CONSUMERS}");
+            return Err(InvalidInput::new("count of consumers", self.consumers.len(), rule));
+        }
         let disk_budget = self.storage.disk_budget;
         if disk_budget < MIN_DISK_BUDGET {
             let rule = format!("expected at least {MIN_DISK_BUDGET}, with a unit as in \"20GiB\"");

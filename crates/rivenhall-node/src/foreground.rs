@@ -1,21 +1,26 @@
 //! A node as the main job of a process: resource limits, and the events that stop it.
 
 use std::io;
+use std::path::Path;
 use std::pin::pin;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
 use crate::node::Node;
 
 /// Runs the node that `start` yields until it fails or the process is asked to stop.
+/// SIGHUP reloads `config_path`.
 pub async fn run_until_stopped(
     start: impl Future<Output = Result<Node>>,
+    config_path: &Path,
     stop_on_stdin_close: bool,
 ) -> Result<()> {
     raise_open_file_limit();
     let stop_signal = register_stop_signals()?;
+    let hangups = signal(SignalKind::hangup()).map_err(NodeError::Signal)?;
     let mut stop_request = pin!(async {
         tokio::select! {
             () = stop_signal => "received SIGINT or SIGTERM",
@@ -29,6 +34,7 @@ pub async fn run_until_stopped(
     };
     tokio::select! {
         () = node.wait() => {}
+        () = reload_at_signals(&node, config_path, hangups) => {}
         reason = stop_request => tracing::info!(reason, "stopping"),
     }
     node.shutdown().await
@@ -44,6 +50,16 @@ pub fn register_stop_signals() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+async fn reload_at_signals(node: &Node, config_path: &Path, mut signals: Signal) {
+    while signals.recv().await.is_some() {
+        match async { node.reload_config(NodeConfig::load(config_path)?).await }.await {
+            Ok(keys) if keys.is_empty() => tracing::info!("reloaded the configuration"),
+            Ok(keys) => tracing::warn!(?keys, "reloaded the configuration; these need a restart"),
+            Err(error) => tracing::error!("keeping the previous configuration: {error}"),
+        }
+    }
 }
 
 /// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.

@@ -21,6 +21,7 @@ mod node;
 mod peer;
 pub mod process;
 pub mod provision;
+mod reload;
 mod supervisor;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -1,5 +1,6 @@
 //! Initializing, starting and stopping a node.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::bind_listener;
 use crate::peer::{PeerInterceptor, TransportConfig, start_transport};
+use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
 
 /// Formats the node's data directory. Fails if that directory is already initialized.
@@ -35,6 +37,7 @@ pub(crate) fn format_data_directory(
 pub struct Node {
     supervisor: Supervisor,
     engine: EngineHandle,
+    reloader: Reloader,
     _stop_guard: DropGuard,
 }
 
@@ -49,6 +52,7 @@ impl Node {
         config: NodeConfig,
         interceptor: Option<Arc<dyn PeerInterceptor>>,
     ) -> Result<Self> {
+        let start_config = config.clone();
         let NodeConfig { node_id: node, listen, protocol, .. } = config;
         let disk_budget = config.storage.disk_budget;
         // The store is opened before the ports, so that a second process with the same
@@ -79,7 +83,9 @@ impl Node {
             interceptor,
         };
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
-        let replica = Replica::new(state, signing_key, protocol.to_settings());
+        let mut settings = protocol.to_settings();
+        settings.consumers.clone_from(&start_config.consumers);
+        let replica = Replica::new(state, signing_key, settings);
         let (engine_task, log_thread, engine) = Engine::new(
             replica,
             writer,
@@ -96,7 +102,14 @@ impl Node {
             .spawn_service("HTTP", serve_http(http_listener, engine.clone(), supervisor.clone()));
 
         tracing::info!(%node, peer = %listen.peer, grpc = %listen.grpc, http = %listen.http, "started");
-        Ok(Self { supervisor, engine, _stop_guard })
+        let reloader = Reloader { start_config, engine: engine.clone() };
+        Ok(Self { supervisor, engine, reloader, _stop_guard })
+    }
+
+    /// Applies the settings of `config` that can change at run time, or none if it is invalid.
+    /// Returns the keys of the changed settings that need a restart.
+    pub async fn reload_config(&self, config: NodeConfig) -> Result<BTreeSet<String>> {
+        self.reloader.reload_config(config).await
     }
 
     /// Returns once the node would accept publishes, or has failed.

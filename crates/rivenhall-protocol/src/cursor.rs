@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
 
 use crate::codec;
 use crate::committee::Committee;
@@ -17,7 +18,7 @@ const CHECKSUM_BYTES: usize = 6;
 const MAX_TOKEN_BYTES: usize = 16 * Committee::MAX_SIZE;
 
 /// The highest covered sequence of each sender. The default covers nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     /// Indexed by sender, without trailing zeros.
     sequences: Vec<Sequence>,
@@ -46,8 +47,15 @@ impl Cursor {
         }
     }
 
+    /// Also covers everything that `other` covers.
     pub fn merge(&mut self, other: &Cursor) {
         self.extend(other.entries());
+    }
+
+    /// How many of the messages that `other` covers this cursor does not.
+    pub fn count_uncovered(&self, other: &Cursor) -> u64 {
+        let counts = other.entries().map(|id| id.sequence.0.saturating_sub(self.get(id.sender).0));
+        counts.fold(0, u64::saturating_add)
     }
 
     /// The last covered message of each sender that has one.

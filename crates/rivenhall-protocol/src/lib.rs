@@ -13,6 +13,7 @@ mod batch;
 mod certificate;
 mod codec;
 mod committee;
+mod consumer;
 mod crypto;
 mod cursor;
 mod equivocation_proof;
@@ -40,6 +41,9 @@ pub use batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use certificate::{Certificate, VerifiedCertificate};
 pub use codec::Encoded;
 pub use committee::{Committee, CommitteeError, Limits, Member};
+pub use consumer::{
+    CommitId, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS, ReleaseBlocker,
+};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use cursor::Cursor;
 pub use equivocation_proof::{EquivocationProof, EvidenceError};
@@ -55,7 +59,7 @@ pub use output::{
 };
 pub use query::{Answer, Query};
 pub use range::{RangeId, RangePosition};
-pub use record::{Delivery, DuplicateRun, Quorum, Record};
+pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use replica::{Replica, Settings};
 pub use signed::{Hashed, Signed};
 pub use state::DurableState;

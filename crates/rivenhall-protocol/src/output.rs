@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::consumer::CommitId;
 use crate::crypto::Digest;
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::names::{ProducerName, Requirement};
@@ -16,6 +17,8 @@ pub enum Output {
     Session(SessionId, SessionEvent),
     /// The driver passes the answer to [`Replica::handle_answer`](crate::Replica::handle_answer).
     Query(Query),
+    /// A consumer's commit is durable.
+    Committed(CommitId),
 }
 
 /// Payloads are named by their position in the log and loaded when the socket is ready, so a

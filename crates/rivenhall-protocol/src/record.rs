@@ -2,6 +2,7 @@
 //! [`DurableState`](crate::DurableState).
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,8 @@ use crate::batch::{Batch, VerifiedBatch};
 use crate::certificate::{Certificate, VerifiedCertificate};
 use crate::codec::{self, Encoded};
 use crate::committee::Committee;
+use crate::consumer::ConsumerName;
+use crate::cursor::Cursor;
 use crate::error::PeerFault;
 use crate::header::{Evidence, Header, SignedHeader};
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
@@ -33,6 +36,18 @@ pub enum Record {
     ProducerExpiry(u64),
     /// S3: the log may lack statements that this node has signed.
     DiskLoss,
+    Hold(HoldChange),
+}
+
+/// A change of what holds `released` back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldChange {
+    /// The declared consumers.
+    Consumers(BTreeSet<ConsumerName>),
+    Commit(ConsumerName, Cursor),
+    Abandon(ConsumerName),
+    /// The archived heights, or `None` if the node has no archive.
+    Archived(Option<Vec<Height>>),
 }
 
 /// A certificate that this node assembled, as references to earlier records. An ack covers every
@@ -83,6 +98,7 @@ enum Metadata<'a> {
     Evidence(Cow<'a, Evidence>),
     ProducerExpiry(u64),
     DiskLoss,
+    Hold(Cow<'a, HoldChange>),
 }
 
 impl Record {
@@ -100,6 +116,7 @@ impl Record {
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
+            Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
         };
         Encoded { metadata: codec::encode(&metadata).into(), payload }
     }
@@ -123,6 +140,7 @@ impl Record {
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,
+            Metadata::Hold(change) => Self::Hold(change.into_owned()),
         })
     }
 

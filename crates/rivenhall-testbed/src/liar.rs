@@ -46,7 +46,7 @@ impl LiarCommand {
     pub async fn run(self) -> Result<()> {
         let Self::Run { config, stop_on_stdin_close } = self;
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-        Ok(run_until_stopped(start_liar(&config), stop_on_stdin_close).await?)
+        Ok(run_until_stopped(start_liar(&config), &config, stop_on_stdin_close).await?)
     }
 }
 

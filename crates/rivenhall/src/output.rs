@@ -4,8 +4,9 @@ use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::pin::pin;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::FutureExt;
+use rustix::fs::{FileType, fstat, fsync};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -34,6 +35,15 @@ impl JsonLineWriter {
 
     pub(crate) fn flush(&mut self) -> Result<()> {
         self.0.flush().map_err(convert_write_error)
+    }
+
+    /// Makes the flushed lines durable if standard output is a file.
+    pub(crate) fn sync_file(&self) -> Result<()> {
+        let stdout = self.0.get_ref();
+        if FileType::from_raw_mode(fstat(stdout)?.st_mode).is_file() {
+            fsync(stdout).context("cannot sync standard output")?;
+        }
+        Ok(())
     }
 
     /// Awaits `future`, and flushes first unless it is ready.

@@ -1,6 +1,7 @@
 //! The client against scripted gRPC servers, and against real in-process nodes.
 
 mod certificates;
+mod consumers;
 mod failover;
 mod outcomes;
 mod publishing;

@@ -8,6 +8,7 @@ use rivenhall_client::Client;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::codegen::BoxStream;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic::{Request, Response, Status, Streaming};
@@ -198,28 +199,25 @@ struct Service {
 
 #[tonic::async_trait]
 impl BroadcastService for Service {
-    type PublishStream = ReceiverStream<Result<proto::PublishResponse, Status>>;
-    type SubscribeStream = ReceiverStream<Result<proto::SubscribeResponse, Status>>;
-
     async fn publish(
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
-    ) -> Result<Response<Self::PublishStream>, Status> {
+    ) -> Result<Response<BoxStream<proto::PublishResponse>>, Status> {
         let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let stream = request.into_inner();
         let call = PublishCall { node: self.node, requests: Vec::new(), stream, responses };
         self.publish_sender.send(call).await.map_err(|_| Status::unavailable("stopped"))?;
-        Ok(Response::new(receiver.into()))
+        Ok(Response::new(Box::pin(ReceiverStream::new(receiver))))
     }
 
     async fn subscribe(
         &self,
         request: Request<proto::SubscribeRequest>,
-    ) -> Result<Response<Self::SubscribeStream>, Status> {
+    ) -> Result<Response<BoxStream<proto::SubscribeResponse>>, Status> {
         let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let call = SubscribeCall { request: request.into_inner(), responses };
         self.subscribe_sender.send(call).await.map_err(|_| Status::unavailable("stopped"))?;
-        Ok(Response::new(receiver.into()))
+        Ok(Response::new(Box::pin(ReceiverStream::new(receiver))))
     }
 
     async fn get_status(

@@ -10,6 +10,8 @@ use rivenhall_protocol::{
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use super::consumers::ConsumerRequest;
+
 /// A submission holds at most one Publish request, so this also bounds the queued payload.
 const REQUEST_QUEUE_LENGTH: usize = 64;
 
@@ -56,6 +58,7 @@ pub(super) enum Request {
     },
     GetStatus(oneshot::Sender<Status>),
     GetEvidence(NodeId, oneshot::Sender<Option<Evidence>>),
+    Consumer(ConsumerRequest),
 }
 
 pub(super) enum SessionSignal {
@@ -124,18 +127,23 @@ impl EngineHandle {
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status, EngineStopped> {
-        let (reply, status) = oneshot::channel();
-        self.requests.send(Request::GetStatus(reply)).await.map_err(|_| EngineStopped)?;
-        status.await.map_err(|_| EngineStopped)
+        self.call_engine(Request::GetStatus).await
+    }
+
+    pub(super) async fn call_engine<T>(
+        &self,
+        create_request: impl FnOnce(oneshot::Sender<T>) -> Request,
+    ) -> Result<T, EngineStopped> {
+        let (reply, response) = oneshot::channel();
+        self.requests.send(create_request(reply)).await.map_err(|_| EngineStopped)?;
+        response.await.map_err(|_| EngineStopped)
     }
 
     pub(crate) async fn get_evidence(
         &self,
         node: NodeId,
     ) -> Result<Option<Evidence>, EngineStopped> {
-        let (reply, evidence) = oneshot::channel();
-        self.requests.send(Request::GetEvidence(node, reply)).await.map_err(|_| EngineStopped)?;
-        evidence.await.map_err(|_| EngineStopped)
+        self.call_engine(|reply| Request::GetEvidence(node, reply)).await
     }
 
     /// Changes after each commit that makes further deliveries readable from the store.

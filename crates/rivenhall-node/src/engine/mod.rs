@@ -3,6 +3,7 @@
 //! Each iteration feeds it a group of inputs, advances it, hands its records to the log thread and
 //! routes its outputs. The engine waits only for input, never for the disk, a peer or a session.
 
+mod consumers;
 mod handle;
 mod log;
 #[cfg(test)]
@@ -20,6 +21,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
+pub(crate) use self::consumers::ConsumerList;
+use self::consumers::PendingCommits;
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
 use self::log::{Log, LogThread};
@@ -45,6 +48,7 @@ pub(crate) struct Engine {
     readiness: watch::Sender<Readiness>,
     client_inputs: ClientInputs,
     sessions: HashMap<SessionId, mpsc::Sender<SessionEvent>>,
+    commits: PendingCommits,
     peer_inputs: PeerInputs,
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
@@ -77,6 +81,7 @@ impl Engine {
             readiness,
             client_inputs,
             sessions: HashMap::new(),
+            commits: PendingCommits::default(),
             peer_inputs,
             peers,
         };
@@ -204,6 +209,7 @@ impl Engine {
             Request::GetEvidence(node, reply) => {
                 let _ = reply.send(self.replica.durable_state().get_evidence(node).cloned());
             }
+            Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
             Request::GetStatus(reply) => {
                 // The caller may have been cancelled.
                 let _ = reply.send(self.replica.get_status());
@@ -235,6 +241,7 @@ impl Engine {
                     self.queries
                         .push(self.supervisor.spawn_blocking(move || store.answer_query(query)));
                 }
+                Output::Committed(id) => self.commits.finish_commit(id, Ok(())),
                 Output::Session(session, event) => {
                     // A session that loses an event must not see any later one.
                     let events = self.sessions.get(&session);

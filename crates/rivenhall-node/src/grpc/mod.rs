@@ -4,6 +4,7 @@
 //! HTTP/2 polls it, so a client that stops reading stops its call, and a reset drops it.
 
 mod connection;
+mod consumers;
 mod publish;
 mod service;
 mod submission;

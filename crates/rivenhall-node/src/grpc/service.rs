@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
-use rivenhall_api::{COMMITTEE_DIGEST_KEY, encode_cursor, get_max_request_bytes, proto};
+use rivenhall_api::{
+    COMMITTEE_DIGEST_KEY, decode_cursor, encode_cursor, get_max_request_bytes, proto,
+};
 use rivenhall_protocol::{
     Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId,
 };
 use rivenhall_storage::{StorageError, StoreReader};
+use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use tracing::error;
 
+use super::consumers;
 use super::publish::PublishStream;
 use super::subscribe::SubscribeStream;
 use crate::engine::{EngineHandle, EngineStopped};
@@ -40,6 +43,12 @@ impl NodeService {
         })
     }
 
+    pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
+        let cursor = decode_cursor(ids)?;
+        let result = cursor.validate(&self.committee);
+        result.map(|()| cursor).map_err(|error| InvalidInput { parameter: "cursor entry", ..error })
+    }
+
     fn encode_member(&self, member: &MemberStatus) -> proto::MemberStatus {
         proto::MemberStatus {
             node: member.node.0.into(),
@@ -56,22 +65,33 @@ impl NodeService {
 
 #[tonic::async_trait]
 impl BroadcastService for NodeService {
-    type PublishStream = BoxStream<'static, Result<proto::PublishResponse, Status>>;
-    type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
-
     async fn publish(
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
-    ) -> Result<Response<Self::PublishStream>, Status> {
+    ) -> Result<Response<BoxStream<proto::PublishResponse>>, Status> {
         Ok(Response::new(PublishStream::new(self.clone(), request.into_inner()).into_responses()))
     }
 
     async fn subscribe(
         &self,
         request: Request<proto::SubscribeRequest>,
-    ) -> Result<Response<Self::SubscribeStream>, Status> {
+    ) -> Result<Response<BoxStream<proto::SubscribeResponse>>, Status> {
         let stream = SubscribeStream::new(self.clone(), request.get_ref()).map_err(reject_input)?;
         Ok(Response::new(stream.into_responses()))
+    }
+
+    async fn commit_cursor(
+        &self,
+        request: Request<proto::CommitCursorRequest>,
+    ) -> Result<Response<proto::CommitCursorResponse>, Status> {
+        consumers::commit_cursor(self, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn list_consumers(
+        &self,
+        request: Request<proto::ListConsumersRequest>,
+    ) -> Result<Response<proto::ListConsumersResponse>, Status> {
+        consumers::list_consumers(self, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_status(
@@ -169,7 +189,7 @@ pub(super) fn check_committee(request: Request<()>, digest: &str) -> Result<Requ
     }
 }
 
-fn reject_input(error: InvalidInput) -> Status {
+pub(super) fn reject_input(error: InvalidInput) -> Status {
     Status::invalid_argument(error.to_string())
 }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use prost::Message;
+use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
-use rivenhall_api::{MAX_SUBJECT_PATTERNS, decode_cursor};
 use rivenhall_protocol::{Committee, Cursor, Digest, InvalidInput, MessageId, SubjectPattern};
 use rivenhall_storage::{DeliveredBatch, Subscription};
 use tokio::sync::watch;
@@ -45,10 +45,7 @@ impl SubscribeStream {
         service: NodeService,
         request: &SubscribeRequest,
     ) -> Result<Self, InvalidInput> {
-        let cursor = decode_cursor(&request.cursor)?;
-        cursor
-            .validate(&service.committee)
-            .map_err(|error| InvalidInput { parameter: "cursor entry", ..error })?;
+        let cursor = service.decode_cursor(&request.cursor)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS}; use wildcards");

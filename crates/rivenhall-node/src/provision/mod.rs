@@ -106,6 +106,7 @@ impl ClusterWriter<'_> {
             node_id: node,
             committee: get_relative_layout().committee_path(),
             signing_key: "signing.key".into(),
+            consumers: Default::default(),
             listen: self.plan.nodes[node.index()].listen,
             tls: get_credential_paths(Path::new(""), "node"),
             storage: self.plan.storage.clone(),

@@ -46,6 +46,7 @@ impl Acker {
         let newest = tally.get_newest_ack(state.node());
         let newest = newest.filter(|ack| tips.eq(ack.tips.iter().copied()));
         let current = newest
+            .filter(|ack| ack.progress.released == state.released_heights())
             .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
         self.timeout = match (newest, current) {
             (None, _) => *self.extended_at.insert(now),
@@ -67,9 +68,8 @@ fn sign_ack(
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
     let tips = state.chains().iter().map(Chain::acked_tip).collect();
-    let delivered: Vec<_> = state.delivered_heights().collect();
-    // No consumer holds retention, so whatever is delivered is released.
-    let progress = Progress { released: delivered.clone(), delivered };
+    let delivered = state.delivered_heights().collect();
+    let progress = Progress { delivered, released: state.released_heights().to_vec() };
     let ack =
         Ack::sign(state.node(), state.ack_counter() + 1, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck::from_own(ack));

@@ -8,6 +8,7 @@
 mod acker;
 mod admission;
 mod batcher;
+mod consumers;
 mod expiry;
 mod intake;
 mod outbox;
@@ -61,7 +62,8 @@ impl Replica {
     pub fn new(state: DurableState, key: SigningKey, settings: Settings) -> Self {
         let committee = state.committee();
         assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
-        Self {
+        let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
+        let mut replica = Self {
             key,
             outbox: Outbox::new(state.last_index()),
             peers: Peers::new(committee.size()),
@@ -75,7 +77,10 @@ impl Replica {
             is_disk_full: false,
             timeout: None,
             state,
-        }
+        };
+        replica.declare_consumers(consumers);
+        replica.declare_archive(has_archive);
+        replica
     }
 
     /// `peer` is the authenticated end of the connection, not necessarily the message's signer.

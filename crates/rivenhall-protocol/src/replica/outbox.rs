@@ -67,6 +67,10 @@ impl Outbox {
     }
 
     pub(super) fn is_backlogged(&self) -> bool {
-        self.unsynced_bytes >= MAX_UNSYNCED_BYTES || self.outputs.len() >= MAX_HELD_OUTPUTS
+        self.unsynced_bytes >= MAX_UNSYNCED_BYTES || self.is_full()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.outputs.len() >= MAX_HELD_OUTPUTS
     }
 }

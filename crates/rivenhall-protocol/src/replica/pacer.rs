@@ -4,7 +4,10 @@
 //! grow with the committee, and stretch while this node is short of CPU. The sign of that is
 //! how late its timeouts fire (see `journal/pacing.md`).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use crate::consumer::ConsumerName;
 
 /// Gives 10 ms at 64 nodes, and at any size at most 6,700 acks a second to verify.
 const INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
@@ -23,12 +26,22 @@ pub struct Settings {
     pub ack_interval: Option<Duration>,
     /// Publishes are refused while this many bytes wait for a batch.
     pub max_queued_bytes: usize,
+    /// Nothing is released until all of these have committed it.
+    pub consumers: BTreeSet<ConsumerName>,
+    /// Whether nothing is released until `Replica::handle_archived` has reported it.
+    pub has_archive: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         // Two default windows of queued bytes keep a full window supplied.
-        Self { batch_interval: None, ack_interval: None, max_queued_bytes: 64 << 20 }
+        Self {
+            batch_interval: None,
+            ack_interval: None,
+            max_queued_bytes: 64 << 20,
+            consumers: BTreeSet::new(),
+            has_archive: false,
+        }
     }
 }
 

@@ -3,12 +3,14 @@
 
 mod chain;
 mod producers;
+mod release;
 mod rules;
 
 use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
 use self::producers::FirmProducers;
+use self::release::Release;
 use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
@@ -28,18 +30,21 @@ pub struct DurableState {
     chains: Vec<Chain>,
     /// Each firm's entry is at the index of its first node.
     firms: Vec<FirmProducers>,
+    release: Release,
 }
 
 impl DurableState {
     /// The state of an empty log.
     pub fn new(committee: Arc<Committee>, node: NodeId) -> Self {
         assert!(committee.contains(node), "node {node} is not in the committee");
+        let chains = vec![Chain::default(); committee.size()];
         Self {
             node,
             last_index: LogIndex(0),
             ack_counter: 0,
             producer_expiry_unix_ms: 0,
-            chains: vec![Chain::default(); committee.size()],
+            release: Release::new(&chains),
+            chains,
             firms: vec![FirmProducers::default(); committee.size()],
             committee,
         }
@@ -54,13 +59,22 @@ impl DurableState {
             producer_expiry_unix_ms,
             chains,
             firms,
+            release,
         } = self;
-        codec::encode(&(node, last_index, ack_counter, producer_expiry_unix_ms, chains, firms))
+        codec::encode(&(
+            node,
+            last_index,
+            ack_counter,
+            producer_expiry_unix_ms,
+            chains,
+            firms,
+            release,
+        ))
     }
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
-        let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, firms) =
+        let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, firms, release) =
             codec::decode(bytes)?;
         committee.check_member(node)?;
         let state = Self {
@@ -71,6 +85,7 @@ impl DurableState {
             producer_expiry_unix_ms,
             chains,
             firms,
+            release,
         };
         let is_complete = [state.chains.len(), state.firms.len()] == [state.committee.size(); 2];
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
@@ -130,12 +145,16 @@ impl DurableState {
                     }
                 }
             }
-            Record::Delivery(delivery) => self.deliver_next(delivery.chain),
+            Record::Delivery(delivery) => {
+                self.deliver_next(delivery.chain);
+                self.release.handle_delivery(&self.chains);
+            }
             Record::Evidence(evidence) => {
                 self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
             }
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
             Record::DiskLoss => {}
+            Record::Hold(change) => self.release.apply_change(change),
         }
     }
 

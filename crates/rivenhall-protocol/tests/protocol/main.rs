@@ -2,6 +2,7 @@
 
 mod acking;
 mod certificates;
+mod consumers;
 mod decoding;
 mod delivery;
 mod encodings;

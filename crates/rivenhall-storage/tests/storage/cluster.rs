@@ -157,7 +157,7 @@ impl Cluster {
                 let (receivers, outgoing) = match output {
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => (list_peers(sender).collect(), outgoing),
-                    Output::Session(..) => continue,
+                    Output::Session(..) | Output::Committed(_) => continue,
                 };
                 for encoded in node.reader.load_outgoing(outgoing).unwrap() {
                     let frame = encoded.to_frame();

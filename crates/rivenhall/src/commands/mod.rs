@@ -2,6 +2,8 @@
 
 mod certificate;
 mod committee;
+mod consumer;
+mod cursor;
 mod demo;
 mod dev;
 mod evidence;
@@ -30,6 +32,10 @@ pub(crate) enum Command {
     Subscribe(subscribe::Arguments),
     Status(status::Arguments),
     #[command(subcommand)]
+    Consumer(consumer::Command),
+    #[command(subcommand)]
+    Cursor(cursor::Command),
+    #[command(subcommand)]
     Certificate(certificate::Command),
     #[command(subcommand)]
     Evidence(evidence::Command),
@@ -46,6 +52,8 @@ impl Command {
             Self::Publish(arguments) => publish::run(arguments).await.map_err(mark_incomplete),
             Self::Subscribe(arguments) => subscribe::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Consumer(command) => consumer::run(command).await,
+            Self::Cursor(command) => cursor::run(command),
             Self::Certificate(command) => certificate::run(command).await,
             Self::Evidence(command) => evidence::run(command).await,
             Self::Committee(command) => committee::run(command),

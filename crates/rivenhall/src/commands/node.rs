@@ -21,7 +21,7 @@ pub(crate) enum Command {
     ///
     /// The node opens its data directory and catches up with its peers. If the directory is
     /// missing, empty or damaged, it first recovers from them. It logs to standard error; RUST_LOG
-    /// sets the level.
+    /// sets the level. SIGHUP reloads the configuration.
     Run {
         /// The node's private settings, such as DIR/node-0/node.toml
         #[arg(long, value_name = "FILE")]
@@ -38,10 +38,10 @@ pub(crate) enum Command {
 pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
-        Command::Run { config, restored, stop_on_stdin_close } => {
-            let mut config = NodeConfig::load(config)?;
+        Command::Run { config: config_path, restored, stop_on_stdin_close } => {
+            let mut config = NodeConfig::load(&config_path)?;
             config.storage.is_restored = restored;
-            Ok(run_until_stopped(Node::start(config), stop_on_stdin_close).await?)
+            Ok(run_until_stopped(Node::start(config), &config_path, stop_on_stdin_close).await?)
         }
     }
 }

@@ -5,14 +5,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
+use futures::future::OptionFuture;
 use rivenhall_api::decode_cursor;
-use rivenhall_client::{Client, DeliveredMessage, SubscribeOptions, Subscriber};
-use rivenhall_protocol::{Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern};
+use rivenhall_client::{Client, Consumer, DeliveredMessage, SubscribeOptions, Subscriber};
+use rivenhall_node::register_stop_signals;
+use rivenhall_protocol::{
+    ConsumerName, Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern,
+};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::arguments::{ProfileArgument, parse_timeout};
 use crate::output::JsonLineWriter;
+
+/// With `--consumer`, a killed process prints about this much of its output again.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Print delivered messages as JSON lines, each once and after its dependencies
 ///
@@ -25,6 +32,10 @@ pub(crate) struct Arguments {
     /// Resume after this cursor, as printed by subscribe or status
     #[arg(long, value_name = "C")]
     cursor: Option<String>,
+    /// Resume from this consumer's cursor, unless given another, and commit what is printed. The
+    /// nodes keep every message until it is committed; node.toml must declare the name
+    #[arg(long, value_name = "NAME")]
+    consumer: Option<ConsumerName>,
     /// Print only matching subjects: * matches one token, a final > one or more (repeatable)
     #[arg(long = "subject", value_name = "PATTERN")]
     subjects: Vec<SubjectPattern>,
@@ -79,38 +90,99 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.profile.connect_client().await?;
     let committee = client.committee();
     let cursor = arguments.cursor.map(|token| Cursor::from_token(&token, committee)).transpose()?;
-    let mut subscriber = client.subscribe(SubscribeOptions {
-        cursor: cursor.unwrap_or_default(),
-        subjects: arguments.subjects,
-        ..SubscribeOptions::default()
-    })?;
-    let idle_timeout = arguments.idle_timeout.unwrap_or(Duration::MAX);
+    let options = SubscribeOptions { subjects: arguments.subjects, ..SubscribeOptions::default() };
+    let node_timeout = options.timeout;
+    let consumer = match arguments.consumer {
+        Some(name) => Some(client.open_consumer(name, node_timeout).await?),
+        None => None,
+    };
+    let cursor = cursor.or_else(|| consumer.as_ref().map(Consumer::get_cursor)).unwrap_or_default();
+    let subscriber = client.subscribe(SubscribeOptions { cursor, ..options })?;
 
-    let mut output = JsonLineWriter::new();
-    for _ in 0..arguments.message_count.unwrap_or(u64::MAX) {
-        let read = read_until_idle(&client, &mut subscriber, idle_timeout);
-        let Some(message) = output.flush_if_pending(read).await?? else { break };
-        output.write_line(&MessageLine::new(&message, subscriber.cursor().to_token(committee)))?;
+    // Without a consumer there is nothing to commit, so a signal ends the process as usual.
+    let stop_signal = consumer.is_some().then(register_stop_signals).transpose()?;
+    let output = JsonLineWriter::new();
+    let mut printer = Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
+    let message_count = arguments.message_count.unwrap_or(u64::MAX);
+    let idle_timeout = arguments.idle_timeout.unwrap_or(Duration::MAX);
+    tokio::select! {
+        result = printer.print_messages(message_count, idle_timeout) => result?,
+        Some(()) = OptionFuture::from(stop_signal) => {}
     }
-    output.flush()
+    printer.commit_output()?;
+    if let Some(consumer) = printer.consumer {
+        consumer.flush(node_timeout).await.context("cannot commit the printed messages")?;
+    }
+    Ok(())
 }
 
-/// Returns `None` once `idle_timeout` has passed and the subscription covers what the node had
-/// delivered by then. An unreachable or stalled node must not look like the end of the messages.
-async fn read_until_idle(
-    client: &Client,
-    subscriber: &mut Subscriber,
-    idle_timeout: Duration,
-) -> Result<Option<DeliveredMessage>> {
-    let mut end_cursor = None;
-    loop {
-        if let Ok(message) = timeout(idle_timeout, subscriber.read_message()).await {
-            return Ok(Some(message?));
+/// Whenever it waits, every message that `subscriber` has returned is in `output`.
+struct Printer {
+    client: Client,
+    subscriber: Subscriber,
+    consumer: Option<Consumer>,
+    output: JsonLineWriter,
+    /// When the next commit is due.
+    commit_time: Instant,
+}
+
+impl Printer {
+    async fn print_messages(&mut self, message_count: u64, idle_timeout: Duration) -> Result<()> {
+        for _ in 0..message_count {
+            let Some(message) = self.read_until_idle(idle_timeout).await? else { break };
+            let cursor = self.subscriber.cursor().to_token(self.client.committee());
+            self.output.write_line(&MessageLine::new(&message, cursor))?;
         }
-        let status = client.get_status().await.context("no node is reachable at --idle-timeout")?;
-        if subscriber.cursor().includes(end_cursor.get_or_insert(decode_cursor(&status.delivered)?))
+        Ok(())
+    }
+
+    /// Returns `None` once `idle_timeout` has passed and the subscription covers what the node had
+    /// delivered by then. An unreachable or stalled node must not look like the end of the messages.
+    async fn read_until_idle(
+        &mut self,
+        idle_timeout: Duration,
+    ) -> Result<Option<DeliveredMessage>> {
+        let mut end_cursor = None;
+        loop {
+            if let Ok(message) = timeout(idle_timeout, self.read_message()).await {
+                return Ok(Some(message?));
+            }
+            let status = self.client.get_status().await;
+            let delivered = status.context("no node is reachable at --idle-timeout")?.delivered;
+            if self
+                .subscriber
+                .cursor()
+                .includes(end_cursor.get_or_insert(decode_cursor(&delivered)?))
+            {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Also commits while it waits, since the cursor advances past filtered messages.
+    async fn read_message(&mut self) -> Result<DeliveredMessage> {
+        loop {
+            if self.commit_time <= Instant::now() {
+                self.commit_output()?;
+                // A backlog never makes the read wait, and a stop signal must still be noticed.
+                tokio::task::yield_now().await;
+            }
+            let read = self.output.flush_if_pending(self.subscriber.read_message());
+            if let Ok(message) = timeout_at(self.commit_time, read).await {
+                return Ok(message??);
+            }
+        }
+    }
+
+    fn commit_output(&mut self) -> Result<()> {
+        self.output.flush()?;
+        if let Some(consumer) = &self.consumer
+            && !consumer.get_cursor().includes(self.subscriber.cursor())
         {
-            return Ok(None);
+            self.output.sync_file()?;
+            consumer.commit(self.subscriber.cursor())?;
         }
+        self.commit_time = Instant::now() + COMMIT_INTERVAL;
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod certificate;
 mod cluster;
 mod committee;
+mod consumer;
 mod demo;
 mod dev;
 mod evidence;

@@ -81,6 +81,12 @@ impl Process {
         serde_json::from_str(&self.read_line().await).unwrap()
     }
 
+    /// Consumes standard error until it has contained `text`.
+    pub(crate) async fn wait_for_log_line(&mut self, text: &str) {
+        let mut lines = BufReader::new(self.child.stderr.as_mut().unwrap()).lines();
+        while !run_with_timeout(lines.next_line()).await.unwrap().expect(text).contains(text) {}
+    }
+
     pub(crate) fn close_stdout(&mut self) {
         self.stdout = None;
     }

@@ -30,6 +30,7 @@ pub(crate) struct Node {
     /// While this is set, no record becomes durable.
     pub(crate) is_disk_stalled: bool,
     pub(crate) now: Duration,
+    pub(crate) commits: Vec<CommitId>,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
     settings: Settings,
@@ -57,6 +58,7 @@ impl Node {
             sent: Vec::new(),
             is_disk_stalled: false,
             now: Duration::ZERO,
+            commits: Vec::new(),
             events: Vec::new(),
             settings,
             fixture: fixture.clone(),
@@ -88,6 +90,10 @@ impl Node {
             let (recipient, outgoing) = match output {
                 Output::Send(peer, outgoing) => (Some(peer), outgoing),
                 Output::Broadcast(outgoing) => (None, outgoing),
+                Output::Committed(id) => {
+                    self.commits.push(id);
+                    continue;
+                }
                 Output::Session(session, event) => {
                     self.events.push((session, event));
                     continue;

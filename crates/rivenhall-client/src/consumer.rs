@@ -1,0 +1,194 @@
+//! A named consumer: the cursor that each node of the firm keeps for it, and its commits.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rivenhall_api::{GrpcClient, decode_cursor, encode_cursor, proto};
+use rivenhall_protocol::{ConsumerName, Cursor, NodeId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::selector::{NodeSelector, compute_deadline};
+use crate::{Client, ConsumerStatus, Error};
+
+/// The least time between two commits to one node, each of which is a record in its log.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An unchanged cursor is repeated, for a node that has lost its disk. It writes nothing otherwise.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A consumer that `node.toml` declares. The nodes keep every message until it is committed.
+///
+/// A committed cursor can trail the application's effects, so resuming from it can repeat
+/// messages. For exactly-once effects, resume from a cursor that is stored with them.
+pub struct Consumer {
+    client: Client,
+    cursor: watch::Sender<Cursor>,
+    nodes: Vec<NodeCommitter>,
+}
+
+struct NodeCommitter {
+    /// The cursor and the result of the latest call.
+    attempts: watch::Receiver<Option<(Cursor, Result<(), Error>)>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    /// Opens the consumer at the merged cursor of all reachable nodes. Fails if one of them does
+    /// not declare `name`, or if none is reachable within `timeout`.
+    pub async fn open_consumer(
+        &self,
+        name: ConsumerName,
+        timeout: Duration,
+    ) -> Result<Consumer, Error> {
+        if self.node_ids().len() < self.committee().get_firm_nodes(self.firm()).len() {
+            tracing::warn!(
+                %name,
+                "the profile lacks some of the firm's nodes; they get no commit, and keep every \
+                 message if they declare this consumer"
+            );
+        }
+        let request_cursors = async || {
+            let responses = self.request_consumers(name.to_string()).await.into_iter();
+            responses.map(|(node, response)| decode_committed_cursor(node, &response?)).collect()
+        };
+        let cursors = retry_until_any_success(timeout, request_cursors).await?;
+        let cursor = watch::Sender::new(cursors.iter().flat_map(Cursor::entries).collect());
+        let start_committer = |selector| {
+            let (sender, attempts) = watch::channel(None);
+            let task = commit_to_node(selector, name.clone(), cursor.subscribe(), sender);
+            NodeCommitter { attempts, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
+        };
+        let nodes = self.select_each_node().into_iter().map(start_committer).collect();
+        Ok(Consumer { client: self.clone(), cursor, nodes })
+    }
+
+    /// The consumers that each node of the profile declares. Each node is tried once.
+    pub async fn list_consumers(&self) -> Vec<(NodeId, Result<Vec<ConsumerStatus>, Error>)> {
+        self.request_consumers(String::new()).await
+    }
+
+    async fn request_consumers(
+        &self,
+        consumer: String,
+    ) -> Vec<(NodeId, Result<Vec<ConsumerStatus>, Error>)> {
+        let call = &move |mut connection: GrpcClient| {
+            let request = proto::ListConsumersRequest { consumer: consumer.clone() };
+            async move { connection.list_consumers(request).await }
+        };
+        join_all(self.select_each_node().into_iter().map(|mut selector| async move {
+            let response = selector.call_without_failover(call).await;
+            (selector.endpoint().node, response.map(|response| response.consumers))
+        }))
+        .await
+    }
+}
+
+impl Consumer {
+    /// What the nodes had when the consumer was opened, merged with every later commit.
+    pub fn get_cursor(&self) -> Cursor {
+        self.cursor.borrow().clone()
+    }
+
+    /// Lets the nodes delete what `cursor` covers. It returns at once; a task sends the newest
+    /// cursor to each node, and retries those that are down.
+    pub fn commit(&self, cursor: &Cursor) -> Result<(), Error> {
+        cursor.validate(self.client.committee())?;
+        self.cursor.send_if_modified(|committed| {
+            let is_new = !committed.includes(cursor);
+            committed.merge(cursor);
+            is_new
+        });
+        Ok(())
+    }
+
+    /// Waits until the commits so far are durable on every reachable node. Fails if one of them
+    /// rejects the consumer, or if none is reachable within `timeout`.
+    pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
+        let cursor = &self.get_cursor();
+        let wait_for_nodes =
+            || join_all(self.nodes.iter().map(|node| node.wait_for_attempt(cursor)));
+        retry_until_any_success(timeout, wait_for_nodes).await.map(drop)
+    }
+}
+
+impl NodeCommitter {
+    async fn wait_for_attempt(&self, cursor: &Cursor) -> Result<(), Error> {
+        let mut attempts = self.attempts.clone();
+        loop {
+            if let Some((attempted, result)) = &*attempts.borrow_and_update()
+                && attempted.includes(cursor)
+            {
+                return result.clone();
+            }
+            attempts.changed().await.map_err(|_| Error::Shutdown)?;
+        }
+    }
+}
+
+async fn commit_to_node(
+    mut selector: NodeSelector,
+    name: ConsumerName,
+    mut cursors: watch::Receiver<Cursor>,
+    attempts: watch::Sender<Option<(Cursor, Result<(), Error>)>>,
+) {
+    let mut was_rejected = false;
+    loop {
+        let cursor = cursors.borrow_and_update().clone();
+        let request = proto::CommitCursorRequest {
+            consumer: name.to_string(),
+            cursor: encode_cursor(&cursor),
+        };
+        let call = move |mut connection: GrpcClient| {
+            let request = request.clone();
+            async move { connection.commit_cursor(request).await }
+        };
+        let result = selector.call_without_failover(&call).await.map(drop);
+        let rejection = result.as_ref().err().filter(|error| !error.is_temporary());
+        if let Some(error) = rejection.filter(|_| !was_rejected) {
+            tracing::warn!(%error, "a node rejects the consumer's commits");
+        }
+        was_rejected = rejection.is_some();
+        let (min_delay, max_idle_time) = match result {
+            Ok(()) => (COMMIT_INTERVAL, REPEAT_INTERVAL),
+            Err(_) => (RETRY_INTERVAL, Duration::ZERO),
+        };
+        attempts.send_replace(Some((cursor, result)));
+        sleep(min_delay).await;
+        let _ = timeout(max_idle_time, cursors.changed()).await;
+    }
+}
+
+/// Repeats `call_nodes` while all of its results are temporary errors, and returns the successes.
+async fn retry_until_any_success<T, F: Future<Output = Vec<Result<T, Error>>>>(
+    timeout: Duration,
+    call_nodes: impl Fn() -> F,
+) -> Result<Vec<T>, Error> {
+    let deadline = compute_deadline(Instant::now(), timeout);
+    loop {
+        let (mut successes, mut failures) = (Vec::new(), Vec::new());
+        for result in call_nodes().await {
+            match result {
+                Err(error) if error.is_temporary() => failures.push(error.to_string()),
+                result => successes.push(result?),
+            }
+        }
+        if !successes.is_empty() {
+            return Ok(successes);
+        }
+        if deadline <= Instant::now() {
+            return Err(Error::Unavailable(failures.join("; ")));
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn decode_committed_cursor(node: NodeId, consumers: &[ConsumerStatus]) -> Result<Cursor, Error> {
+    let [consumer] = consumers else {
+        return Err(Error::new_invalid_response(node, "expected exactly one consumer"));
+    };
+    decode_cursor(&consumer.cursor).map_err(|cause| Error::new_invalid_response(node, cause))
+}

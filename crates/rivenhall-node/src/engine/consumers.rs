@@ -1,0 +1,83 @@
+//! The engine's requests for named consumers, and the commits that wait for the log.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use rivenhall_protocol::{
+    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, ReleaseBlocker, Replica,
+};
+use tokio::sync::oneshot;
+
+use super::handle::{EngineHandle, EngineStopped, Request};
+
+type CommitReply = oneshot::Sender<Result<(), ConsumerError>>;
+
+pub(super) enum ConsumerRequest {
+    Declare(BTreeSet<ConsumerName>, oneshot::Sender<()>),
+    Commit(ConsumerName, Cursor, CommitReply),
+    List(oneshot::Sender<ConsumerList>),
+}
+
+pub(crate) struct ConsumerList {
+    pub(crate) consumers: BTreeMap<ConsumerName, ConsumerState>,
+    pub(crate) blocker: Option<ReleaseBlocker>,
+}
+
+impl EngineHandle {
+    pub(crate) async fn declare_consumers(
+        &self,
+        names: BTreeSet<ConsumerName>,
+    ) -> Result<(), EngineStopped> {
+        self.call_engine(|reply| Request::Consumer(ConsumerRequest::Declare(names, reply))).await
+    }
+
+    /// Returns once the commit is durable.
+    pub(crate) async fn commit_cursor(
+        &self,
+        name: ConsumerName,
+        cursor: Cursor,
+    ) -> Result<Result<(), ConsumerError>, EngineStopped> {
+        self.call_engine(|reply| Request::Consumer(ConsumerRequest::Commit(name, cursor, reply)))
+            .await
+    }
+
+    pub(crate) async fn list_consumers(&self) -> Result<ConsumerList, EngineStopped> {
+        self.call_engine(|reply| Request::Consumer(ConsumerRequest::List(reply))).await
+    }
+}
+
+/// Replies are sent without a check, because a caller may have been cancelled.
+#[derive(Default)]
+pub(super) struct PendingCommits {
+    last_id: u64,
+    replies: HashMap<CommitId, CommitReply>,
+}
+
+impl PendingCommits {
+    pub(super) fn handle_request(&mut self, request: ConsumerRequest, replica: &mut Replica) {
+        match request {
+            ConsumerRequest::Declare(names, reply) => {
+                replica.declare_consumers(names);
+                let _ = reply.send(());
+            }
+            ConsumerRequest::Commit(name, cursor, reply) => {
+                self.last_id += 1;
+                let id = CommitId(self.last_id);
+                self.replies.insert(id, reply);
+                if let Err(error) = replica.commit_cursor(id, name, cursor) {
+                    self.finish_commit(id, Err(error));
+                }
+            }
+            ConsumerRequest::List(reply) => {
+                let state = replica.durable_state();
+                let blocker = state.find_release_blocker();
+                let _ = reply.send(ConsumerList { consumers: state.consumers().clone(), blocker });
+            }
+        }
+    }
+
+    pub(super) fn finish_commit(&mut self, id: CommitId, result: Result<(), ConsumerError>) {
+        if let Some(reply) = self.replies.remove(&id) {
+            let _ = reply.send(result);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The calls for named consumers.
+
+use rivenhall_api::{encode_cursor, proto};
+use rivenhall_protocol::{ConsumerError, ConsumerName, ReleaseBlocker};
+use tonic::Status;
+
+use super::service::{NodeService, reject_input};
+use crate::engine::ConsumerList;
+
+pub(super) async fn commit_cursor(
+    service: &NodeService,
+    request: proto::CommitCursorRequest,
+) -> Result<proto::CommitCursorResponse, Status> {
+    let name = request.consumer.parse().map_err(reject_input)?;
+    let cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
+    service.engine.commit_cursor(name, cursor).await?.map_err(convert_consumer_error)?;
+    Ok(proto::CommitCursorResponse {})
+}
+
+pub(super) async fn list_consumers(
+    service: &NodeService,
+    request: proto::ListConsumersRequest,
+) -> Result<proto::ListConsumersResponse, Status> {
+    let ConsumerList { mut consumers, blocker } = service.engine.list_consumers().await?;
+    if !request.consumer.is_empty() {
+        let name: ConsumerName = request.consumer.parse().map_err(reject_input)?;
+        let entry = consumers.remove_entry(&name).ok_or(ConsumerError::Undeclared(name));
+        consumers = [entry.map_err(convert_consumer_error)?].into();
+    }
+    let delivered = service.store.get_delivered_cursor();
+    let consumers = consumers.into_iter().map(|(name, state)| proto::ConsumerStatus {
+        name: name.to_string(),
+        cursor: encode_cursor(&state.cursor),
+        lag_message_count: state.cursor.count_uncovered(&delivered),
+        blocking: blocker == Some(ReleaseBlocker::Consumer(name)),
+        abandoned: state.abandoned_at.is_some(),
+    });
+    Ok(proto::ListConsumersResponse { consumers: consumers.collect() })
+}
+
+pub(super) fn convert_consumer_error(error: ConsumerError) -> Status {
+    match error {
+        ConsumerError::Undeclared(_) => Status::failed_precondition(error.to_string()),
+        ConsumerError::Deferred => Status::unavailable(error.to_string()),
+    }
+}

@@ -1,0 +1,159 @@
+//! `released`: what this node has delivered, its named consumers have committed and its archive
+//! holds.
+//!
+//! A consumer commits sequences, possibly in another node's order, while `released` is heights and
+//! must be causally closed. So it moves between *frontiers*: prefixes of this node's own delivery
+//! order, of which a bounded sample is kept (see `journal/released-frontiers.md`).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Chain, DurableState};
+use crate::consumer::{ConsumerName, ConsumerState, ReleaseBlocker};
+use crate::cursor::Cursor;
+use crate::ids::{Height, MessageId, NodeId};
+use crate::record::HoldChange;
+
+/// `released` trails the slowest consumer by at most 1/31 of its longest backlog. The frontiers of
+/// 256 nodes take 256 KiB.
+const MAX_FRONTIERS: usize = 64;
+
+/// Roughly the log space of a batch's header, proof and delivery record.
+const BATCH_OVERHEAD_BYTES: u64 = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Frontier {
+    heights: Vec<Height>,
+    cursor: Cursor,
+    /// Roughly the log space of everything up to this frontier.
+    offset_bytes: u64,
+}
+
+impl Frontier {
+    fn from_delivered(chains: &[Chain]) -> Self {
+        let get_last_id = |(chain, sender): (&Chain, u16)| MessageId {
+            sender: NodeId(sender),
+            sequence: chain.delivered_sequence(),
+        };
+        let count_bytes = |chain: &Chain| {
+            chain.stored_bytes() - chain.pending_bytes() as u64
+                + chain.delivered_height().0 * BATCH_OVERHEAD_BYTES
+        };
+        Self {
+            heights: chains.iter().map(Chain::delivered_height).collect(),
+            cursor: chains.iter().zip(0..).map(get_last_id).collect(),
+            offset_bytes: chains.iter().map(count_bytes).sum(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Release {
+    consumers: BTreeMap<ConsumerName, ConsumerState>,
+    /// `None` without an archive.
+    archived: Option<Vec<Height>>,
+    /// In delivery order. Every consumer has passed the first, and the last is the present.
+    frontiers: VecDeque<Frontier>,
+    heights: Vec<Height>,
+}
+
+impl Release {
+    /// Whatever `chains` have delivered counts as released.
+    pub(super) fn new(chains: &[Chain]) -> Self {
+        let frontier = Frontier::from_delivered(chains);
+        Self {
+            consumers: BTreeMap::new(),
+            archived: None,
+            heights: frontier.heights.clone(),
+            frontiers: [frontier].into(),
+        }
+    }
+
+    pub(super) fn handle_delivery(&mut self, chains: &[Chain]) {
+        self.frontiers.push_back(Frontier::from_delivered(chains));
+        self.advance_heights();
+        if self.frontiers.len() > MAX_FRONTIERS {
+            let compute_gap_bytes = |&index: &usize| {
+                self.frontiers[index + 1].offset_bytes - self.frontiers[index - 1].offset_bytes
+            };
+            let index = (1..MAX_FRONTIERS).min_by_key(compute_gap_bytes);
+            self.frontiers.remove(index.expect("the range is not empty"));
+        }
+    }
+
+    pub(super) fn apply_change(&mut self, change: &HoldChange) {
+        match change {
+            HoldChange::Consumers(names) => {
+                self.consumers.retain(|name, _| names.contains(name));
+                for name in names {
+                    self.consumers.entry(name.clone()).or_default();
+                }
+            }
+            HoldChange::Commit(name, cursor) => {
+                let consumer = self.get_consumer_mut(name);
+                consumer.cursor.merge(cursor);
+                consumer.abandoned_at.take_if(|delivered| consumer.cursor.includes(delivered));
+            }
+            HoldChange::Abandon(name) => {
+                let delivered = self.frontiers.back().map(|frontier| frontier.cursor.clone());
+                self.get_consumer_mut(name).abandoned_at = delivered;
+            }
+            HoldChange::Archived(heights) => self.archived.clone_from(heights),
+        }
+        self.advance_heights();
+    }
+
+    /// Unions and intersections of causally closed sets are causally closed.
+    fn advance_heights(&mut self) {
+        while self.frontiers.len() > 1 && self.find_slowest_consumer().is_none() {
+            self.frontiers.pop_front();
+        }
+        let consumed = &self.frontiers[0].heights;
+        let archived = self.archived.as_ref().unwrap_or(consumed);
+        for ((released, consumed), archived) in self.heights.iter_mut().zip(consumed).zip(archived)
+        {
+            *released = *consumed.min(archived).max(released);
+        }
+    }
+
+    /// A consumer that holds retention and has not passed the second frontier.
+    fn find_slowest_consumer(&self) -> Option<&ConsumerName> {
+        let next = &self.frontiers.get(1)?.cursor;
+        let is_behind = |consumer: &ConsumerState| {
+            consumer.abandoned_at.is_none() && !consumer.cursor.includes(next)
+        };
+        self.consumers.iter().find_map(|(name, consumer)| is_behind(consumer).then_some(name))
+    }
+
+    fn get_consumer_mut(&mut self, name: &ConsumerName) -> &mut ConsumerState {
+        self.consumers.get_mut(name).expect("a record names a declared consumer")
+    }
+}
+
+impl DurableState {
+    /// By chain. They are causally closed, never decrease, and never exceed what is delivered.
+    pub fn released_heights(&self) -> &[Height] {
+        &self.release.heights
+    }
+
+    pub fn consumers(&self) -> &BTreeMap<ConsumerName, ConsumerState> {
+        &self.release.consumers
+    }
+
+    /// `None` if everything that is delivered is released.
+    pub fn find_release_blocker(&self) -> Option<ReleaseBlocker> {
+        if self.release.heights != self.release.frontiers[0].heights {
+            return Some(ReleaseBlocker::Archive);
+        }
+        self.release.find_slowest_consumer().cloned().map(ReleaseBlocker::Consumer)
+    }
+
+    pub(crate) fn archived_heights(&self) -> Option<&[Height]> {
+        self.release.archived.as_deref()
+    }
+
+    pub(crate) fn count_passed_frontiers(&self, cursor: &Cursor) -> usize {
+        self.release.frontiers.partition_point(|frontier| cursor.includes(&frontier.cursor))
+    }
+}

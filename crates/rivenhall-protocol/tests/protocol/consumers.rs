@@ -1,0 +1,149 @@
+//! `released`: how named consumers and the archive hold it back.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+fn parse_name(name: &str) -> ConsumerName {
+    name.parse().unwrap()
+}
+
+fn create_node(fixture: &Fixture, consumers: &[&str], has_archive: bool) -> Node {
+    let consumers = consumers.iter().copied().map(parse_name).collect();
+    Node::with_settings(fixture, 0, Settings { consumers, has_archive, ..Settings::default() })
+}
+
+fn try_commit(node: &mut Node, name: &str, ids: &[&str]) -> Result<(), ConsumerError> {
+    let cursor = ids.iter().map(|id| id.parse().unwrap()).collect();
+    let result = node.replica.commit_cursor(CommitId(7), parse_name(name), cursor);
+    node.advance_replica();
+    result
+}
+
+/// The `released` heights in the node's ack, once that is current.
+fn read_released(node: &mut Node) -> Vec<u64> {
+    node.run_for(Duration::from_millis(20));
+    node.list_sent_acks().last().unwrap().progress.released.iter().map(|height| height.0).collect()
+}
+
+fn find_blocker(node: &Node) -> Option<ReleaseBlocker> {
+    node.replica.durable_state().find_release_blocker()
+}
+
+#[test]
+fn released_follows_the_slowest_consumer_across_restarts() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["audit", "ledger"], false);
+    node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
+    try_commit(&mut node, "audit", &["1:3"]).unwrap();
+    assert_eq!(read_released(&mut node), [0, 0, 0, 0]);
+    try_commit(&mut node, "ledger", &["1:2"]).unwrap();
+    for mut node in node.list_restart_variants() {
+        try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+        assert_eq!(read_released(&mut node), [0, 2, 0, 0]);
+        assert_eq!(find_blocker(&node), Some(ReleaseBlocker::Consumer(parse_name("ledger"))));
+        try_commit(&mut node, "ledger", &["1:9"]).unwrap();
+        assert_eq!(read_released(&mut node), [0, 3, 0, 0]);
+        assert_eq!(find_blocker(&node), None);
+    }
+}
+
+#[test]
+fn released_is_causally_closed_even_if_the_cursor_is_not() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "order"));
+    let reaction = fixture.draft_first(2).set_dependency(1, 1);
+    node.receive_certified_batches(&[reaction.add_message(create_message("p", 1, "b")).sign()]);
+    try_commit(&mut node, "ledger", &["2:1"]).unwrap();
+    assert_eq!(read_released(&mut node), [0, 0, 0, 0]);
+    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    assert_eq!(read_released(&mut node), [0, 1, 1, 0]);
+}
+
+#[test]
+fn commit_is_confirmed_only_once_it_is_durable() {
+    let mut node = create_node(&Fixture::new(), &["ledger"], false);
+    node.is_disk_stalled = true;
+    // The second commit writes no record, and must wait for the first one's.
+    for _ in 0..2 {
+        try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    }
+    assert_eq!(node.commits, []);
+    node.resume_disk();
+    assert_eq!(node.commits, [CommitId(7); 2]);
+}
+
+#[test]
+fn long_backlog_takes_bounded_state_and_is_released_in_small_steps() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    let mut state_sizes = Vec::new();
+    for batches in fixture.create_chain(1, 620, "a").chunks(20) {
+        node.receive_certified_batches(batches);
+        state_sizes.push(node.replica.durable_state().encode().len());
+    }
+    assert!(state_sizes[30] < state_sizes[9] * 5 / 4, "{state_sizes:?}");
+    for sequence in (20..=620).step_by(30) {
+        try_commit(&mut node, "ledger", &[&format!("1:{sequence}")]).unwrap();
+        let height = read_released(&mut node)[1];
+        assert!((sequence - 620 / 31..=sequence).contains(&height), "{height} at {sequence}");
+    }
+    assert_eq!(read_released(&mut node)[1], 620);
+}
+
+#[test]
+fn consumer_holds_from_its_declaration_until_its_removal() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (create_node(&fixture, &[], false), fixture.create_chain(1, 2, "a"));
+    node.receive_certified_batches(&chain[..1]);
+    let undeclared = Err(ConsumerError::Undeclared(parse_name("ledger")));
+    assert_eq!(try_commit(&mut node, "ledger", &["1:1"]), undeclared);
+    node.replica.declare_consumers([parse_name("ledger")].into());
+    node.receive_certified_batches(&chain[1..]);
+    assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
+    node.replica.declare_consumers([].into());
+    assert_eq!(read_released(&mut node), [0, 2, 0, 0]);
+}
+
+#[test]
+fn g4_abandoned_consumer_holds_again_once_it_has_caught_up() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    let chain = fixture.create_chain(1, 4, "a");
+    node.receive_certified_batches(&chain[..2]);
+    node.replica.abandon_consumer(parse_name("ledger")).unwrap();
+    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    node.receive_certified_batches(&chain[2..3]);
+    assert_eq!(read_released(&mut node), [0, 3, 0, 0]);
+    try_commit(&mut node, "ledger", &["1:2"]).unwrap();
+    node.receive_certified_batches(&chain[3..]);
+    assert_eq!(read_released(&mut node), [0, 3, 0, 0]);
+}
+
+#[test]
+fn g4_full_disk_takes_only_commits_that_release_data() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
+    node.replica.handle_disk_full(true);
+    assert_eq!(try_commit(&mut node, "ledger", &["2:5"]), Err(ConsumerError::Deferred));
+    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
+}
+
+#[test]
+fn g3_released_passes_neither_the_archive_nor_a_consumer() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], true);
+    node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
+    try_commit(&mut node, "ledger", &["1:2"]).unwrap();
+    node.replica.handle_archived(&[Height(0), Height(1)]);
+    node.advance_replica();
+    for mut node in node.list_restart_variants() {
+        assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
+        assert_eq!(find_blocker(&node), Some(ReleaseBlocker::Archive));
+        node.replica.handle_archived(&[Height(0), Height(3)]);
+        assert_eq!(read_released(&mut node), [0, 2, 0, 0]);
+    }
+}

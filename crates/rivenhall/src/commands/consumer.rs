@@ -1,0 +1,86 @@
+//! `rivenhall consumer`: the named consumers of a firm's nodes.
+
+use std::iter::once;
+
+use anyhow::{Result, bail};
+use clap::Subcommand;
+use rivenhall_api::decode_cursor;
+use rivenhall_client::ConsumerStatus;
+use rivenhall_protocol::{Committee, NodeId};
+use serde::Serialize;
+
+use crate::arguments::ProfileArgument;
+use crate::output::{format_table, print_diagnostic, print_line};
+
+/// Inspect named consumers
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Show each consumer's cursor and lag on every node of the profile
+    ///
+    /// The lag counts the delivered messages that the consumer has not committed. The state
+    /// "blocking" marks the consumer that holds a node's oldest unreleased message.
+    List {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// Print one JSON object per consumer and node instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct ConsumerRow {
+    consumer: String,
+    node: NodeId,
+    lag_message_count: u64,
+    state: &'static str,
+    cursor: String,
+}
+
+impl ConsumerRow {
+    fn new(node: NodeId, status: ConsumerStatus, committee: &Committee) -> Result<Self> {
+        let state = match status {
+            ConsumerStatus { abandoned: true, .. } => "abandoned",
+            ConsumerStatus { lag_message_count: 0, .. } => "current",
+            ConsumerStatus { blocking: true, .. } => "blocking",
+            _ => "behind",
+        };
+        Ok(Self {
+            consumer: status.name,
+            node,
+            lag_message_count: status.lag_message_count,
+            state,
+            cursor: decode_cursor(&status.cursor)?.to_token(committee),
+        })
+    }
+
+    fn format_row(&self) -> String {
+        let Self { consumer, node, lag_message_count, state, cursor } = self;
+        format!("{consumer}\t{node}\t{lag_message_count}\t{state}\t{cursor}")
+    }
+}
+
+pub(super) async fn run(Command::List { profile, json }: Command) -> Result<()> {
+    let client = profile.connect_client().await?;
+    let (mut rows, mut errors) = (Vec::new(), Vec::new());
+    for (node, response) in client.list_consumers().await {
+        match response {
+            Ok(consumers) => {
+                for status in consumers {
+                    rows.push(ConsumerRow::new(node, status, client.committee())?);
+                }
+            }
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    if errors.len() == client.node_ids().len() {
+        bail!(errors.join("; "));
+    }
+    errors.iter().for_each(|error| print_diagnostic(format_args!("warning: {error}")));
+    rows.sort_by(|first, second| first.consumer.cmp(&second.consumer));
+    if json {
+        return rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?));
+    }
+    let header = "CONSUMER\tNODE\tLAG\tSTATE\tCURSOR".to_owned();
+    print_line(format_table(once(header).chain(rows.iter().map(ConsumerRow::format_row))))
+}

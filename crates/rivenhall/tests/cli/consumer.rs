@@ -1,0 +1,111 @@
+//! Named consumers: `subscribe --consumer`, `consumer list`, `cursor` and the reload at SIGHUP.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, Workspace};
+use crate::process::{FAILED, get_column, wait_until};
+
+const SUBSCRIBE: &str = "subscribe --profile firm-0/client.toml --consumer ledger";
+
+fn replace_in_config(workspace: &Workspace, node: usize, old_text: &str, new_text: &str) {
+    let path = format!("node-{node}/node.toml");
+    let config = workspace.read_file(&path);
+    assert!(config.contains(old_text), "{config}");
+    workspace.write_file(&path, config.replace(old_text, new_text));
+}
+
+async fn start_with_consumer() -> Cluster {
+    let workspace = Workspace::generate().await;
+    for node in 0..2 {
+        replace_in_config(&workspace, node, "consumers = []", "consumers = [\"ledger\"]");
+    }
+    Cluster::start_in(workspace).await
+}
+
+async fn list_consumers(workspace: &Workspace) -> Vec<Value> {
+    workspace.run("consumer list --json --profile firm-0/client.toml").await.expect_json_lines()
+}
+
+async fn wait_for_lags(workspace: &Workspace, expected: &[u64]) {
+    wait_until(async || {
+        get_column(&list_consumers(workspace).await, "lag_message_count") == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn consumer_resumes_after_its_last_line_on_either_node() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "--lines", "a\nb\nc\nd\ne\n").await.expect_success();
+    let first_lines = cluster.run(&format!("{SUBSCRIBE} --count 2")).await.expect_json_lines();
+    assert_eq!(get_column(&first_lines, "payload"), ["a", "b"]);
+    wait_for_lags(&cluster, &[3, 3]).await;
+    let table = cluster.run("consumer list --profile firm-0/client.toml").await;
+    table.expect_output(&["ledger 0 3 blocking", "ledger 1 3 blocking"]);
+
+    cluster.kill_node(0).await;
+    let lines = cluster.run(&format!("{SUBSCRIBE} --count 3")).await.expect_json_lines();
+    assert_eq!(get_column(&lines, "payload"), ["c", "d", "e"]);
+
+    // Node 0 has kept the first commit and missed the second.
+    let _node = cluster.spawn_node(0);
+    wait_for_lags(&cluster, &[3, 0]).await;
+    assert_eq!(
+        cluster.run(&format!("{SUBSCRIBE} --idle-timeout 100ms")).await.expect_success(),
+        ""
+    );
+    wait_for_lags(&cluster, &[0, 0]).await;
+
+    let [earlier, later] =
+        [&first_lines[1], &lines[2]].map(|line| line["cursor"].as_str().unwrap());
+    for (operation, expected) in [("compare", "behind"), ("merge", later)] {
+        let command = format!("cursor {operation} --committee committee.toml {earlier} {later}");
+        assert_eq!(cluster.run(&command).await.expect_success().trim(), expected);
+    }
+}
+
+#[tokio::test]
+async fn messages_that_a_filter_hides_are_committed() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "--lines", "a\nb\n").await.expect_success();
+    wait_for_lags(&cluster, &[2, 2]).await;
+    let mut subscriber = cluster.spawn(&format!("{SUBSCRIBE} --subject other"));
+    wait_for_lags(&cluster, &[0, 0]).await;
+    subscriber.send_signal(Signal::TERM);
+    assert_eq!(subscriber.wait_for_exit().await.expect_success(), "");
+}
+
+#[tokio::test]
+async fn line_that_cannot_be_written_is_not_committed() {
+    let cluster = start_with_consumer().await;
+    let mut subscriber = cluster.spawn(SUBSCRIBE);
+    cluster.publish("firm-1", "", "written").await.expect_success();
+    subscriber.read_line().await;
+    subscriber.close_stdout();
+    wait_for_lags(&cluster, &[0, 0]).await;
+    cluster.publish("firm-1", "", "unwritten").await.expect_success();
+    subscriber.wait_for_exit().await.expect_success();
+    let lines = cluster.run(&format!("{SUBSCRIBE} --count 1")).await.expect_json_lines();
+    assert_eq!(get_column(&lines, "payload"), ["unwritten"]);
+}
+
+#[tokio::test]
+async fn sighup_declares_a_consumer_and_an_invalid_file_changes_nothing() {
+    let workspace = Workspace::generate().await;
+    let mut node = workspace.spawn_node(0);
+    workspace.wait_for_status(0, "node", 0).await;
+    let expected_texts = ["consumer \"ledger\" is not declared", "node.toml", "SIGHUP"];
+    workspace.run(SUBSCRIBE).await.expect_failure(FAILED, &expected_texts);
+
+    replace_in_config(&workspace, 0, "consumers = []", "consumers = [\"ledger\"]");
+    replace_in_config(&workspace, 0, "20GiB", "30GiB");
+    node.send_signal(Signal::HUP);
+    node.wait_for_log_line("storage.disk_budget").await;
+    wait_for_lags(&workspace, &[0]).await;
+
+    replace_in_config(&workspace, 0, "\"ledger\"", "\"two words\"");
+    node.send_signal(Signal::HUP);
+    node.wait_for_log_line("invalid consumer name \"two words\"").await;
+    assert_eq!(get_column(&list_consumers(&workspace).await, "consumer"), ["ledger"]);
+}
