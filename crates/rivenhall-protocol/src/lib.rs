@@ -14,6 +14,7 @@ mod certificate;
 mod codec;
 mod committee;
 mod consumer;
+mod counters;
 mod crypto;
 mod cursor;
 mod equivocation_proof;
@@ -44,6 +45,7 @@ pub use committee::{Committee, CommitteeError, Limits, Member};
 pub use consumer::{
     CommitId, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS, ReleaseBlocker,
 };
+pub use counters::{Counter, Counters};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use cursor::Cursor;
 pub use equivocation_proof::{EquivocationProof, EvidenceError};

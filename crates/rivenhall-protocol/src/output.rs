@@ -109,6 +109,8 @@ pub enum RefusalReason {
     MissingRequirement(Requirement),
     #[error("the producer sequence leaves a gap after the producer's last message")]
     SequenceGap,
+    #[error("producer {producer} has already used producer sequence {number} for other content")]
+    SequenceConflict { producer: ProducerName, number: u64 },
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
     ProducerExpired,
 }

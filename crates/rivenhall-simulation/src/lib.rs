@@ -1,3 +1,22 @@
 //! Runs the production protocol and storage against simulated faults and lying members.
+//!
+//! A seed determines a run completely. `docs/simulator.md` describes what a run does and checks.
 
+mod checks;
+mod clients;
+mod command;
+mod config;
+mod coverage;
+mod describe;
+mod faults;
 pub mod liar;
+mod machine;
+mod network;
+mod process;
+mod random;
+mod runner;
+mod world;
+
+pub use command::{SimulateArguments, SimulateError, run_simulate};
+pub use coverage::Coverage;
+pub use world::{SeedOptions, SeedReport, run_seed};

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
+use rivenhall_simulation::{SimulateArguments, run_simulate};
 use rivenhall_testbed::{CompareCommand, LiarCommand, RunOptions, Scenario, run_scenario};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,6 +21,7 @@ enum Command {
     Compare(CompareCommand),
     #[command(subcommand)]
     Node(LiarCommand),
+    Simulate(SimulateArguments),
 }
 
 #[derive(Args)]
@@ -43,6 +45,7 @@ async fn main() -> ExitCode {
         Command::Run(arguments) => run_command(arguments).await,
         Command::Compare(command) => command.run(),
         Command::Node(command) => command.run().await,
+        Command::Simulate(arguments) => run_simulate(&arguments).map_err(Into::into),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

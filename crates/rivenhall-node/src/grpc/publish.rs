@@ -133,48 +133,29 @@ impl PublishStream {
             self.session.submit(submission).await?;
         }
         if let Some(error) = error {
-            let reason = proto::RefusalReason::InvalidInput;
-            self.refuse_permanently(end_number, end_number, reason, error.to_string());
+            let refusal = proto::Refusal {
+                reason: proto::RefusalReason::InvalidInput.into(),
+                description: error.to_string(),
+                first_producer_sequence: end_number,
+                next_producer_sequence: end_number,
+                retry_delay_ms: None,
+            };
+            self.end_before(end_number, Some(Ok(refusal)));
         }
         Ok(())
     }
 
-    /// D1: a used number gets its original receipt only if the content is equal.
     async fn compare_retry(&mut self, comparison: Comparison) -> Result<(), Status> {
-        let find_receipts =
-            |store: &StoreReader| Ok((store.find_receipts(&comparison)?, comparison));
-        let (receipts, comparison) = self.service.read_store(find_receipts).await?;
-        let Comparison { producer, first_number, fingerprints, next_number } = comparison;
-        if receipts.len() == fingerprints.len() {
-            self.session.resume();
-        } else {
-            let number = first_number + receipts.len() as u64;
-            let description = format!(
-                "producer {producer} has already used producer sequence {number} for other \
-                 content; its next free number is {next_number}"
-            );
-            let reason = proto::RefusalReason::SequenceConflict;
-            self.refuse_permanently(number, next_number, reason, description);
+        let resolve = move |store: &StoreReader| store.resolve_comparison(&comparison);
+        let (receipts, refusal) = self.service.read_store(resolve).await?;
+        match refusal {
+            Some(refusal) => {
+                self.end_before(refusal.first_number, Some(Ok(encode_refusal(refusal))))
+            }
+            None => self.session.resume(),
         }
         self.unsent_receipts = receipts.into();
         Ok(())
-    }
-
-    fn refuse_permanently(
-        &mut self,
-        first_number: u64,
-        next_number: u64,
-        reason: proto::RefusalReason,
-        description: String,
-    ) {
-        let refusal = proto::Refusal {
-            reason: reason.into(),
-            description,
-            first_producer_sequence: first_number,
-            next_producer_sequence: next_number,
-            retry_delay_ms: None,
-        };
-        self.end_before(first_number, Some(Ok(refusal)));
     }
 
     /// Stops reading requests, and expects receipts only for the numbers below `end_number`.
@@ -265,10 +246,12 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::MissingMessage(_) => (Code::MissingMessage, None),
         RefusalReason::MissingRequirement(_) => (Code::MissingRequirement, None),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
+        RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),
         RefusalReason::ProducerExpired => (Code::ProducerExpired, None),
     };
     let description = match code {
         Code::SequenceGap => format!("{reason}: expected {next_number}, found {first_number}"),
+        Code::SequenceConflict => format!("{reason}; its next free number is {next_number}"),
         _ => reason.to_string(),
     };
     proto::Refusal {

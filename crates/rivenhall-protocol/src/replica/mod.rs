@@ -30,6 +30,7 @@ pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::repair::{Repair, View};
 use self::tally::Tally;
+use crate::counters::Counters;
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
 use crate::output::{MemberStatus, Outgoing, Output, RefusalReason, SessionId, Status};
@@ -222,6 +223,10 @@ impl Replica {
     /// While the log is this far behind, the driver must not call [`Self::handle_message`].
     pub fn is_backlogged(&self) -> bool {
         self.outbox.is_backlogged()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.outbox.counters
     }
 
     /// The state after every record so far, including those that are not yet durable.

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::counters::Counters;
 use crate::ids::LogIndex;
 use crate::output::Output;
 use crate::record::Record;
@@ -24,6 +25,7 @@ pub(super) struct Outbox {
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
+    pub(super) counters: Counters,
 }
 
 impl Outbox {
@@ -34,6 +36,7 @@ impl Outbox {
             durable_index,
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
+            counters: Counters::default(),
         }
     }
 

@@ -209,7 +209,7 @@ impl DurableState {
         self.producer_expiry_unix_ms
     }
 
-    pub(crate) fn delivered_heights(&self) -> impl Iterator<Item = Height> {
+    pub fn delivered_heights(&self) -> impl Iterator<Item = Height> {
         self.chains.iter().map(Chain::delivered_height)
     }
 

@@ -51,7 +51,7 @@ struct Disk {
 
 type SharedInode = Arc<Mutex<Inode>>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
@@ -60,6 +60,7 @@ struct Inode {
     failed_blocks: BTreeSet<usize>,
 }
 
+#[derive(Clone)]
 enum DirectoryOperation {
     Link { name: String, inode: SharedInode, previous_name: Option<String> },
     Unlink { name: String },
@@ -68,6 +69,29 @@ enum DirectoryOperation {
 impl MemoryFileSystem {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// An independent disk with the same synced and unsynced content, and no injected fault.
+    pub fn copy_disk(&self) -> Self {
+        let disk = self.disk.lock();
+        let mut copy = Disk {
+            entries: disk.entries.clone(),
+            durable_entries: disk.durable_entries.clone(),
+            unsynced_operations: disk.unsynced_operations.clone(),
+            ..Disk::default()
+        };
+        let linked = copy.unsynced_operations.iter_mut().filter_map(|operation| match operation {
+            DirectoryOperation::Link { inode, .. } => Some(inode),
+            DirectoryOperation::Unlink { .. } => None,
+        });
+        let mut copies = BTreeMap::new();
+        for inode in
+            copy.entries.values_mut().chain(copy.durable_entries.values_mut()).chain(linked)
+        {
+            let copy_inode = || Arc::new(Mutex::new(inode.lock().clone()));
+            *inode = copies.entry(Arc::as_ptr(inode)).or_insert_with(copy_inode).clone();
+        }
+        Self { disk: Arc::new(Mutex::new(copy)) }
     }
 
     /// Persists the unsynced changes for which `keep` returns true and discards the others.

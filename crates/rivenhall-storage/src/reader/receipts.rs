@@ -1,12 +1,33 @@
 //! D1: the receipts of messages that a producer publishes again.
 
-use rivenhall_protocol::{Comparison, LogIndex, MessageId, ProducerRun, Receipt, Sequence};
+use rivenhall_protocol::{
+    Comparison, LogIndex, MessageId, ProducerRun, Receipt, Refusal, RefusalReason, Sequence,
+};
 
 use super::StoreReader;
 use crate::error::Result;
 use crate::summary::ProducerHash;
 
 impl StoreReader {
+    /// A used number gets its original receipt only if the content is equal. The session ends with
+    /// the refusal, or resumes if there is none.
+    pub fn resolve_comparison(
+        &self,
+        comparison: &Comparison,
+    ) -> Result<(Vec<Receipt>, Option<Refusal>)> {
+        let receipts = self.find_receipts(comparison)?;
+        let number = comparison.first_number + receipts.len() as u64;
+        let refusal = (receipts.len() < comparison.fingerprints.len()).then(|| Refusal {
+            first_number: number,
+            next_number: comparison.next_number,
+            reason: RefusalReason::SequenceConflict {
+                producer: comparison.producer.clone(),
+                number,
+            },
+        });
+        Ok((receipts, refusal))
+    }
+
     /// Returns receipts for the longest prefix of `comparison.fingerprints` in which each equals
     /// the fingerprint of a delivered message with that number.
     pub fn find_receipts(&self, comparison: &Comparison) -> Result<Vec<Receipt>> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::gap::{GapDetector, get_stall_timeout};
 use super::source::{Backoff, Sources};
 use super::{Offer, View};
+use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::{FetchResponse, Outgoing, Output};
 use crate::replica::outbox::Outbox;
@@ -135,6 +136,7 @@ impl Fetcher {
         fetch.last = fetch.last.min(view.state.get_max_pending_height(self.chain));
         let first_needed = fetch.first;
         if self.is_fork_suspected(peer, chain) {
+            outbox.counters.increment(Counter::ForkProbed);
             fetch.first = fetch.first.min(self.detector.height);
         }
         let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());

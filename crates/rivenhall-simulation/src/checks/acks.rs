@@ -1,0 +1,83 @@
+//! What an honest node may ack (B2, B3, B4), and the progress that it may report (B5).
+
+use rivenhall_protocol::{Ack, Digest, NodeId, Tip};
+
+use super::batches;
+use super::history::History;
+use super::log_model::{LogModel, is_at_most};
+use crate::coverage::Coverage;
+use crate::describe::{describe_batch, describe_heights, describe_tip};
+
+pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, coverage: &mut Coverage) {
+    let (node, progress, previous) = (log.node(), &ack.progress, log.newest_own_ack.as_ref());
+    assert!(
+        log.has_delivered(&progress.delivered)
+            && is_at_most(&progress.released, &progress.delivered)
+            && previous.is_none_or(|it| is_at_most(&it.progress.released, &progress.released)),
+        "B5: node {node} reports {progress:?} after {:?}, and has delivered {}",
+        previous.map(|it| &it.progress),
+        describe_heights(&log.delivered)
+    );
+    for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
+        let previous_tip = previous.map_or(Tip::default(), |it| it.tips[chain.index()]);
+        if tip != previous_tip {
+            check_branch(history, log, chain, previous_tip, tip, coverage);
+            cover_branch(history, log, tip.digest, previous_tip.digest);
+        }
+    }
+}
+
+/// B4
+fn check_branch(
+    history: &History,
+    log: &LogModel,
+    chain: NodeId,
+    previous: Tip,
+    tip: Tip,
+    coverage: &mut Coverage,
+) {
+    let find_ancestor = |tip: Tip, height| {
+        let mut headers = history.list_branch(tip.digest).map(|known| known.header());
+        headers.find(|header| header.height == height).map(|header| header.digest())
+    };
+    if find_ancestor(tip, previous.height).unwrap_or_default() == previous.digest {
+        return;
+    }
+    let height = log.delivered[chain.index()].min(previous.height);
+    let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
+    assert!(
+        find_ancestor(previous, height) != delivered || tip.incarnation > previous.incarnation,
+        "B4: node {} moves its acked tip of chain {chain} from {} to {}, on another branch",
+        log.node(),
+        describe_tip(&previous),
+        describe_tip(&tip)
+    );
+    coverage.count("B4: acked branch left");
+}
+
+/// Checks B3 for each undelivered batch that the ack newly covers, and notes the acker.
+fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previous: Digest) {
+    let node = log.node();
+    while digest != previous && digest != Digest::default() {
+        let Some(known) = history.batches.get_mut(&digest) else {
+            panic!("B3: node {node} acks batch {digest}, which no honest node has stored");
+        };
+        known.ackers.insert(node);
+        let batch = known.batch.clone();
+        let header = batch.header();
+        if header.height <= log.delivered[header.sender.index()] {
+            let delivered = history.get_delivered(header.sender, header.height);
+            assert_eq!(Some(header), delivered.map(|it| it.header()), "B4: node {node}");
+            return;
+        }
+        assert!(
+            log.digests.contains(&digest),
+            "B3: node {node} acks {}, which is not in its log",
+            describe_batch(header)
+        );
+        batches::check_link(history, log, header);
+        batches::check_producer_numbers(history, log, &batch);
+        batches::check_causal_past(history, log, &batch, "B3");
+        digest = header.parent;
+    }
+}

@@ -1,0 +1,80 @@
+//! What an honest node may take for a certificate (B8), and deliver (B5, P2, P3, P4).
+
+use std::collections::BTreeSet;
+
+use rivenhall_protocol::{
+    AckStatement, Delivery, Height, NodeId, Quorum, Tip, VerifiedCertificate,
+};
+
+use super::batches;
+use super::history::History;
+use super::log_model::LogModel;
+use crate::describe::describe_batch;
+
+pub(super) fn check_quorum(history: &mut History, log: &LogModel, quorum: &Quorum) {
+    let acks = quorum.acks.iter().map(|index| &log.acks[index]);
+    let votes = acks.map(|ack| (&**ack.statement, ack.tips[quorum.chain.index()])).collect();
+    check_votes(history, log, quorum.chain, quorum.height, votes);
+}
+
+pub(super) fn check_stored_certificate(
+    history: &mut History,
+    log: &LogModel,
+    certificate: &VerifiedCertificate,
+) {
+    let votes = certificate.acks.iter().map(|ack| (&**ack.statement, ack.tip)).collect();
+    check_votes(history, log, certificate.chain(), certificate.certified_height(), votes);
+}
+
+fn check_votes(
+    history: &mut History,
+    log: &LogModel,
+    chain: NodeId,
+    height: Height,
+    votes: Vec<(&AckStatement, Tip)>,
+) {
+    let description = || format!("node {} certifies {chain}/{height} with {votes:?}", log.node());
+    let covering = votes.iter().filter(|(_, tip)| tip.height >= height);
+    let signers: BTreeSet<_> = covering.map(|(statement, _)| statement.signer).collect();
+    assert!(signers.len() >= history.compute_quorum(), "B5: no quorum: {}", description());
+    for (statement, tip) in &votes {
+        let (signer, incarnation) = (statement.signer, statement.get_incarnation(statement.signer));
+        assert!(
+            votes.iter().all(|(other, _)| other.get_incarnation(signer) <= incarnation)
+                && tip.incarnation == votes[0].1.incarnation,
+            "B8: {}",
+            description()
+        );
+    }
+    let certified = &mut history.certified[chain.index()];
+    *certified = height.max(*certified);
+}
+
+pub(super) fn check_delivery(
+    history: &mut History,
+    log: &LogModel,
+    delivery: &Delivery,
+    faulty_count: usize,
+) {
+    let (node, &Delivery { chain, height, .. }) = (log.node(), delivery);
+    let expected_height = log.delivered[chain.index()].next();
+    assert_eq!(height, expected_height, "P3: node {node} delivers on chain {chain}");
+    let known = &history.batches[&log.batch_digests[&delivery.batch]];
+    let (header, ackers) = (known.header().clone(), &known.ackers);
+    assert_eq!((header.sender, header.height), (chain, height), "B5: node {node}");
+    assert!(
+        ackers.len() + faulty_count >= history.compute_quorum(),
+        "B5: node {node} delivers {}, which only the honest nodes {ackers:?} have acked",
+        describe_batch(&header)
+    );
+    batches::check_causal_past(history, log, &known.batch, "B5");
+    match history.get_delivered(chain, height) {
+        None => history.chains[chain.index()].push(header.digest()),
+        Some(first) => assert!(
+            *first.header() == header,
+            "P2: node {node} delivers {}, and another has delivered {}",
+            describe_batch(&header),
+            describe_batch(first.header())
+        ),
+    }
+}

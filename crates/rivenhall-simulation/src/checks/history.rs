@@ -1,0 +1,110 @@
+//! What the honest nodes together have stored, signed and delivered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rivenhall_protocol::{
+    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, VerifiedBatch,
+};
+
+/// The rule of a kind of statement, its signer and incarnation, and its height or counter.
+pub(super) type StatementSlot = (&'static str, NodeId, Incarnation, u64);
+
+pub(crate) struct History {
+    pub(super) committee: Arc<Committee>,
+    /// Every batch that an honest node has stored, on any branch.
+    pub(super) batches: BTreeMap<Digest, KnownBatch>,
+    /// By chain, the digests of the batches that any honest node has delivered.
+    pub(super) chains: Vec<Vec<Digest>>,
+    /// By chain, the highest height of which any honest node has held a certificate.
+    pub(super) certified: Vec<Height>,
+    /// The digest of every statement that has left its honest signer.
+    pub(super) statements: BTreeMap<StatementSlot, Digest>,
+    /// By fingerprint, the `after` of every message that a producer has created.
+    pub(crate) after_cursors: BTreeMap<Digest, Cursor>,
+}
+
+pub(crate) struct KnownBatch {
+    pub(super) batch: Arc<VerifiedBatch>,
+    /// Each producer's highest number in this batch and its ancestors.
+    pub(super) numbers: BTreeMap<String, u64>,
+    /// The honest nodes with an ack that covers it.
+    pub(super) ackers: BTreeSet<NodeId>,
+}
+
+impl KnownBatch {
+    pub(crate) fn header(&self) -> &Header {
+        self.batch.header()
+    }
+}
+
+impl History {
+    pub(crate) fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            batches: BTreeMap::new(),
+            chains: vec![Vec::new(); committee.size()],
+            certified: vec![Height(0); committee.size()],
+            statements: BTreeMap::new(),
+            after_cursors: BTreeMap::new(),
+            committee,
+        }
+    }
+
+    /// The smallest size at which any two sets of nodes share more than f.
+    pub(super) fn compute_quorum(&self) -> usize {
+        let node_count = self.chains.len();
+        (node_count + (node_count - 1) / 3 + 1).div_ceil(2)
+    }
+
+    pub(super) fn insert_batch(&mut self, batch: &Arc<VerifiedBatch>) {
+        let header = batch.header();
+        if !self.batches.contains_key(&header.digest()) {
+            let parent = self.batches.get(&header.parent);
+            let mut numbers = parent.map(|parent| parent.numbers.clone()).unwrap_or_default();
+            for message in batch.messages() {
+                let number = numbers.entry(message.producer.into()).or_default();
+                *number = message.producer_sequence.max(*number);
+            }
+            let known = KnownBatch { batch: batch.clone(), numbers, ackers: BTreeSet::new() };
+            self.batches.insert(header.digest(), known);
+        }
+    }
+
+    pub(crate) fn get_delivered(&self, chain: NodeId, height: Height) -> Option<&KnownBatch> {
+        let index = usize::try_from(height.0.checked_sub(1)?).ok()?;
+        Some(&self.batches[self.chains[chain.index()].get(index)?])
+    }
+
+    /// The batch with `digest`, and then its ancestors.
+    pub(super) fn list_branch(&self, digest: Digest) -> impl Iterator<Item = &KnownBatch> {
+        let get_parent = |child: &&KnownBatch| self.batches.get(&child.header().parent);
+        std::iter::successors(self.batches.get(&digest), get_parent)
+    }
+
+    /// The delivered batches of `chain` up to `height`.
+    pub(super) fn list_delivered(
+        &self,
+        chain: NodeId,
+        height: Height,
+    ) -> impl Iterator<Item = &VerifiedBatch> {
+        let digests = self.chains[chain.index()].iter().take(height.0 as usize);
+        digests.map(|digest| &*self.batches[digest].batch)
+    }
+
+    /// The producer's highest number in the delivered batches up to `heights`.
+    pub(super) fn get_highest_number(&self, heights: &[Height], firm: &str, producer: &str) -> u64 {
+        let get_number = |&chain: &NodeId| {
+            self.get_delivered(chain, heights[chain.index()])?.numbers.get(producer).copied()
+        };
+        self.committee.get_firm_nodes(firm).iter().filter_map(get_number).max().unwrap_or(0)
+    }
+
+    /// Covers the messages of the delivered batches up to `heights`.
+    pub(crate) fn to_cursor(&self, heights: &[Height]) -> Cursor {
+        let get_last_id = |(sender, &height)| {
+            let sequence = self.get_delivered(sender, height)?.header().last_sequence();
+            Some(MessageId { sender, sequence })
+        };
+        self.committee.node_ids().zip(heights).filter_map(get_last_id).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! What one honest machine's log holds durably, as far as the checks need it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rivenhall_protocol::{Digest, DurableState, Height, LogIndex, NodeId, Record, VerifiedAck};
+
+#[derive(Clone)]
+pub(crate) struct LogModel {
+    /// The last commit, until it succeeds or a recovery shows how much of it is durable.
+    pub(crate) unconfirmed_records: Vec<(LogIndex, Record)>,
+    pub(crate) delivered: Vec<Height>,
+    /// The digests of the stored batches and of this node's acks.
+    pub(super) digests: BTreeSet<Digest>,
+    pub(super) batch_digests: BTreeMap<LogIndex, Digest>,
+    pub(super) acks: BTreeMap<LogIndex, Arc<VerifiedAck>>,
+    pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
+    /// The result of replaying every record, with no checkpoint.
+    pub(super) replayed_state: DurableState,
+}
+
+impl LogModel {
+    pub(crate) fn new(state: DurableState) -> Self {
+        Self {
+            unconfirmed_records: Vec::new(),
+            delivered: state.delivered_heights().collect(),
+            digests: BTreeSet::new(),
+            batch_digests: BTreeMap::new(),
+            acks: BTreeMap::new(),
+            newest_own_ack: None,
+            replayed_state: state,
+        }
+    }
+
+    pub(super) fn node(&self) -> NodeId {
+        self.replayed_state.node()
+    }
+
+    pub(super) fn has_delivered(&self, heights: &[Height]) -> bool {
+        is_at_most(heights, &self.delivered)
+    }
+
+    pub(super) fn apply_record(&mut self, index: LogIndex, record: &Record) {
+        self.replayed_state.apply(record);
+        match record {
+            Record::Batch(batch) => {
+                self.digests.insert(batch.header().digest());
+                self.batch_digests.insert(index, batch.header().digest());
+            }
+            Record::Ack(ack) => {
+                self.acks.insert(index, ack.clone());
+                if ack.signer() == self.node() {
+                    self.digests.insert(ack.statement.digest());
+                    self.newest_own_ack = Some(ack.clone());
+                }
+            }
+            Record::Delivery(delivery) => self.delivered[delivery.chain.index()] = delivery.height,
+            _ => {}
+        }
+    }
+}
+
+/// The partial order of vector clocks.
+pub(super) fn is_at_most(heights: &[Height], limits: &[Height]) -> bool {
+    heights.iter().zip(limits).all(|(height, limit)| height <= limit)
+}

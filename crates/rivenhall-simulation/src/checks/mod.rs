@@ -1,0 +1,127 @@
+//! The checks, and the points of a run at which they are called.
+//!
+//! A check asserts a rule on the single step that could break it, since a broken promise takes
+//! several coincidences more. It decides from [`History`] and [`LogModel`], never with the code
+//! that it checks. Faulty machines are not checked.
+
+mod acks;
+mod answers;
+mod batches;
+mod deliveries;
+mod durability;
+mod history;
+mod log_model;
+mod memory;
+mod progress;
+mod statements;
+
+use rand::RngExt;
+use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Record};
+use rivenhall_storage::StorageError;
+
+pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt};
+pub(crate) use self::history::History;
+pub(crate) use self::log_model::LogModel;
+pub(crate) use self::progress::start_progress_check;
+pub(crate) use self::statements::decode_frame;
+use crate::machine::Machine;
+use crate::world::World;
+
+impl World {
+    /// An honest machine's index is its node's.
+    pub(crate) fn list_honest_machines(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| !machine.is_faulty)
+    }
+}
+
+/// The store has recovered `state`.
+pub(crate) fn check_restart(world: &mut World, machine: usize, state: &DurableState) {
+    if !world.machines[machine].is_faulty {
+        confirm_records(world, machine, state.last_index());
+        durability::check_recovered_state(&world.machines[machine].log, state);
+        durability::probe_power_loss(world, machine);
+    }
+}
+
+/// The store has reported the records up to `last_index` as durable.
+pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogIndex) {
+    if !world.machines[machine].is_faulty {
+        confirm_records(world, machine, last_index);
+        if world.random.random_ratio(1, 200) {
+            durability::probe_power_loss(world, machine);
+        }
+    }
+}
+
+/// The replica has advanced.
+pub(crate) fn check_step(world: &mut World, machine: usize) {
+    if let Machine { is_faulty: false, process: Some(process), .. } = &world.machines[machine]
+        && world.random.random_ratio(1, 8)
+    {
+        let status = process.replica.get_status();
+        memory::check_memory(world, &status);
+        statements::check_accusations(world, &status);
+    }
+}
+
+/// `message` leaves the node.
+pub(crate) fn check_message(world: &mut World, machine: usize, message: &PeerMessage) {
+    if !world.machines[machine].is_faulty {
+        statements::check_statement(world, machine, message);
+    }
+}
+
+/// A read from the store has ended. Returns `None` for an error that a fault explains.
+pub(crate) fn check_read<T>(
+    world: &mut World,
+    machine: usize,
+    result: Result<T, StorageError>,
+) -> Option<T> {
+    match result {
+        Ok(value) => Some(value),
+        Err(_) if world.machines[machine].is_faulty => None,
+        Err(error) => panic!("a read of machine {machine} fails without a fault: {error}"),
+    }
+}
+
+fn confirm_records(world: &mut World, machine: usize, last_index: LogIndex) {
+    let records = std::mem::take(&mut world.machines[machine].log.unconfirmed_records);
+    for (index, record) in records.into_iter().filter(|(index, _)| *index <= last_index) {
+        check_record(world, machine, &record);
+        world.machines[machine].log.apply_record(index, &record);
+    }
+}
+
+/// `record` has become durable. The machine's model holds the records before it.
+fn check_record(world: &mut World, machine: usize, record: &Record) {
+    let World { history, coverage, config, .. } = world;
+    let log = &world.machines[machine].log;
+    match record {
+        Record::Batch(batch) => {
+            history.insert_batch(batch);
+            if batch.header().sender == log.node() {
+                batches::check_own_batch(history, log, batch);
+            }
+        }
+        Record::Ack(ack) if ack.signer() == log.node() => {
+            acks::check_ack(history, log, ack, coverage);
+        }
+        Record::Quorum(quorum) => {
+            coverage.count("B5: quorum of acks");
+            deliveries::check_quorum(history, log, quorum);
+        }
+        Record::Certificate(certificate) => {
+            coverage.count("B5: certificate from a peer");
+            deliveries::check_stored_certificate(history, log, certificate);
+        }
+        Record::Delivery(delivery) => {
+            deliveries::check_delivery(history, log, delivery, config.faulty_nodes.len());
+        }
+        Record::Evidence(evidence) => {
+            coverage.count("B7: evidence stored");
+            let sender = evidence.sender();
+            assert!(config.is_faulty(sender), "B7: evidence accuses the honest node {sender}");
+        }
+        _ => {}
+    }
+}

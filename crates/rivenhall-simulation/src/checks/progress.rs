@@ -1,0 +1,63 @@
+//! The second phase of a run (P1, P5, P6): the faults have ended, and the faulty nodes continue.
+//!
+//! First every producer must get its outcomes, including a new one on each honest node. Then every
+//! honest node and every subscriber must reach all that any honest node has certified by then.
+
+use std::time::Duration;
+
+use rivenhall_protocol::Height;
+
+use crate::clients::start_producer;
+use crate::describe::describe_heights;
+use crate::world::{World, trace};
+
+/// Far above what an honest run needs, so that only a permanent stall exceeds it. Liars can make
+/// each of a chain of fetches wait for a timeout.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn start_progress_check(world: &mut World) {
+    trace!(world, "the fault phase ends");
+    for node in Vec::from_iter(world.list_honest_machines().map(|machine| machine.node)) {
+        let name = format!("final-{node}").parse().expect("the name is valid");
+        start_producer(world, name, vec![node], 1);
+    }
+    poll_progress(world, None);
+}
+
+fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
+    let obstacle = find_unresolved_producer(world).or_else(|| {
+        let target = target.get_or_insert_with(|| world.history.certified.clone());
+        find_lagging_node(world, target).or_else(|| find_lagging_subscriber(world, target))
+    });
+    let Some(obstacle) = obstacle else {
+        world.is_finished = true;
+        return;
+    };
+    if world.now > world.config.fault_duration + PROGRESS_TIMEOUT {
+        for process in world.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            trace!(world, "machine {}: {:?}", process.id.machine, process.replica.get_status());
+        }
+        panic!("{obstacle}, {PROGRESS_TIMEOUT:?} after the last fault");
+    }
+    world.schedule(POLL_INTERVAL, move |world| poll_progress(world, target));
+}
+
+fn find_unresolved_producer(world: &World) -> Option<String> {
+    world.producers.iter().enumerate().find_map(|(index, producer)| {
+        let (name, number) = (&producer.name, producer.find_unresolved_number()?);
+        Some(format!("P6: producer {index} ({name}) has no outcome for number {number}"))
+    })
+}
+
+fn find_lagging_node(world: &World, target: &[Height]) -> Option<String> {
+    let machine = world.list_honest_machines().find(|it| !it.log.has_delivered(target))?;
+    let (delivered, target) = (describe_heights(&machine.log.delivered), describe_heights(target));
+    Some(format!("P1, P5: node {} has delivered {delivered} of {target}", machine.node))
+}
+
+fn find_lagging_subscriber(world: &World, target: &[Height]) -> Option<String> {
+    let target = world.history.to_cursor(target);
+    let index = world.subscribers.iter().position(|it| !it.cursor.includes(&target))?;
+    Some(format!("P6: subscriber {index} has not reached {target:?}"))
+}

@@ -1,0 +1,47 @@
+//! What an honest node may send: it signs one statement per slot, states only what is durable, and
+//! accuses no honest node.
+
+use rivenhall_protocol::{Encoded, PeerMessage, Status};
+
+use crate::describe::describe_message;
+use crate::world::World;
+
+/// Returns `None` for an invalid frame of a faulty machine.
+pub(crate) fn decode_frame(world: &World, machine: usize, frame: &Encoded) -> Option<PeerMessage> {
+    let (result, size_bytes) =
+        (PeerMessage::decode(frame.to_frame(), &world.committee), frame.size_bytes());
+    let is_valid = result.is_ok() && size_bytes <= world.committee.max_frame_bytes();
+    assert!(
+        is_valid || world.machines[machine].is_faulty,
+        "node {machine} sends a frame of {size_bytes} bytes that its peers reject: {result:?}"
+    );
+    result.ok()
+}
+
+pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerMessage) {
+    let log = &world.machines[machine].log;
+    let (node, description) = (log.node(), || describe_message(message));
+    let (slot, digest) = match message {
+        PeerMessage::Batch(batch) if batch.header().sender == node => {
+            let header = batch.header();
+            (("B1", node, header.incarnation, header.height.0), header.digest())
+        }
+        PeerMessage::Ack(ack) if ack.signer() == node => {
+            let statement = &ack.statement;
+            (("B3", node, statement.get_incarnation(node), statement.counter), statement.digest())
+        }
+        _ => return,
+    };
+    let rule = slot.0;
+    match world.history.statements.insert(slot, digest) {
+        None => assert!(log.digests.contains(&digest), "{rule}: {} is not durable", description()),
+        Some(first) => assert!(first == digest, "{rule}: {} is signed twice", description()),
+    }
+}
+
+pub(super) fn check_accusations(world: &World, status: &Status) {
+    for member in status.members.iter().filter(|member| member.fault_count > 0) {
+        let (node, accused) = (status.node, member.node);
+        assert!(world.config.is_faulty(accused), "node {node} counts a fault of node {accused}");
+    }
+}

@@ -1,0 +1,88 @@
+//! What a seed decides before its run starts: the committee, its faulty nodes and every limit.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rivenhall_protocol::{Committee, Limits, Member, NodeId, Settings, SigningKey};
+use rivenhall_storage::StoreOptions;
+
+use crate::random::{Draw, MILLISECOND, Random, SECOND};
+
+#[derive(Debug)]
+pub(crate) struct Config {
+    pub(crate) node_count: usize,
+    nodes_per_firm: usize,
+    /// At most f. No check applies to their behaviour.
+    pub(crate) faulty_nodes: Vec<NodeId>,
+    limits: Limits,
+    pub(crate) settings: Settings,
+    pub(crate) store_options: StoreOptions,
+    pub(crate) max_latency: Duration,
+    pub(crate) max_sync_time: Duration,
+    pub(crate) fault_duration: Duration,
+}
+
+impl Config {
+    // The defaults keep a run valid when a struct gains a field.
+    #[allow(clippy::needless_update)]
+    pub(crate) fn draw(random: &mut Random, node_count: Option<usize>) -> Self {
+        // The cost of a run is quadratic in its size, and most bugs need few nodes.
+        let max_node_count = random.draw_one([4, 5, 7, 7, 13]);
+        let node_count = node_count.unwrap_or(random.random_range(4..=max_node_count));
+        let max_faulty = (node_count - 1) / 3;
+        let any_count = random.random_range(0..=max_faulty);
+        let faulty_count = random.draw_one([any_count, any_count, max_faulty]);
+        let max_batch_bytes = random.random_range(48 << 10..64 << 10);
+        let mut draw_interval = || {
+            random.random_bool(0.5).then(|| random.draw_duration(MILLISECOND..=60 * MILLISECOND))
+        };
+        Self {
+            node_count,
+            settings: Settings {
+                batch_interval: draw_interval(),
+                ack_interval: draw_interval(),
+                max_queued_bytes: random.draw_logarithmic(1 << 10..=1 << 20) as usize,
+                ..Settings::default()
+            },
+            nodes_per_firm: random.draw_one([1, 2, 2, 3, 4]),
+            faulty_nodes: (0..node_count as u16).map(NodeId).sample(random, faulty_count),
+            limits: Limits {
+                max_payload_bytes: 12 << 10,
+                max_batch_bytes,
+                max_batch_messages: random.draw_logarithmic(1..=16) as usize,
+                window_batches: random.draw_logarithmic(1..=16) as usize,
+                window_bytes: max_batch_bytes * random.draw_one([1, 1, 2, 16]),
+                range_bytes: random.draw_logarithmic(256..=32 << 10) as usize,
+                ..Limits::default()
+            },
+            store_options: StoreOptions {
+                segment_bytes: random.draw_logarithmic(2 << 10..=128 << 10),
+                checkpoint_interval_bytes: random.draw_logarithmic(1 << 10..=128 << 10),
+                batch_cache_bytes: random.draw_logarithmic(4 << 10..=4 << 20) as usize,
+                index_cache_bytes: random.draw_logarithmic(4 << 10..=4 << 20) as usize,
+                ..StoreOptions::default()
+            },
+            max_latency: random.draw_duration(MILLISECOND..=120 * MILLISECOND),
+            max_sync_time: random.draw_duration(MILLISECOND..=30 * MILLISECOND),
+            fault_duration: random.draw_duration(SECOND..=12 * SECOND),
+        }
+    }
+
+    pub(crate) fn create_committee(&self) -> Committee {
+        let create_member = |index| Member {
+            firm: format!("firm-{}", index / self.nodes_per_firm),
+            public_key: create_key(NodeId(index as u16)).public_key(),
+        };
+        let members = (0..self.node_count).map(create_member).collect();
+        Committee::new(members, self.limits.clone()).expect("the drawn limits are valid")
+    }
+
+    pub(crate) fn is_faulty(&self, node: NodeId) -> bool {
+        self.faulty_nodes.contains(&node)
+    }
+}
+
+pub(crate) fn create_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&node.0.to_le_bytes()).into())
+}

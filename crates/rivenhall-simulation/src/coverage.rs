@@ -1,0 +1,92 @@
+//! How often runs reached each fault and each branch of a rule.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use rivenhall_protocol::{Counter, Counters};
+
+use crate::faults::FAULTS;
+
+/// What the simulator observes from outside a replica. The replica counts its own branches.
+const OBSERVED_COUNTERS: &[&str] = &[
+    "B4: acked branch left",
+    "B5: certificate from a peer",
+    "B5: message certificate verified",
+    "B5: quorum of acks",
+    "B7: evidence stored",
+    "D1: original receipt",
+    "D1: receipt",
+    "D1: refusal, sequence conflict",
+    "D1: refusal, sequence gap",
+    "D3: cursor ahead",
+    "D3: cursor served",
+    "D3: duplicate hidden",
+    "D3: message shown",
+    "D5: refusal, `after` not delivered",
+    "D5: refusal, requirement not delivered",
+    "P7: refusal, overloaded",
+    "producer: refusal, node unavailable",
+    "producer: restart",
+    "storage: checkpoint",
+    "storage: recovery interrupted",
+];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Count {
+    event_count: u64,
+    seed_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<&'static str, Count>);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        let names = (OBSERVED_COUNTERS.iter().copied())
+            .chain(Counter::ALL.iter().map(|counter| counter.description()))
+            .chain(FAULTS.iter().map(|fault| fault.0));
+        Self(names.map(|name| (name, Count::default())).collect())
+    }
+}
+
+impl Coverage {
+    /// Panics unless `name` is declared, since an undeclared counter could stay at zero unnoticed.
+    pub(crate) fn count(&mut self, name: &str) {
+        self.add_events(name, 1);
+    }
+
+    pub(crate) fn add_counters(&mut self, counters: &Counters) {
+        for &counter in Counter::ALL {
+            self.add_events(counter.description(), counters.get(counter));
+        }
+    }
+
+    fn add_events(&mut self, name: &str, event_count: u64) {
+        let Some(count) = self.0.get_mut(name) else {
+            panic!("the counter {name:?} is not in OBSERVED_COUNTERS");
+        };
+        count.event_count += event_count;
+        count.seed_count = count.event_count.min(1);
+    }
+
+    /// Adds the coverage of other seeds.
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for (count, other) in self.0.values_mut().zip(other.0.values()) {
+            count.event_count += other.event_count;
+            count.seed_count += other.seed_count;
+        }
+    }
+
+    pub fn list_unreached(&self) -> Vec<&'static str> {
+        self.0.iter().filter(|(_, count)| count.event_count == 0).map(|(&name, _)| name).collect()
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{:>12} {:>8}  counter", "events", "seeds")?;
+        self.0.iter().try_for_each(|(name, Count { event_count, seed_count })| {
+            writeln!(formatter, "{event_count:>12} {seed_count:>8}  {name}")
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! One-line descriptions of records and messages, for the trace.
+
+use std::fmt::Debug;
+
+use rivenhall_protocol::{Ack, Header, Height, PeerMessage, Record, Tip, VerifiedCertificate};
+
+const MAX_DESCRIPTION_CHARS: usize = 240;
+
+pub(crate) fn describe_record(record: &Record) -> String {
+    match record {
+        Record::Batch(batch) => describe_batch(batch.header()),
+        Record::Ack(ack) => describe_ack(ack),
+        Record::Certificate(certificate) => describe_certificate(certificate),
+        Record::Quorum(quorum) => format!("quorum {}/{}", quorum.chain, quorum.height),
+        Record::Delivery(delivery) => format!("delivery {}/{}", delivery.chain, delivery.height),
+        Record::Evidence(evidence) => format!("evidence against {}", evidence.sender()),
+        other => abbreviate_debug(other),
+    }
+}
+
+pub(crate) fn describe_message(message: &PeerMessage) -> String {
+    match message {
+        PeerMessage::Batch(batch) => describe_batch(batch.header()),
+        PeerMessage::Ack(ack) => describe_ack(ack),
+        PeerMessage::Certificate(certificate) => describe_certificate(certificate),
+        PeerMessage::Evidence(evidence) => format!("evidence against {}", evidence.sender()),
+        other => abbreviate_debug(other),
+    }
+}
+
+pub(crate) fn describe_batch(header: &Header) -> String {
+    let (sender, tip, count) = (header.sender, describe_tip(&header.tip()), header.message_count);
+    let dependencies = describe_heights(&header.dependencies);
+    format!("batch {sender}/{tip} ({count} messages, dependencies {dependencies})")
+}
+
+pub(crate) fn describe_heights(heights: &[Height]) -> String {
+    format!("{:?}", Vec::from_iter(heights.iter().map(|height| height.0)))
+}
+
+/// `HEIGHT.INCARNATION#DIGEST`
+pub(crate) fn describe_tip(tip: &Tip) -> String {
+    format!("{}.{}#{:.4}", tip.height, tip.incarnation, tip.digest)
+}
+
+fn describe_ack(ack: &Ack) -> String {
+    let (signer, counter) = (ack.signer(), ack.statement.counter);
+    let incarnation = ack.statement.get_incarnation(signer);
+    let tips = Vec::from_iter(ack.tips.iter().map(describe_tip)).join(" ");
+    let delivered = describe_heights(&ack.progress.delivered);
+    let released = describe_heights(&ack.progress.released);
+    format!(
+        "ack {counter} of {signer}.{incarnation} ({tips}, delivered {delivered}, released {released})"
+    )
+}
+
+fn describe_certificate(certificate: &VerifiedCertificate) -> String {
+    let (first, last) = (certificate.headers[0].height, certificate.certified_height());
+    format!("certificate {}/{first}..={last}", certificate.chain())
+}
+
+fn abbreviate_debug(value: &impl Debug) -> String {
+    format!("{value:?}").chars().take(MAX_DESCRIPTION_CHARS).collect()
+}

@@ -1,0 +1,53 @@
+//! Faults of processes and disks that lose nothing synced. Any number of nodes may have them.
+
+use super::{draw_fault_duration, draw_machine};
+use crate::machine::{self, DiskFailure};
+use crate::random::Draw;
+use crate::world::{World, trace};
+
+pub(super) fn crash_process(world: &mut World) -> Option<()> {
+    let index = draw_machine(world);
+    machine::stop_process(world, index);
+    Some(())
+}
+
+pub(super) fn pause_process(world: &mut World) -> Option<()> {
+    let (index, duration) = (draw_machine(world), draw_fault_duration(world));
+    world.machines[index].process.as_mut()?.paused_until = world.now + duration;
+    trace!(world, "machine {index} pauses for {duration:?}");
+    Some(())
+}
+
+pub(super) fn cut_power_during_write(world: &mut World) -> Option<()> {
+    let index = draw_machine(world);
+    world.machines[index].set_disk_failure(DiskFailure::PowerLoss, &mut world.random);
+    Some(())
+}
+
+pub(super) fn cut_all_power(world: &mut World) -> Option<()> {
+    (0..world.machines.len()).for_each(|index| machine::cut_power(world, index));
+    Some(())
+}
+
+pub(super) fn fail_write(world: &mut World) -> Option<()> {
+    let index = draw_machine(world);
+    world.machines[index].set_disk_failure(DiskFailure::WriteError, &mut world.random);
+    Some(())
+}
+
+/// Another program takes the free space, so that a write stops at any byte.
+pub(super) fn fill_file_system(world: &mut World) -> Option<()> {
+    let index = draw_machine(world);
+    let machine = &mut world.machines[index];
+    let free_bytes = world.random.draw_logarithmic(1..=4096);
+    machine.disk.set_capacity_bytes(machine.disk.get_used_bytes() + free_bytes);
+    machine.disk_failure = Some(DiskFailure::WriteError);
+    Some(())
+}
+
+pub(super) fn stall_disk(world: &mut World) -> Option<()> {
+    let (index, duration) = (draw_machine(world), draw_fault_duration(world));
+    world.machines[index].disk_stalled_until = world.now + duration;
+    trace!(world, "the disk of machine {index} stalls for {duration:?}");
+    Some(())
+}

@@ -1,0 +1,140 @@
+//! A machine: its disk, and the start and end of the node processes that run on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rivenhall_protocol::{Committee, DurableState, NodeId, Replica};
+use rivenhall_storage::{
+    MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
+};
+
+use crate::checks::{self, LogModel};
+use crate::config::create_key;
+use crate::network;
+use crate::process::{self, Process, ProcessId};
+use crate::random::{Draw, MILLISECOND, Random, SECOND};
+use crate::world::{World, trace};
+
+/// Why a disk is set to fail one of its next operations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskFailure {
+    /// The process ends, and the page cache survives.
+    WriteError,
+    PowerLoss,
+}
+
+pub(crate) struct Machine {
+    pub(crate) node: NodeId,
+    pub(crate) is_faulty: bool,
+    pub(crate) disk: MemoryFileSystem,
+    pub(crate) disk_failure: Option<DiskFailure>,
+    pub(crate) disk_stalled_until: Duration,
+    /// What the checks know of the log on `disk`.
+    pub(crate) log: LogModel,
+    pub(crate) process: Option<Process>,
+    start_count: u32,
+}
+
+impl Machine {
+    pub(crate) fn new(
+        committee: &Arc<Committee>,
+        node: NodeId,
+        is_faulty: bool,
+        random: &mut Random,
+    ) -> Self {
+        let disk = MemoryFileSystem::new();
+        format_store(Arc::new(disk.clone()), committee, node, random.random())
+            .expect("a new disk can be formatted");
+        Self {
+            node,
+            is_faulty,
+            disk,
+            disk_failure: None,
+            disk_stalled_until: Duration::ZERO,
+            log: LogModel::new(DurableState::new(committee.clone(), node)),
+            process: None,
+            start_count: 0,
+        }
+    }
+
+    pub(crate) fn process_id(&self) -> Option<ProcessId> {
+        self.process.as_ref().map(|process| process.id)
+    }
+
+    /// Interrupts one of the next commits, seals or checkpoints at any of its operations.
+    pub(crate) fn set_disk_failure(&mut self, failure: DiskFailure, random: &mut Random) {
+        self.disk_failure = Some(failure);
+        self.disk.fail_after_operations(random.draw_logarithmic(1..=31) - 1);
+    }
+}
+
+pub(crate) fn open_disk(
+    world: &World,
+    disk: &MemoryFileSystem,
+    node: NodeId,
+) -> Result<(DurableState, StoreWriter, StoreReader), StorageError> {
+    open_store(Arc::new(disk.clone()), world.committee.clone(), node, world.config.store_options)
+}
+
+pub(crate) fn start_process(world: &mut World, index: usize) {
+    let Machine { node, ref disk, process: None, .. } = world.machines[index] else { return };
+    let (state, writer, reader) = match open_disk(world, disk, node) {
+        Ok(store) => store,
+        Err(error) => {
+            world.coverage.count("storage: recovery interrupted");
+            return handle_storage_error(world, index, &error);
+        }
+    };
+    trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
+    checks::check_restart(world, index, &state);
+    let replica = Replica::new(state, create_key(node), world.config.settings.clone());
+    let machine = &mut world.machines[index];
+    machine.start_count += 1;
+    let id = ProcessId { machine: index, start_count: machine.start_count };
+    machine.process = Some(Process::new(id, world.now, replica, writer, reader));
+    process::request_step(world, id);
+    network::schedule_reconnection(world, index, 50 * MILLISECOND);
+}
+
+/// Kills the machine's process, if it has one, and schedules a start.
+pub(crate) fn stop_process(world: &mut World, index: usize) {
+    if let Some(process) = world.machines[index].process.take() {
+        trace!(world, "machine {index} stops");
+        if !world.machines[index].is_faulty {
+            world.coverage.add_counters(process.replica.counters());
+        }
+        network::schedule_reconnection(world, index, SECOND);
+    }
+    let downtime = world.random.draw_duration(MILLISECOND..=3 * SECOND);
+    world.schedule(downtime, move |world| start_process(world, index));
+}
+
+pub(crate) fn cut_power(world: &mut World, index: usize) {
+    stop_process(world, index);
+    trace!(world, "machine {index} loses power");
+    discard_unsynced(&world.machines[index].disk, &mut world.random);
+}
+
+/// Keeps any subset of the unsynced blocks, size changes and directory operations.
+pub(crate) fn discard_unsynced(disk: &MemoryFileSystem, random: &mut Random) {
+    let keep_probability = random.draw_one([0.0, 0.0, 0.5, 0.5, 0.9, 1.0]);
+    disk.lose_power(|_| random.random_bool(keep_probability));
+}
+
+/// A node exits after a failed write (S1).
+pub(crate) fn handle_storage_error(world: &mut World, index: usize, error: &StorageError) {
+    trace!(world, "machine {index} fails: {error}");
+    let machine = &mut world.machines[index];
+    machine.disk.clear_faults();
+    match machine.disk_failure.take().filter(|_| matches!(error, StorageError::Io { .. })) {
+        Some(DiskFailure::WriteError) => stop_process(world, index),
+        Some(DiskFailure::PowerLoss) => cut_power(world, index),
+        None => panic!("S1: machine {index} has a storage error that no fault explains: {error}"),
+    }
+    if !world.is_healed() && world.random.random_bool(0.25) {
+        // A second failure, most often during the recovery from the first.
+        let failure = world.random.draw_one([DiskFailure::WriteError, DiskFailure::PowerLoss]);
+        world.machines[index].set_disk_failure(failure, &mut world.random);
+    }
+}

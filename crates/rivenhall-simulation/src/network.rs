@@ -1,0 +1,188 @@
+//! Links between machines, and the connections that processes hold over them.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rivenhall_protocol::{NodeId, Outgoing, PeerFault, PeerMessage};
+
+use crate::checks;
+use crate::config::Config;
+use crate::describe::describe_message;
+use crate::process::ProcessId;
+use crate::random::{Draw, MICROSECOND, MILLISECOND, Random, SECOND};
+use crate::world::{World, trace};
+
+/// A frame as its receiver decodes it. The receivers of a broadcast share one decoding.
+pub(crate) type Frame = Result<PeerMessage, PeerFault>;
+
+pub(crate) struct Network {
+    /// By source and destination machine.
+    pub(crate) links: Vec<Vec<Link>>,
+    /// By machine. A twin is connected only to the machines on its side.
+    pub(crate) sides: Vec<bool>,
+    /// By node.
+    pub(crate) twin_machines: Vec<Option<usize>>,
+    pub(crate) conditions: Conditions,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    /// The number of partitions that currently drop this link's frames.
+    pub(crate) partition_count: u32,
+    /// Frames arrive in order, so none arrives before this.
+    pub(crate) last_arrival_at: Duration,
+    latency: Duration,
+}
+
+/// Per frame. They end with the fault phase.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Conditions {
+    pub(crate) loss_probability: f64,
+    pub(crate) duplication_probability: f64,
+    pub(crate) reordering_probability: f64,
+}
+
+impl Network {
+    pub(crate) fn new(config: &Config, random: &mut Random) -> Self {
+        let machines = 0..config.node_count + config.faulty_nodes.len();
+        let mut create_link = |_| Link {
+            latency: random.draw_duration(config.max_latency / 16..=config.max_latency),
+            ..Link::default()
+        };
+        let create_links = |_| machines.clone().map(&mut create_link).collect();
+        Self {
+            links: machines.clone().map(create_links).collect(),
+            sides: vec![false; machines.len()],
+            twin_machines: vec![None; config.node_count],
+            conditions: Conditions::default(),
+        }
+    }
+}
+
+/// Sends to `peer`, or to every connected peer.
+pub(crate) fn send_outgoing(
+    world: &mut World,
+    source: ProcessId,
+    peer: Option<NodeId>,
+    outgoing: Outgoing,
+) {
+    for message in load_messages(world, source, outgoing) {
+        trace!(
+            world,
+            "machine {} sends to {}: {}",
+            source.machine,
+            peer.map_or("all".into(), |peer| peer.to_string()),
+            describe_message(&message)
+        );
+        checks::check_message(world, source.machine, &message);
+        for node in world.committee.node_ids().filter(|&node| peer.is_none_or(|it| it == node)) {
+            send_frame(world, source, node, Ok(message.clone()));
+        }
+    }
+}
+
+fn load_messages(world: &mut World, id: ProcessId, outgoing: Outgoing) -> Vec<PeerMessage> {
+    // Verifying the signature of every ack would take most of a run's time.
+    if let Outgoing::Message(message) = &outgoing
+        && world.random.random_ratio(31, 32)
+    {
+        return vec![message.clone()];
+    }
+    let result = world.get_process(id).reader.load_outgoing(outgoing);
+    let frames = checks::check_read(world, id.machine, result).unwrap_or_default();
+    frames.iter().filter_map(|frame| checks::decode_frame(world, id.machine, frame)).collect()
+}
+
+pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, frame: Frame) {
+    let Some(destination) = world.get_process(source).peers[peer.index()] else { return };
+    let conditions =
+        if world.is_healed() { Conditions::default() } else { world.network.conditions };
+    let link = &mut world.network.links[source.machine][destination.machine];
+    if link.partition_count > 0 || world.random.random_bool(conditions.loss_probability) {
+        return;
+    }
+    link.last_arrival_at = link.last_arrival_at.max(world.now + link.latency);
+    let delay = link.last_arrival_at - world.now;
+    let copy_count = 1 + usize::from(world.random.random_bool(conditions.duplication_probability));
+    for (copy_index, frame) in std::iter::repeat_n(frame, copy_count).enumerate() {
+        let mut delay = delay;
+        if copy_index > 0 || world.random.random_bool(conditions.reordering_probability) {
+            delay += world.random.draw_duration(MILLISECOND..=2 * SECOND);
+        }
+        schedule_arrival(world, source, destination, delay, frame);
+    }
+}
+
+fn schedule_arrival(
+    world: &mut World,
+    source: ProcessId,
+    destination: ProcessId,
+    delay: Duration,
+    frame: Frame,
+) {
+    world.schedule_task(destination, delay, move |world| {
+        if world.get_process(destination).replica.is_backlogged() {
+            return schedule_arrival(world, source, destination, 50 * MILLISECOND, frame);
+        }
+        let peer = world.machines[source.machine].node;
+        if world.get_process(destination).peers[peer.index()] == Some(source)
+            || update_connection(world, destination, peer) == Some(source)
+        {
+            receive_frame(world, destination, peer, frame);
+        }
+    });
+}
+
+fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
+    let Ok(message) = frame else {
+        return world.pass_input(id, |replica, _| replica.handle_fault(peer));
+    };
+    trace!(world, "machine {} receives from {peer}: {}", id.machine, describe_message(&message));
+    world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));
+}
+
+/// Both ends of each connection of `machine` notice a change, each within `max_delay`.
+pub(crate) fn schedule_reconnection(world: &mut World, machine: usize, max_delay: Duration) {
+    for other in 0..world.machines.len() {
+        for (local, remote) in [(machine, other), (other, machine)] {
+            let Some(id) = world.machines[local].process_id() else { continue };
+            let peer = world.machines[remote].node;
+            let delay = world.random.draw_duration(500 * MICROSECOND..=max_delay);
+            world.schedule_task(id, delay, move |world| {
+                update_connection(world, id, peer);
+            });
+        }
+    }
+}
+
+/// Connects `id` to the process of `peer` that it can reach now, if any, and returns that.
+fn update_connection(world: &mut World, id: ProcessId, peer: NodeId) -> Option<ProcessId> {
+    let reachable = find_reachable_process(world, id.machine, peer);
+    let previous = std::mem::replace(&mut world.get_process(id).peers[peer.index()], reachable);
+    if previous == reachable {
+        return reachable;
+    }
+    if previous.is_some() {
+        trace!(world, "machine {} disconnects from {peer}", id.machine);
+        world.pass_input(id, |replica, _| replica.handle_disconnected(peer));
+    }
+    let (links, remote) = (&world.network.links, reachable?.machine);
+    let round_trip = links[id.machine][remote].latency + links[remote][id.machine].latency;
+    trace!(world, "machine {} connects to {peer} on machine {remote}", id.machine);
+    world.pass_input(id, |replica, _| {
+        replica.handle_connected(peer);
+        replica.handle_round_trip(peer, round_trip);
+    });
+    reachable
+}
+
+fn find_reachable_process(world: &World, local: usize, peer: NodeId) -> Option<ProcessId> {
+    let Network { links, sides, twin_machines, .. } = &world.network;
+    let node = world.machines[local].node;
+    let has_twin = twin_machines[node.index()].or(twin_machines[peer.index()]).is_some();
+    let mut candidates = [peer.index()].into_iter().chain(twin_machines[peer.index()]);
+    let remote = candidates.find(|&remote| !has_twin || sides[remote] == sides[local])?;
+    // A process misses the heartbeats that it should receive, not those that it sends.
+    let is_reachable = peer != node && links[remote][local].partition_count == 0;
+    world.machines[remote].process_id().filter(|_| is_reachable)
+}

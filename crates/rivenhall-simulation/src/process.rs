@@ -1,0 +1,196 @@
+//! A running node: the counterpart of the production engine task and log thread.
+
+use std::time::Duration;
+
+use rivenhall_protocol::{LogIndex, Output, Record, Replica};
+use rivenhall_storage::{StorageError, StoreReader, StoreWriter};
+
+use crate::describe::describe_record;
+use crate::random::{Draw, MICROSECOND, MILLISECOND};
+use crate::world::{World, trace};
+use crate::{checks, clients, machine, network};
+
+/// One run of a node, from a start to the next crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProcessId {
+    pub(crate) machine: usize,
+    pub(crate) start_count: u32,
+}
+
+pub(crate) struct Process {
+    pub(crate) id: ProcessId,
+    pub(crate) replica: Replica,
+    pub(crate) reader: StoreReader,
+    writer: StoreWriter,
+    /// The other end of each connection, by node. It may have ended since.
+    pub(crate) peers: Vec<Option<ProcessId>>,
+    pub(crate) paused_until: Duration,
+    pub(crate) is_committing: bool,
+    /// The replica's clock shows this plus the time since `started_at`.
+    pub(crate) clock_offset: Duration,
+    started_at: Duration,
+    next_step_at: Duration,
+}
+
+impl Process {
+    pub(crate) fn new(
+        id: ProcessId,
+        now: Duration,
+        replica: Replica,
+        writer: StoreWriter,
+        reader: StoreReader,
+    ) -> Self {
+        Self {
+            id,
+            peers: vec![None; replica.durable_state().committee().size()],
+            replica,
+            reader,
+            writer,
+            paused_until: Duration::ZERO,
+            is_committing: false,
+            clock_offset: Duration::ZERO,
+            started_at: now,
+            next_step_at: Duration::MAX,
+        }
+    }
+
+    pub(crate) fn read_clock(&self, now: Duration) -> Duration {
+        now - self.started_at + self.clock_offset
+    }
+}
+
+impl World {
+    pub(crate) fn is_running(&self, id: ProcessId) -> bool {
+        self.machines[id.machine].process_id() == Some(id)
+    }
+
+    /// Panics if the process has ended.
+    pub(crate) fn get_process(&mut self, id: ProcessId) -> &mut Process {
+        let process = self.machines[id.machine].process.as_mut();
+        process.filter(|process| process.id == id).expect("the process is running")
+    }
+
+    /// Schedules an event that a crash cancels and a pause postpones.
+    pub(crate) fn schedule_task(
+        &mut self,
+        id: ProcessId,
+        delay: Duration,
+        task: impl FnOnce(&mut World) + 'static,
+    ) {
+        self.schedule(delay, move |world| {
+            if world.is_running(id) {
+                match world.get_process(id).paused_until.saturating_sub(world.now) {
+                    Duration::ZERO => task(world),
+                    remaining => world.schedule_task(id, remaining, task),
+                }
+            }
+        });
+    }
+
+    /// Gives the replica an input, with the time on its clock, and has it advanced soon.
+    pub(crate) fn pass_input(&mut self, id: ProcessId, input: impl FnOnce(&mut Replica, Duration)) {
+        let now = self.now;
+        let process = self.get_process(id);
+        let clock = process.read_clock(now);
+        input(&mut process.replica, clock);
+        request_step(self, id);
+    }
+}
+
+/// The delay lets several inputs share one step, as in the engine.
+pub(crate) fn request_step(world: &mut World, id: ProcessId) {
+    let delay = world.random.draw_duration(30 * MICROSECOND..=MILLISECOND);
+    schedule_step(world, id, delay);
+}
+
+fn schedule_step(world: &mut World, id: ProcessId, delay: Duration) {
+    let step_at = world.now + delay;
+    let process = world.get_process(id);
+    if step_at < process.next_step_at {
+        process.next_step_at = step_at;
+        world.schedule_task(id, delay, move |world| {
+            if world.get_process(id).next_step_at == step_at {
+                run_step(world, id);
+            }
+        });
+    }
+}
+
+fn run_step(world: &mut World, id: ProcessId) {
+    let now = world.now;
+    let process = world.get_process(id);
+    let clock = process.read_clock(now);
+    process.next_step_at = Duration::MAX;
+    process.replica.advance(clock);
+    let timeout = process.replica.poll_timeout().saturating_sub(clock);
+    checks::check_step(world, id.machine);
+    start_commit(world, id);
+    while let Some(output) = world.get_process(id).replica.poll_output() {
+        route_output(world, id, output);
+    }
+    // The resolution of the production timer.
+    schedule_step(world, id, timeout + MILLISECOND);
+}
+
+fn route_output(world: &mut World, id: ProcessId, output: Output) {
+    match output {
+        Output::Send(peer, outgoing) => network::send_outgoing(world, id, Some(peer), outgoing),
+        Output::Broadcast(outgoing) => network::send_outgoing(world, id, None, outgoing),
+        Output::Session(session, event) => clients::handle_session_event(world, id, session, event),
+        Output::Committed(_) => unreachable!("no client commits a cursor"),
+        Output::Query(query) => {
+            let delay = world.random.draw_duration(50 * MICROSECOND..=100 * MILLISECOND);
+            world.schedule_task(id, delay, move |world| {
+                let reader = world.get_process(id).reader.clone();
+                world.pass_input(id, |replica, now| {
+                    replica.handle_answer(now, reader.answer_query(query))
+                });
+            });
+        }
+    }
+}
+
+/// Group commit: the records stay in the replica until the previous commit has ended.
+fn start_commit(world: &mut World, id: ProcessId) {
+    let process = world.get_process(id);
+    if process.is_committing {
+        return;
+    }
+    let records: Vec<_> = std::iter::from_fn(|| process.replica.poll_record()).collect();
+    if records.is_empty() {
+        return;
+    }
+    process.is_committing = true;
+    let checkpoint =
+        process.writer.is_checkpoint_due().then(|| process.replica.durable_state().encode());
+    let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
+    let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
+    world.schedule_task(id, stall + sync_time, move |world| {
+        if let Err(error) = finish_commit(world, id, records, checkpoint) {
+            machine::handle_storage_error(world, id.machine, &error);
+        }
+    });
+}
+
+fn finish_commit(
+    world: &mut World,
+    id: ProcessId,
+    records: Vec<(LogIndex, Record)>,
+    checkpoint: Option<Vec<u8>>,
+) -> Result<(), StorageError> {
+    let last_index = records[records.len() - 1].0;
+    for (index, record) in &records {
+        trace!(world, "machine {} writes {index}: {}", id.machine, describe_record(record));
+        world.hasher.update(&record.encode().metadata);
+    }
+    world.machines[id.machine].log.unconfirmed_records.clone_from(&records);
+    world.get_process(id).writer.commit(records)?;
+    checks::check_commit(world, id.machine, last_index);
+    if let Some(state) = checkpoint {
+        world.coverage.count("storage: checkpoint");
+        world.get_process(id).writer.write_checkpoint(last_index, &state)?;
+    }
+    world.get_process(id).is_committing = false;
+    world.pass_input(id, |replica, _| replica.handle_durable(last_index));
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! The state of one run, its clock and its event queue.
+//!
+//! An event is a closure, so a fault, client or background task needs no central list of events.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rivenhall_protocol::Committee;
+
+use crate::checks::{self, History};
+use crate::clients::{self, Producer, Subscriber};
+use crate::config::Config;
+use crate::coverage::Coverage;
+use crate::faults;
+use crate::machine::{self, Machine};
+use crate::network::Network;
+use crate::random::Random;
+
+/// Prints a line with the simulated time under `--trace`. The arguments must draw no randomness.
+macro_rules! trace {
+    ($world:expr, $($argument:tt)*) => {
+        if $world.is_tracing {
+            println!("{:11.6} {}", $world.now.as_secs_f64(), format_args!($($argument)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SeedOptions {
+    /// `None` lets the seed choose the committee size.
+    pub node_count: Option<usize>,
+    pub is_tracing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeedReport {
+    /// Covers the time of every event and the encoding of every committed record.
+    pub hash: blake3::Hash,
+    pub coverage: Coverage,
+}
+
+/// Runs one simulation. Panics if it violates a promise or a rule.
+pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
+    let world = &mut World::new(seed, options);
+    trace!(world, "{:#?}", world.config);
+    (0..world.machines.len()).for_each(|index| machine::start_process(world, index));
+    clients::start_clients(world);
+    faults::start_faults(world);
+    world.schedule(world.config.fault_duration, checks::start_progress_check);
+    while !world.is_finished {
+        world.run_next_event();
+    }
+    (0..world.machines.len()).for_each(|index| machine::stop_process(world, index));
+    SeedReport { hash: world.hasher.finalize(), coverage: world.coverage.clone() }
+}
+
+type Event = Box<dyn FnOnce(&mut World)>;
+
+pub(crate) struct World {
+    pub(crate) config: Config,
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) random: Random,
+    pub(crate) now: Duration,
+    /// One per node, in the committee's order, and then the twins.
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) network: Network,
+    pub(crate) producers: Vec<Producer>,
+    pub(crate) subscribers: Vec<Subscriber>,
+    pub(crate) history: History,
+    pub(crate) coverage: Coverage,
+    pub(crate) hasher: blake3::Hasher,
+    pub(crate) is_tracing: bool,
+    pub(crate) is_finished: bool,
+    /// By time, and then in the order of scheduling.
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled_count: u64,
+}
+
+impl World {
+    fn new(seed: u64, options: SeedOptions) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let config = Config::draw(&mut random, options.node_count);
+        let committee = Arc::new(config.create_committee());
+        let create_machine =
+            |node| Machine::new(&committee, node, config.is_faulty(node), &mut random);
+        Self {
+            machines: committee.node_ids().map(create_machine).collect(),
+            network: Network::new(&config, &mut random),
+            producers: Vec::new(),
+            subscribers: Vec::new(),
+            history: History::new(committee.clone()),
+            coverage: Coverage::default(),
+            hasher: blake3::Hasher::new(),
+            is_tracing: options.is_tracing,
+            is_finished: false,
+            events: BTreeMap::new(),
+            scheduled_count: 0,
+            now: Duration::ZERO,
+            config,
+            committee,
+            random,
+        }
+    }
+
+    /// Whether the fault phase is over. Faulty nodes remain faulty.
+    pub(crate) fn is_healed(&self) -> bool {
+        self.now >= self.config.fault_duration
+    }
+
+    pub(crate) fn schedule(&mut self, delay: Duration, event: impl FnOnce(&mut World) + 'static) {
+        self.scheduled_count += 1;
+        self.events.insert((self.now + delay, self.scheduled_count), Box::new(event));
+    }
+
+    fn run_next_event(&mut self) {
+        let ((time, _), event) = self.events.pop_first().expect("the progress check is scheduled");
+        self.now = time;
+        self.hasher.update(&(time.as_nanos() as u64).to_le_bytes());
+        event(self);
+    }
+}
