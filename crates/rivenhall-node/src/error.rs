@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use rivenhall_api::{CommitteeFileError, FileError};
-use rivenhall_protocol::InvalidInput;
+use rivenhall_protocol::{InvalidInput, Phase};
 use rivenhall_storage::StorageError;
 
 pub(crate) type Result<T, E = NodeError> = std::result::Result<T, E>;
@@ -37,6 +37,8 @@ pub enum NodeError {
     Signal(io::Error),
     #[error("cannot start the {name} thread: {error}")]
     Thread { name: &'static str, error: io::Error },
+    #[error("{}", Phase::Halted)]
+    Halted,
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]
     Panicked(&'static str),
 }

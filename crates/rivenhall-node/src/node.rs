@@ -85,7 +85,7 @@ impl Node {
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
         let mut settings = protocol.to_settings();
         settings.consumers.clone_from(&start_config.consumers);
-        let replica = Replica::new(state, signing_key, settings);
+        let replica = Replica::new(state, signing_key, settings, rand::random());
         let (engine_task, log_thread, engine) = Engine::new(
             replica,
             writer,

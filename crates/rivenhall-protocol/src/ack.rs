@@ -10,6 +10,7 @@ use crate::crypto::{Digest, Domain, SigningKey};
 use crate::error::{PeerFault, ensure};
 use crate::header::Tip;
 use crate::ids::{Height, Incarnation, NodeId};
+use crate::incarnation::Knowledge;
 use crate::merkle;
 use crate::signed::{Hashable, Hashed, Signable, Signed};
 use crate::wire;
@@ -21,8 +22,7 @@ pub struct AckStatement {
     pub signer: NodeId,
     /// Rises with every ack of one incarnation.
     pub counter: u64,
-    /// B8: the incarnations above 0 that the signer knows of, its own included, sorted by node.
-    pub incarnations: Vec<(NodeId, Incarnation)>,
+    pub knowledge: Knowledge,
     pub tips_root: Digest,
     pub progress_digest: Digest,
 }
@@ -42,17 +42,14 @@ impl Signable for AckStatement {
 }
 
 impl AckStatement {
-    /// The highest incarnation of `node` that the signer knows of.
-    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
-        let index = self.incarnations.binary_search_by_key(&node, |&(node, _)| node);
-        index.map_or(Incarnation(0), |index| self.incarnations[index].1)
+    /// Orders the acks of one signer.
+    pub fn version(&self) -> (Incarnation, u64) {
+        (self.knowledge.get_incarnation(self.signer), self.counter)
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         committee.check_member(self.signer)?;
-        let is_sorted = self.incarnations.is_sorted_by(|earlier, later| earlier.0 < later.0);
-        ensure(is_sorted, PeerFault::Ack("incarnations are not sorted by node"))?;
-        self.incarnations.last().map_or(Ok(()), |&(node, _)| committee.check_member(node))
+        self.knowledge.validate(committee)
     }
 }
 
@@ -78,10 +75,10 @@ pub struct Ack {
 }
 
 impl Ack {
-    /// Signs an ack that knows of no incarnation above 0.
     pub fn sign(
         signer: NodeId,
         counter: u64,
+        knowledge: Knowledge,
         tips: Vec<Tip>,
         progress: Progress,
         committee: &Committee,
@@ -92,7 +89,7 @@ impl Ack {
             epoch: committee.epoch(),
             signer,
             counter,
-            incarnations: Vec::new(),
+            knowledge,
             tips_root: merkle::compute_root(hash_leaves(&tips)),
             progress_digest: progress.digest(),
         };
@@ -182,9 +179,9 @@ fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
 }
 
 fn hash_leaf(tip: &Tip) -> Digest {
-    let mut bytes = [0; 44];
-    bytes[..4].copy_from_slice(&tip.incarnation.0.to_le_bytes());
-    bytes[4..12].copy_from_slice(&tip.height.0.to_le_bytes());
-    bytes[12..].copy_from_slice(&tip.digest.0);
+    let mut bytes = [0; 48];
+    bytes[..8].copy_from_slice(&tip.incarnation.0.to_le_bytes());
+    bytes[8..16].copy_from_slice(&tip.height.0.to_le_bytes());
+    bytes[16..].copy_from_slice(&tip.digest.0);
     Domain::ACK_LEAF.hash(&bytes)
 }

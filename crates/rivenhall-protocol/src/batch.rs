@@ -1,6 +1,6 @@
 //! Batches: building one from encoded messages, and the checks of B3 that need no state.
 //!
-//! A body is a 32-byte salt followed by the encoded messages, or nothing if there are none. Each
+//! A body is a 32-byte salt followed by the encoded messages, nothing, or an [`Opening`]. Each
 //! Merkle leaf hashes a fingerprint with a salt of its own, derived from the body's. Without
 //! that, the holder of one message's proof could confirm a guess of the neighbouring message.
 
@@ -15,6 +15,7 @@ use crate::error::{PeerFault, ensure};
 use crate::header::{Header, HeaderFields, SignedHeader};
 use crate::merkle;
 use crate::message::Message;
+use crate::opening::Opening;
 use crate::summary::{Summary, SummaryBuilder};
 
 pub(crate) const SALT_BYTES: usize = size_of::<Digest>();
@@ -38,7 +39,11 @@ impl Batch {
         let header = &self.header;
         header.validate(committee)?;
         check(self.body.len() == header.body_bytes as usize, "its size differs from body_bytes")?;
-        check(self.body.is_empty() == (header.message_count == 0), "wrong message_count")?;
+        if header.is_opening() {
+            let opening = Some(Arc::new(Opening::decode(&self, committee)?));
+            let (summary, fingerprints) = Default::default();
+            return Ok(VerifiedBatch { batch: self, summary, fingerprints, opening });
+        }
 
         let firm = committee.firm_name(header.sender);
         let mut fingerprints = Vec::with_capacity(header.message_count as usize);
@@ -49,7 +54,7 @@ impl Batch {
         })?;
         let body_digest = merkle::compute_root(hash_leaves(&self.body, &fingerprints));
         check(body_digest == header.body_digest, "its digest differs from body_digest")?;
-        Ok(VerifiedBatch { batch: self, summary, fingerprints: fingerprints.into() })
+        Ok(VerifiedBatch { batch: self, summary, fingerprints: fingerprints.into(), opening: None })
     }
 
     /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
@@ -78,6 +83,7 @@ pub struct VerifiedBatch {
     batch: Batch,
     pub(crate) summary: Arc<Summary>,
     pub(crate) fingerprints: Arc<[Digest]>,
+    pub(crate) opening: Option<Arc<Opening>>,
 }
 
 impl VerifiedBatch {
@@ -100,7 +106,7 @@ impl VerifiedBatch {
     /// The messages in sequence order. They borrow from [`Self::body`].
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
         let mut input = split_body(self.body()).1;
-        std::iter::from_fn(move || Message::decode(&mut input))
+        std::iter::from_fn(move || Message::decode(&mut input)).take(self.fingerprints.len())
     }
 
     pub fn fingerprints(&self) -> &[Digest] {
@@ -188,7 +194,7 @@ impl BatchBuilder {
         let summary = batch
             .summarize(committee.firm_name(batch.header.sender), |_, _| Ok(()))
             .expect("admitted messages form a well-formed body");
-        VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into() }
+        VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into(), opening: None }
     }
 }
 

@@ -38,7 +38,6 @@ impl Certificate {
 
     pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, PeerFault> {
         self.verify_headers(committee)?;
-        self.verify_signers(committee)?;
         let first = &self.headers[0];
         for ack in &self.acks {
             let header = self.headers.get(ack.tip.height.count_above(first.height));
@@ -46,8 +45,10 @@ impl Certificate {
             // B8
             let incarnation = self.acks[0].tip.incarnation;
             check(ack.tip.incarnation == incarnation, "the tips have different incarnations")?;
-            ack.verify(first.sender, committee)?;
+            let is_vote = ack.statement.knowledge.is_vote(first.sender, ack.tip);
+            check(is_vote, "an ack says that its tip is forked or superseded")?;
         }
+        verify_quorum(&self.acks, first.sender, committee)?;
         Ok(VerifiedCertificate(self))
     }
 
@@ -60,20 +61,24 @@ impl Certificate {
         }
         self.headers.windows(2).try_for_each(|pair| pair[1].validate_link(Some(&pair[0])))
     }
+}
 
-    fn verify_signers(&self, committee: &Committee) -> Result<(), PeerFault> {
-        check(self.acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
-        let statements = self.acks.iter().map(|ack| &ack.statement);
-        let signers: BTreeMap<_, _> = (statements.clone())
-            .map(|statement| (statement.signer, statement.get_incarnation(statement.signer)))
-            .collect();
-        check(signers.len() == self.acks.len(), "a signer is repeated")?;
-        // B8
-        let is_superseded = statements
-            .flat_map(|statement| &statement.incarnations)
-            .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
-        check(!is_superseded, "one ack says that the signer of another is superseded")
-    }
+/// Checks that `acks` are entries for `chain` from q nodes, of which none is superseded (B8).
+pub(crate) fn verify_quorum(
+    acks: &[AckProof],
+    chain: NodeId,
+    committee: &Committee,
+) -> Result<(), PeerFault> {
+    check(acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
+    let statements = acks.iter().map(|ack| &ack.statement);
+    let signers: BTreeMap<_, _> =
+        statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();
+    check(signers.len() == acks.len(), "a signer is repeated")?;
+    let is_superseded = statements
+        .flat_map(|statement| &statement.knowledge.incarnations)
+        .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
+    check(!is_superseded, "one ack says that the signer of another is superseded")?;
+    acks.iter().try_for_each(|ack| ack.verify(chain, committee))
 }
 
 fn check(condition: bool, rule: &'static str) -> Result<(), PeerFault> {

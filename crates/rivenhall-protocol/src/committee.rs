@@ -179,6 +179,11 @@ impl Committee {
         2 * self.limits.window_batches
     }
 
+    /// The limit on the body of an opening batch: an announcement and a quorum of ack proofs.
+    pub fn max_opening_bytes(&self) -> usize {
+        (self.quorum() + 1) * get_max_statement_bytes(self.size())
+    }
+
     pub(crate) fn max_pending_bytes(&self) -> usize {
         2 * self.limits.window_bytes
     }

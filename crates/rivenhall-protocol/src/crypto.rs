@@ -16,6 +16,7 @@ pub struct Domain([u8; 32]);
 impl Domain {
     pub(crate) const ACK: Self = Self::new("rivenhall/1/ack");
     pub(crate) const ACK_LEAF: Self = Self::new("rivenhall/1/ack-leaf");
+    pub(crate) const ANNOUNCEMENT: Self = Self::new("rivenhall/1/announcement");
     pub(crate) const BATCH_SALT: Self = Self::new("rivenhall/1/batch-salt");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
     pub(crate) const CURSOR: Self = Self::new("rivenhall/1/cursor");
@@ -24,6 +25,7 @@ impl Domain {
     pub(crate) const MERKLE_NODE: Self = Self::new("rivenhall/1/merkle-node");
     pub(crate) const MESSAGE_LEAF: Self = Self::new("rivenhall/1/message-leaf");
     pub(crate) const MESSAGE_SALT: Self = Self::new("rivenhall/1/message-salt");
+    pub(crate) const OPENING: Self = Self::new("rivenhall/1/opening");
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
 
     const fn new(tag: &str) -> Self {

@@ -43,6 +43,8 @@ pub enum PeerFault {
     Ack(&'static str),
     #[error("invalid certificate: {0}")]
     Certificate(&'static str),
+    #[error("invalid opening batch: {0}")]
+    Opening(&'static str),
     #[error("invalid evidence: the two headers do not conflict")]
     Evidence,
     #[error("malformed fetch request: the height range is empty or starts at 0")]

@@ -11,6 +11,8 @@ use crate::signed::{Hashable, Hashed, Signable, Signed};
 
 pub type Header = Hashed<HeaderFields>;
 pub type SignedHeader = Signed<HeaderFields>;
+/// Orders the headers of one sender. An honest sender signs at most one per slot (B1).
+pub(crate) type Slot = (Incarnation, Height);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeaderFields {
@@ -23,7 +25,7 @@ pub struct HeaderFields {
     pub first_sequence: Sequence,
     pub message_count: u32,
     pub body_bytes: u32,
-    /// The Merkle root of the salted message fingerprints.
+    /// The Merkle root of the salted message fingerprints, or the hash of an opening.
     pub body_digest: Digest,
     pub range: RangePosition,
     /// For each chain, the height that is delivered before this batch.
@@ -70,6 +72,11 @@ impl HeaderFields {
         }
     }
 
+    /// S5: whether the body is an [`Opening`](crate::Opening).
+    pub fn is_opening(&self) -> bool {
+        self.message_count == 0 && self.body_bytes > 0
+    }
+
     /// The chain's highest sequence up to this batch, which may be empty.
     pub fn last_sequence(&self) -> Sequence {
         Sequence(self.first_sequence.0 - 1 + u64::from(self.message_count))
@@ -99,7 +106,9 @@ impl HeaderFields {
         check(self.dependencies[self.sender.index()] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
-        check(self.body_bytes as usize <= limits.max_batch_bytes, "the body is too large")?;
+        let max_body_bytes =
+            if self.is_opening() { committee.max_opening_bytes() } else { limits.max_batch_bytes };
+        check(self.body_bytes as usize <= max_body_bytes, "the body is too large")?;
         let is_last = self.range.is_closed_by(self.body_bytes, limits);
         check(self.range.is_last == is_last, "range.is_last contradicts the limits")
     }
@@ -115,6 +124,8 @@ impl HeaderFields {
         let range = RangePosition { is_last: false, ..self.range };
         check(range == RangePosition::new_child(parent), "range does not follow the parent's")?;
         check(self.incarnation >= parent_tip.incarnation, "incarnation below the parent's")?;
+        let is_new_incarnation = self.incarnation > parent_tip.incarnation;
+        check(is_new_incarnation == self.is_opening(), "an incarnation needs exactly one opening")?;
         check(
             parent_dependencies.zip(&self.dependencies).all(|(earlier, later)| earlier <= later),
             "a dependency is below the parent's",
@@ -134,7 +145,7 @@ impl Header {
 
 /// Names a batch and, through the parent digests, all its ancestors. The default is the empty
 /// chain.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tip {
     pub incarnation: Incarnation,
@@ -143,12 +154,17 @@ pub struct Tip {
 }
 
 impl Tip {
+    pub(crate) fn slot(self) -> Slot {
+        (self.incarnation, self.height)
+    }
+
     pub(crate) fn from_header(header: Option<&Header>) -> Self {
         header.map(Header::tip).unwrap_or_default()
     }
 }
 
-/// B7: two different headers that one sender signed for one incarnation and height.
+/// B7: two different headers that one sender signed for one incarnation, either at one height
+/// or with the higher one as that incarnation's opening.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evidence(Box<[SignedHeader; 2]>);
 
@@ -176,6 +192,8 @@ impl Evidence {
 }
 
 fn is_conflict(first: &Header, second: &Header) -> bool {
-    let get_slot = |header: &Header| (header.sender, header.incarnation, header.height);
-    get_slot(first) == get_slot(second) && first != second
+    let higher = if first.height > second.height { first } else { second };
+    (first.sender, first.incarnation) == (second.sender, second.incarnation)
+        && first != second
+        && (first.height == second.height || higher.is_opening())
 }

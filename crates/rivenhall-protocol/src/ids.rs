@@ -35,8 +35,8 @@ define_integer! {
     Sequence(u64)
 }
 define_integer! {
-    /// How often a node has lost its disk (B8).
-    Incarnation(u32)
+    /// Rises whenever a node starts to recover from the loss of its disk (B8).
+    Incarnation(u64)
 }
 define_integer! {
     /// A record's position in one node's log, from 1.

@@ -21,14 +21,17 @@ mod equivocation_proof;
 mod error;
 mod header;
 mod ids;
+mod incarnation;
 mod merkle;
 mod message;
 mod message_certificate;
 mod names;
+mod opening;
 mod output;
 mod query;
 mod range;
 mod record;
+mod recovery_message;
 mod replica;
 mod signed;
 mod state;
@@ -52,19 +55,22 @@ pub use equivocation_proof::{EquivocationProof, EvidenceError};
 pub use error::{InvalidInput, PeerFault};
 pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
+pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
 pub use names::{MAX_NAME_BYTES, ProducerName, Requirement};
+pub use opening::Opening;
 pub use output::{
-    Comparison, FetchResponse, MemberStatus, Outgoing, Output, Receipt, Refusal, RefusalReason,
-    SessionEvent, SessionId, Status,
+    Comparison, FetchResponse, MemberStatus, Outgoing, Output, Phase, Receipt, Refusal,
+    RefusalReason, SessionEvent, SessionId, Status,
 };
 pub use query::{Answer, Query};
 pub use range::{RangeId, RangePosition};
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
+pub use recovery_message::{RecoveryMessage, Statements};
 pub use replica::{Replica, Settings};
 pub use signed::{Hashed, Signed};
-pub use state::DurableState;
+pub use state::{DurableState, RecoveryRecord};
 pub use subject::{SubjectPattern, validate_subject};
 pub use submission::{Submission, SubmissionBuilder};
 pub use summary::ProducerRun;

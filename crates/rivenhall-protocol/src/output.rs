@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::consumer::CommitId;
 use crate::crypto::Digest;
-use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::names::{ProducerName, Requirement};
 use crate::query::Query;
 use crate::wire::{Fetch, PeerMessage};
@@ -113,12 +113,43 @@ pub enum RefusalReason {
     SequenceConflict { producer: ProducerName, number: u64 },
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
     ProducerExpired,
+    #[error("{0}")]
+    Recovering(Phase),
+    #[error(
+        "the node's key has signed two histories, so no peer acks its messages; use another node"
+    )]
+    Equivocated,
+}
+
+/// How far a node has come since its start (S2 to S5). It delivers in every phase but the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Phase {
+    #[error(
+        "the node is checking its disk: {response_count} of {required_count} peers have responded"
+    )]
+    Checking { response_count: usize, required_count: usize },
+    #[error(
+        "the node is recovering from a lost, old or damaged disk: it has caught up with \
+         {covered_count} of {required_count} peers"
+    )]
+    Recovering { covered_count: usize, required_count: usize },
+    /// The node acks, and does not publish yet.
+    #[error("the node is finishing its recovery: {chain_count} chains have batches to deliver")]
+    Settling { chain_count: usize },
+    #[error("the node is active")]
+    Active,
+    #[error(
+        "the node has halted, because its key has signed something that its log lacks; make sure \
+         that no other copy of it runs, then start it again and it will recover"
+    )]
+    Halted,
 }
 
 /// A snapshot for operators. It may include deliveries that are not yet durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub node: NodeId,
+    pub phase: Phase,
     /// Connected peers and this node.
     pub reachable_count: usize,
     pub has_quorum: bool,
@@ -135,6 +166,7 @@ pub struct MemberStatus {
     pub node: NodeId,
     pub is_connected: bool,
     pub round_trip: Option<Duration>,
+    pub incarnation: Incarnation,
     pub stored_height: Height,
     pub acked_height: Height,
     pub delivered_height: Height,

@@ -19,6 +19,7 @@ use crate::error::PeerFault;
 use crate::header::{Evidence, Header, SignedHeader};
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::range::RangePosition;
+use crate::state::RecoveryRecord;
 use crate::summary::ProducerRun;
 
 #[derive(Clone, Debug)]
@@ -37,6 +38,7 @@ pub enum Record {
     /// S3: the log may lack statements that this node has signed.
     DiskLoss,
     Hold(HoldChange),
+    Recovery(RecoveryRecord),
 }
 
 /// A change of what holds `released` back.
@@ -99,6 +101,7 @@ enum Metadata<'a> {
     ProducerExpiry(u64),
     DiskLoss,
     Hold(Cow<'a, HoldChange>),
+    Recovery(Cow<'a, RecoveryRecord>),
 }
 
 impl Record {
@@ -117,6 +120,7 @@ impl Record {
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
             Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
+            Self::Recovery(record) => Metadata::Recovery(Cow::Borrowed(record)),
         };
         Encoded { metadata: codec::encode(&metadata).into(), payload }
     }
@@ -141,6 +145,7 @@ impl Record {
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,
             Metadata::Hold(change) => Self::Hold(change.into_owned()),
+            Metadata::Recovery(record) => Self::Recovery(record.into_owned()),
         })
     }
 

@@ -94,9 +94,9 @@ impl<'de, T: Hashable> Deserialize<'de> for Hashed<T> {
     }
 }
 
-/// Bounds a signed header or an ack proof: fixed fields, a Merkle path and a varint per node.
+/// Bounds a signed header or an ack proof: fixed fields, a Merkle path and a few varints per node.
 pub(crate) const fn get_max_statement_bytes(node_count: usize) -> usize {
-    1024 + 10 * node_count
+    1024 + 16 * node_count
 }
 
 /// A statement and a signature that has not necessarily been checked.

@@ -15,6 +15,7 @@ use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
 use crate::header::{Evidence, SignedHeader};
 use crate::ids::{Height, NodeId};
+use crate::recovery_message::RecoveryMessage;
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 1;
@@ -29,6 +30,7 @@ pub enum PeerMessage {
     Fetch(Fetch),
     /// Ends the response to a request, even an empty one.
     FetchDone(Fetch),
+    Recovery(RecoveryMessage),
 }
 
 /// A request for a range of one chain. The response may hold any prefix of it.
@@ -57,6 +59,7 @@ enum Frame<'a> {
     Evidence(Cow<'a, Evidence>),
     Fetch(Fetch),
     FetchDone(Fetch),
+    Recovery(RecoveryMessage),
 }
 
 impl Frame<'_> {
@@ -86,6 +89,7 @@ impl PeerMessage {
             Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
+            Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
         }
     }
 
@@ -112,6 +116,10 @@ impl PeerMessage {
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
             Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),
+            Frame::Recovery(message) => {
+                message.verify(committee)?;
+                Self::Recovery(message)
+            }
         })
     }
 }

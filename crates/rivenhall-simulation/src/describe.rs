@@ -45,7 +45,7 @@ pub(crate) fn describe_tip(tip: &Tip) -> String {
 
 fn describe_ack(ack: &Ack) -> String {
     let (signer, counter) = (ack.signer(), ack.statement.counter);
-    let incarnation = ack.statement.get_incarnation(signer);
+    let incarnation = ack.statement.knowledge.get_incarnation(signer);
     let tips = Vec::from_iter(ack.tips.iter().map(describe_tip)).join(" ");
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);

@@ -88,7 +88,8 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     };
     trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
     checks::check_restart(world, index, &state);
-    let replica = Replica::new(state, create_key(node), world.config.settings.clone());
+    let replica =
+        Replica::new(state, create_key(node), world.config.settings.clone(), world.random.random());
     let machine = &mut world.machines[index];
     machine.start_count += 1;
     let id = ProcessId { machine: index, start_count: machine.start_count };

@@ -15,7 +15,7 @@ use std::pin::pin;
 use bytesize::ByteSize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rivenhall_protocol::{Answer, Output, Replica, SessionEvent, SessionId};
+use rivenhall_protocol::{Answer, Output, Phase, Replica, SessionEvent, SessionId};
 use rivenhall_storage::{StoreReader, StoreWriter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -92,7 +92,7 @@ impl Engine {
     pub(crate) async fn run(mut self) {
         let mut timer = pin!(sleep_until(self.clock_origin));
         let (mut events, mut messages, mut requests) = (Vec::new(), Vec::new(), Vec::new());
-        loop {
+        while self.replica.phase() != Phase::Halted {
             let is_backlogged = self.replica.is_backlogged();
             tokio::select! {
                 () = &mut timer => {}
@@ -130,6 +130,7 @@ impl Engine {
                 timer.as_mut().reset(deadline);
             }
         }
+        self.supervisor.report_failure(NodeError::Halted);
     }
 
     fn handle_commit(&mut self) {

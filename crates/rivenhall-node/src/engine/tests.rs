@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Committee, Cursor, Fetch, FetchKind, Height, Limits, Member, MessageId, NodeId, PeerMessage,
-    ProducerName, Refusal, RefusalReason, Settings, SigningKey, Status, SubmissionBuilder,
+    ProducerName, RecoveryMessage, Refusal, RefusalReason, Settings, SigningKey, Status,
+    SubmissionBuilder,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, format_store, open_store};
 use tokio::sync::Semaphore;
@@ -45,8 +46,12 @@ impl Fixture {
         let options = StoreOptions { checkpoint_interval_bytes: 1 << 20, ..Default::default() };
         let (state, writer, store) =
             open_store(disk.clone(), committee.clone(), NODE, options).unwrap();
-        let mut replica = Replica::new(state, create_key(0), Settings::default());
-        (1..4).for_each(|peer| replica.handle_connected(NodeId(peer)));
+        let mut replica = Replica::new(state, create_key(0), Settings::default(), 0);
+        for peer in (1..4).map(NodeId) {
+            let response = RecoveryMessage::Response { nonce: 0, statements: Arc::default() };
+            replica.handle_connected(peer);
+            replica.handle_message(Duration::ZERO, peer, PeerMessage::Recovery(response));
+        }
 
         let (peer_messages, messages) = mpsc::channel(1);
         let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
@@ -130,7 +135,7 @@ async fn checkpoints_written_under_load_restore_the_state() {
 
     let (state, ..) =
         open_store(fixture.disk, fixture.committee, NODE, StoreOptions::default()).unwrap();
-    let replica = Replica::new(state, SigningKey::from_seed([0; 32]), Settings::default());
+    let replica = Replica::new(state, SigningKey::from_seed([0; 32]), Settings::default(), 0);
     assert_eq!(replica.get_status().members[0].stored_height, height);
 }
 

@@ -7,7 +7,7 @@ use rivenhall_api::{
     COMMITTEE_DIGEST_KEY, decode_cursor, encode_cursor, get_max_request_bytes, proto,
 };
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId,
+    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId, Phase,
 };
 use rivenhall_storage::{StorageError, StoreReader};
 use tonic::codegen::BoxStream;
@@ -59,6 +59,7 @@ impl NodeService {
             delivered_height: member.delivered_height.0,
             fault_count: member.fault_count,
             conflict_count: member.conflict_count,
+            recovery_count: member.incarnation.count(),
         }
     }
 }
@@ -159,6 +160,11 @@ impl BroadcastService for NodeService {
         Cursor::from_iter([id]).validate(&self.committee).map_err(reject_input)?;
         let Some(certificate) = self.read_store(move |store| store.get_certificate(id)).await?
         else {
+            // S2: the node may have delivered the message before it lost its disk.
+            let phase = self.engine.get_status().await?.phase;
+            if phase != Phase::Active {
+                return Err(Status::unavailable(phase.to_string()));
+            }
             let count = self.store.get_delivered_cursor().get(id.sender);
             return Err(Status::not_found(format!(
                 "node {} has not delivered message {id}; it has {count} messages of sender {}",

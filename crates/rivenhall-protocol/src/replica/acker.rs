@@ -9,7 +9,7 @@ use crate::ack::{Ack, Progress, VerifiedAck};
 use crate::crypto::SigningKey;
 use crate::output::{Outgoing, Output};
 use crate::record::Record;
-use crate::state::{Chain, DurableState};
+use crate::state::DurableState;
 use crate::wire::PeerMessage;
 
 /// An ack that only reports deliveries is on no message's critical path, and would make the next
@@ -42,9 +42,11 @@ impl Acker {
             return;
         }
         state.extend_acked_tips();
-        let tips = state.chains().iter().map(Chain::acked_tip);
         let newest = tally.get_newest_ack(state.node());
-        let newest = newest.filter(|ack| tips.eq(ack.tips.iter().copied()));
+        let newest = newest.filter(|ack| {
+            state.acked_tips().eq(ack.tips.iter().copied())
+                && ack.statement.knowledge == state.get_knowledge()
+        });
         let current = newest
             .filter(|ack| ack.progress.released == state.released_heights())
             .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
@@ -67,11 +69,11 @@ fn sign_ack(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
-    let tips = state.chains().iter().map(Chain::acked_tip).collect();
+    let tips = state.acked_tips().collect();
+    let (counter, knowledge) = (state.ack_counter() + 1, state.get_knowledge());
     let delivered = state.delivered_heights().collect();
     let progress = Progress { delivered, released: state.released_heights().to_vec() };
-    let ack =
-        Ack::sign(state.node(), state.ack_counter() + 1, tips, progress, state.committee(), key);
+    let ack = Ack::sign(state.node(), counter, knowledge, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck::from_own(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
     tally.insert_ack(Arc::clone(&ack), Some(index));

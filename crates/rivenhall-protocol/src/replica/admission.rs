@@ -83,6 +83,10 @@ impl<'a> Draft<'a> {
 
     pub(super) fn decide(&mut self, submission: &mut Submission) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
+        // S2: the log may lack the producer's numbers.
+        if let Some(reason @ RefusalReason::Recovering(_)) = &self.outage {
+            return Decision::Refuse(reason.clone());
+        }
         let next_number = self.get_next_number(producer);
         if *first_number < next_number {
             let is_delivered = self.count_delivered(submission) > 0;

@@ -1,4 +1,4 @@
-//! Takes batches, certificates and evidence from peers into the log.
+//! Takes batches, certificates, announcements and evidence from peers into the log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,11 +8,13 @@ use crate::batch::VerifiedBatch;
 use crate::certificate::VerifiedCertificate;
 use crate::committee::Committee;
 use crate::error::PeerFault;
-use crate::header::Evidence;
+use crate::header::{Evidence, Header};
 use crate::ids::{Height, NodeId};
+use crate::incarnation::SignedAnnouncement;
+use crate::opening::Opening;
 use crate::output::{Outgoing, Output};
 use crate::record::Record;
-use crate::state::DurableState;
+use crate::state::{DurableState, RecoveryRecord};
 use crate::wire::PeerMessage;
 
 /// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
@@ -61,7 +63,7 @@ impl Intake {
         }
     }
 
-    /// Buffers a batch of another node's chain, unless it is old or far ahead.
+    /// Buffers a batch from a peer, unless it is old or far ahead.
     pub(super) fn buffer_batch(
         &mut self,
         batch: Arc<VerifiedBatch>,
@@ -74,7 +76,10 @@ impl Intake {
         let evidence = chain.find_equivocation(&header).or_else(|| {
             Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
         });
-        let distance = header.height.count_above(chain.stored_height());
+        if let Some(opening) = &batch.opening {
+            drop_superseded_batches(opening, &header, state, outbox);
+        }
+        let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
         if (1..=state.committee().max_pending_batches()).contains(&distance) {
             buffer.insert(batch, self.max_buffer_bytes);
         }
@@ -94,7 +99,7 @@ impl Intake {
         let buffer = &mut self.buffers[sender.index()];
         while !buffer.batches.is_empty()
             && let (chain, committee) = (state.get_chain(sender), state.committee())
-            && chain.pending_count() < committee.max_pending_batches()
+            && chain.stored_height() < state.get_max_pending_height(sender)
             && chain.pending_bytes() < committee.max_pending_bytes()
             && let Some(batch) = buffer.remove(chain.stored_height().next())
             && chain.is_extended_by(batch.header())
@@ -106,23 +111,42 @@ impl Intake {
     }
 }
 
+/// B4: the acks in an opening prove that no earlier incarnation can certify a batch above its
+/// parent. The announcement is first, so that this node never votes for a replacement.
+fn drop_superseded_batches(
+    opening: &Opening,
+    header: &Header,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    store_announcement(&opening.announcement, state, outbox);
+    let (chain, parent_slot) = (header.sender, opening.get_parent_slot(header));
+    if let Some(height) = state.get_chain(chain).find_truncation(header.incarnation, parent_slot) {
+        outbox.append_record(state, Record::Recovery(RecoveryRecord::Truncation { chain, height }));
+    }
+}
+
+/// S3: stores an announcement that exceeds the recorded one. Every later ack names it.
+pub(super) fn store_announcement(
+    announcement: &SignedAnnouncement,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    if announcement.incarnation > state.get_incarnation(announcement.node) {
+        let record = RecoveryRecord::Announcement(announcement.clone());
+        outbox.append_record(state, Record::Recovery(record));
+    }
+}
+
 /// B5: accepts a certificate from anyone, if it continues what is certified here.
 pub(super) fn store_certificate(
     certificate: Arc<VerifiedCertificate>,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    let chain = state.get_chain(certificate.chain());
-    let (first_height, last_height) =
-        (certificate.headers[0].height, certificate.certified_height());
-    let usable_heights = first_height..=state.get_last_certifiable_height(&certificate);
-    let is_new = usable_heights.contains(&chain.certified_height().next());
-    // B1: a header of this node that its log lacks was signed with another disk. Replacing the
-    // log's branch would make this node sign those heights again, and issue wrong receipts.
-    let last_header = &certificate.headers[last_height.count_above(first_height)];
-    let is_from_other_disk = certificate.chain() == state.node()
-        && chain.get_pending(last_height).is_none_or(|batch| *batch.header != *last_header);
-    if is_new && !is_from_other_disk {
+    let usable_heights =
+        certificate.headers[0].height..=state.get_last_certifiable_height(&certificate);
+    if usable_heights.contains(&state.get_chain(certificate.chain()).certified_height().next()) {
         outbox.append_record(state, Record::Certificate(certificate));
     }
 }

@@ -14,6 +14,7 @@ mod intake;
 mod outbox;
 mod pacer;
 mod peers;
+mod recovery;
 mod repair;
 mod session;
 mod tally;
@@ -28,17 +29,21 @@ use self::outbox::Outbox;
 use self::pacer::Pacer;
 pub use self::pacer::Settings;
 use self::peers::Peers;
+use self::recovery::Recovery;
 use self::repair::{Repair, View};
 use self::tally::Tally;
 use crate::counters::Counters;
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
-use crate::output::{MemberStatus, Outgoing, Output, RefusalReason, SessionId, Status};
+use crate::output::{MemberStatus, Outgoing, Output, Phase, RefusalReason, SessionId, Status};
 use crate::query::Answer;
 use crate::record::Record;
 use crate::state::DurableState;
 use crate::submission::Submission;
 use crate::wire::PeerMessage;
+
+/// A node that signs nothing may have no work until its next input.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Replica {
@@ -52,6 +57,7 @@ pub struct Replica {
     batcher: Batcher,
     acker: Acker,
     repair: Repair,
+    recovery: Recovery,
     expiry_clock: ExpiryClock,
     is_disk_full: bool,
     /// `None` until [`Self::advance`] has run.
@@ -59,8 +65,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Every record that `state` has applied must be durable. Panics if `key` is not the node's.
-    pub fn new(state: DurableState, key: SigningKey, settings: Settings) -> Self {
+    /// Every record that `state` has applied must be durable, and `nonce` must be random at each
+    /// start. Panics if `key` is not the node's.
+    pub fn new(state: DurableState, key: SigningKey, settings: Settings, nonce: u128) -> Self {
         let committee = state.committee();
         assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
         let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
@@ -74,6 +81,7 @@ impl Replica {
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
+            recovery: Recovery::new(nonce),
             expiry_clock: ExpiryClock::default(),
             is_disk_full: false,
             timeout: None,
@@ -87,9 +95,17 @@ impl Replica {
     /// `peer` is the authenticated end of the connection, not necessarily the message's signer.
     pub fn handle_message(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
         let (state, outbox) = (&mut self.state, &mut self.outbox);
+        if recovery::is_lost_statement(&message, state) {
+            self.recovery.handle_lost_statement(state, outbox);
+        }
+        if self.recovery.is_halted() {
+            return;
+        }
         self.repair.activate();
         match message {
-            PeerMessage::Batch(batch) if batch.header().sender == state.node() => {}
+            // B1: a complete log has every batch that this node has sent.
+            PeerMessage::Batch(batch)
+                if batch.header().sender == state.node() && !state.is_recovering() => {}
             PeerMessage::Batch(batch) => {
                 let sender = batch.header().sender;
                 self.tally.insert_delivered(sender, &batch.header().dependencies);
@@ -97,7 +113,13 @@ impl Replica {
                 self.store_batches(sender);
             }
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {}
-            PeerMessage::Ack(ack) => self.tally.insert_ack(ack, None),
+            PeerMessage::Ack(ack) => {
+                self.recovery.handle_peer_ack(&ack, state);
+                self.tally.insert_ack(ack, None);
+            }
+            PeerMessage::Recovery(message) => {
+                self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
+            }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
             }
@@ -114,16 +136,15 @@ impl Replica {
         }
     }
 
-    /// Resends what `peer` may have missed: the newest ack, the undelivered batches (B1) and the
-    /// evidence (B7). The peer fetches anything older.
+    /// Resends what `peer` may have missed: the newest ack and the undelivered batches (B1). The
+    /// peer fetches anything else.
     pub fn handle_connected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = true;
         self.repair.activate();
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
-        let evidence = self.state.chains().iter().filter_map(|chain| chain.evidence.clone());
-        let messages = ack.into_iter().chain(evidence.map(PeerMessage::Evidence));
-        for outgoing in batches.chain(messages.map(Outgoing::Message)) {
+        self.recovery.handle_connected(peer, &mut self.outbox);
+        for outgoing in batches.chain(ack.map(Outgoing::Message)) {
             self.outbox.push_output(Output::Send(peer, outgoing));
         }
     }
@@ -186,23 +207,37 @@ impl Replica {
         if let Some(lateness) = self.timeout.take().and_then(|timeout| now.checked_sub(timeout)) {
             self.pacer.handle_timeout(now, lateness);
         }
+        self.timeout = Some(now + IDLE_TIMEOUT);
+        if self.recovery.is_halted() {
+            return;
+        }
         self.deliver_batches();
-        let outage = self.find_outage();
-        let Self { key, state, outbox, pacer, tally, .. } = self;
-        self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
-        let last_index = state.last_index();
-        self.acker.advance(now, pacer.ack_interval(), key, tally, state, outbox);
-        if state.last_index() > last_index {
-            // This node's own ack may have completed a quorum.
-            return self.advance(now);
+        let Self { key, state, outbox, peers, tally, .. } = self;
+        self.recovery.advance(now, key, peers, tally, state, outbox);
+        // This node's own ack may complete a quorum.
+        while self.sign_batches_and_ack(now) {
+            self.deliver_batches();
         }
         self.run_repair(now, Repair::advance);
         let repair =
             self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
-        self.timeout = [repair, self.batcher.get_timeout(), Some(self.acker.timeout)]
-            .into_iter()
-            .flatten()
-            .min();
+        let acker = self.recovery.can_sign().then_some(self.acker.timeout);
+        let timeouts =
+            [self.timeout, repair, acker, self.batcher.get_timeout(), self.recovery.get_timeout()];
+        self.timeout = timeouts.into_iter().flatten().min();
+    }
+
+    /// Returns whether it signed an ack.
+    fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
+        let outage = self.find_outage();
+        let Self { key, state, outbox, pacer, tally, .. } = self;
+        self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
+        let last_index = state.last_index();
+        // S2
+        if self.recovery.can_sign() {
+            self.acker.advance(now, pacer.ack_interval(), key, tally, state, outbox);
+        }
+        state.last_index() > last_index
     }
 
     /// The time by which [`Self::advance`] is due if no input arrives.
@@ -240,13 +275,20 @@ impl Replica {
 
     /// Why the node refuses every new message now, if it does.
     pub fn find_outage(&self) -> Option<RefusalReason> {
-        if self.is_disk_full {
-            return Some(RefusalReason::DiskFull);
+        if !self.has_quorum() {
+            let quorum = self.state.committee().quorum();
+            Some(RefusalReason::NoQuorum { reachable_count: self.peers.count_reachable(), quorum })
+        } else if self.phase() != Phase::Active {
+            Some(RefusalReason::Recovering(self.phase()))
+        } else if self.state.own_chain().evidence.is_some() {
+            Some(RefusalReason::Equivocated)
+        } else {
+            self.is_disk_full.then_some(RefusalReason::DiskFull)
         }
-        (!self.has_quorum()).then(|| RefusalReason::NoQuorum {
-            reachable_count: self.peers.count_reachable(),
-            quorum: self.state.committee().quorum(),
-        })
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.recovery.get_phase(&self.state)
     }
 
     pub fn get_status(&self) -> Status {
@@ -256,6 +298,7 @@ impl Replica {
                 node,
                 is_connected: peer.is_connected || node == self.state.node(),
                 round_trip: peer.round_trip,
+                incarnation: self.state.get_incarnation(node),
                 stored_height: chain.stored_height(),
                 acked_height: chain.acked_tip().height,
                 delivered_height: chain.delivered_height(),
@@ -267,6 +310,7 @@ impl Replica {
         };
         Status {
             node: self.state.node(),
+            phase: self.phase(),
             reachable_count: self.peers.count_reachable(),
             has_quorum: self.has_quorum(),
             is_disk_full: self.is_disk_full,

@@ -9,7 +9,7 @@ use crate::ack::VerifiedAck;
 use crate::header::Tip;
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::record::{Quorum, Record};
-use crate::state::{Chain, DurableState};
+use crate::state::DurableState;
 
 /// Shared equally by the signers (R4). At 64 nodes it holds 400 ms of acks.
 const ACK_BUDGET_BYTES: usize = 16 << 20;
@@ -69,14 +69,16 @@ impl Tally {
     /// Ignores an ack that is not its signer's newest. `index` is given if it is in the log.
     pub(super) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) {
         let signer = ack.signer();
-        let newest_counter = self.get_newest_ack(signer).map(|newest| newest.statement.counter);
-        // B8: acks that agree on every incarnation supersede none of each other. This node knows
-        // of no incarnation above 0.
-        if Some(ack.statement.counter) <= newest_counter || !ack.statement.incarnations.is_empty() {
+        let newest_version = self.get_newest_ack(signer).map(|newest| newest.statement.version());
+        if Some(ack.statement.version()) <= newest_version {
             return;
         }
+        let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
         for (claims, tip) in self.claims.iter_mut().zip(&ack.tips) {
             claims.acked[signer.index()] = tip.height;
+            if has_lost_disk {
+                claims.delivered[signer.index()] = Height(0);
+            }
         }
         self.insert_delivered(signer, &ack.progress.delivered);
         let queue = &mut self.queues[signer.index()];
@@ -102,7 +104,7 @@ impl Tally {
         outbox: &mut Outbox,
     ) {
         let chain = state.get_chain(sender);
-        let Some(votes) = self.find_quorum(sender, chain, state.committee().quorum()) else {
+        let Some(votes) = self.find_quorum(sender, state) else {
             return;
         };
         let height = votes[votes.len() - 1].tip.height;
@@ -118,8 +120,9 @@ impl Tally {
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
 
-    /// The `quorum` highest votes of one sender incarnation (B8), highest first.
-    fn find_quorum(&self, sender: NodeId, chain: &Chain, quorum: usize) -> Option<Vec<Vote>> {
+    /// The q highest votes of one sender incarnation (B8), highest first.
+    fn find_quorum(&self, sender: NodeId, state: &DurableState) -> Option<Vec<Vote>> {
+        let (chain, quorum) = (state.get_chain(sender), state.committee().quorum());
         let certified_height = chain.certified_height();
         let acked = &self.get_claims(sender).acked;
         // Most calls end here, after a scan of contiguous memory.
@@ -129,7 +132,7 @@ impl Tally {
             return None;
         }
         let mut votes: Vec<_> =
-            (0..acked.len()).filter_map(|index| self.find_vote(index, sender, chain)).collect();
+            (0..acked.len()).filter_map(|index| self.find_vote(index, sender, state)).collect();
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.tip.height));
         let start = (votes.windows(quorum))
@@ -137,14 +140,18 @@ impl Tally {
         Some(votes.drain(start..start + quorum).collect())
     }
 
-    /// The signer's newest ack whose tip is a stored, uncertified batch of `chain`.
-    fn find_vote(&self, signer_index: usize, sender: NodeId, chain: &Chain) -> Option<Vote> {
+    /// The signer's newest vote for a stored, uncertified batch of `sender`.
+    fn find_vote(&self, signer_index: usize, sender: NodeId, state: &DurableState) -> Option<Vote> {
+        let (chain, queue) = (state.get_chain(sender), &self.queues[signer_index]);
         let certified_height = chain.certified_height();
-        let tips = self.queues[signer_index].iter().map(|queued| queued.ack.tips[sender.index()]);
+        let tips = queue.iter().map(|queued| queued.ack.tips[sender.index()]);
         (tips.enumerate().rev())
             .take_while(|(_, tip)| tip.height > certified_height)
-            .find(|(_, tip)| {
-                chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == *tip)
+            .find(|&(queue_index, tip)| {
+                let statement = &queue[queue_index].ack.statement;
+                chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
+                    && statement.knowledge.is_vote(sender, tip)
+                    && state.is_current(statement)
             })
             .map(|(queue_index, tip)| Vote { tip, signer_index, queue_index })
     }

@@ -1,8 +1,9 @@
 //! One sender's chain above its delivered tip: what is stored, acked and certified.
 //!
-//! A node stores one branch per chain, the first that it sees. Only a certificate replaces it.
+//! A node stores one branch per chain, the first that it sees. Only a certificate or an opening
+//! batch replaces it (B4).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::VerifiedBatch;
 use crate::crypto::Digest;
-use crate::header::{Evidence, Header, SignedHeader, Tip};
-use crate::ids::{Height, LogIndex, Sequence};
+use crate::header::{Evidence, Header, SignedHeader, Slot, Tip};
+use crate::ids::{Height, Incarnation, LogIndex, Sequence};
 use crate::names::ProducerName;
 use crate::summary::Summary;
 
@@ -22,6 +23,8 @@ pub(crate) struct PendingBatch {
     pub(crate) index: LogIndex,
     pub(super) summary: Arc<Summary>,
     pub(super) fingerprints: Arc<[Digest]>,
+    /// S5: the tips that an opening batch must cover.
+    pub(super) reported_tips: BTreeSet<Tip>,
     /// The weight of the whole chain without and with this batch.
     weight_offsets: Range<u64>,
     /// With `is_reuse_found`, saves repeating checks while the batch waits. A sender could
@@ -69,7 +72,11 @@ impl Chain {
 
     /// The highest stored header, delivered or not.
     pub(crate) fn stored_header(&self) -> Option<&Header> {
-        self.pending.back().map(|batch| &*batch.header).or(self.delivered_header())
+        self.stored_signed_header().map(|header| &**header)
+    }
+
+    pub(crate) fn stored_signed_header(&self) -> Option<&SignedHeader> {
+        self.pending.back().map(|batch| &batch.header).or(self.delivered.as_ref())
     }
 
     pub(crate) fn stored_height(&self) -> Height {
@@ -118,6 +125,36 @@ impl Chain {
         self.pending.iter()
     }
 
+    pub(crate) fn pending_openings(&self) -> impl Iterator<Item = &PendingBatch> {
+        let delivered = Tip::from_header(self.delivered_header()).incarnation;
+        let newer =
+            self.pending.iter().rev().take_while(move |it| it.header.incarnation > delivered);
+        newer.filter(|batch| batch.header.is_opening())
+    }
+
+    /// S4, S5: whether the acked branch holds every batch up to `tip` that is or can be certified.
+    /// The opening of a higher incarnation has passed this test for all that came before it.
+    pub(crate) fn covers(&self, tip: Tip) -> bool {
+        let is_on_branch = tip.height <= self.delivered_height()
+            || self.get_pending(tip.height).is_some_and(|batch| batch.header.tip() == tip);
+        self.contradicted.is_none()
+            && tip.slot() <= self.acked.slot()
+            && (tip.incarnation < self.acked.incarnation || is_on_branch)
+    }
+
+    /// B4: the height to which an opening of `incarnation` with `parent_slot` truncates the stored
+    /// branch, if it supersedes any of it.
+    pub(crate) fn find_truncation(
+        &self,
+        incarnation: Incarnation,
+        parent_slot: Slot,
+    ) -> Option<Height> {
+        self.stored_header().filter(|header| header.incarnation < incarnation)?;
+        let kept_count =
+            self.uncertified_batches().position(|batch| batch.header.tip().slot() > parent_slot)?;
+        Some(self.certified_height() + kept_count)
+    }
+
     pub(crate) fn uncertified_batches(&self) -> impl Iterator<Item = &PendingBatch> {
         self.pending.iter().skip(self.certified.len())
     }
@@ -146,13 +183,17 @@ impl Chain {
 
     /// B7: compares `header` with the signed headers that this chain still has in memory.
     pub(crate) fn find_equivocation(&self, header: &SignedHeader) -> Option<Evidence> {
-        let pending = self.get_pending(header.height).map(|batch| &batch.header);
-        let mut known = pending.into_iter().chain(&self.delivered).chain(&self.contradicted);
+        let pending = self.get_pending(header.height).into_iter().chain(self.pending_openings());
+        let mut known =
+            pending.map(|batch| &batch.header).chain(&self.delivered).chain(&self.contradicted);
         known.find_map(|known| Evidence::new(known, header))
     }
 
     pub(super) fn append(&mut self, batch: &VerifiedBatch, index: LogIndex) {
+        let acks = batch.opening.iter().flat_map(|opening| &opening.acks);
+        let reported_tips = acks.map(|ack| ack.tip).collect();
         self.pending.push_back(PendingBatch {
+            reported_tips,
             header: batch.signed_header().clone(),
             index,
             summary: Arc::clone(&batch.summary),
@@ -171,6 +212,16 @@ impl Chain {
         self.acked = batch.header.tip();
         let runs = batch.summary.runs.iter();
         self.acked_numbers.extend(runs.map(|run| (run.producer.clone(), run.last_number())));
+    }
+
+    /// Drops the stored batches above `height`, and with them the acked tip.
+    pub(super) fn truncate(&mut self, height: Height) {
+        self.pending.truncate(height.count_above(self.delivered_height()));
+        if self.contradicted.is_none() && self.acked.height > height {
+            self.acked = Tip::from_header(self.delivered_header());
+            self.acked_numbers.clear();
+            (0..self.pending.len()).for_each(|_| self.ack_next());
+        }
     }
 
     /// Certifies the stored batches up to `height`.

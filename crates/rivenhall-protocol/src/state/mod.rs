@@ -3,6 +3,7 @@
 
 mod chain;
 mod producers;
+mod recovery;
 mod release;
 mod rules;
 
@@ -10,12 +11,14 @@ use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
 use self::producers::FirmProducers;
+pub use self::recovery::RecoveryRecord;
+use self::recovery::RecoveryState;
 use self::release::Release;
 use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
-use crate::header::Evidence;
+use crate::header::{Evidence, Tip};
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::names::ProducerName;
 use crate::record::Record;
@@ -31,6 +34,7 @@ pub struct DurableState {
     /// Each firm's entry is at the index of its first node.
     firms: Vec<FirmProducers>,
     release: Release,
+    recovery: RecoveryState,
 }
 
 impl DurableState {
@@ -46,6 +50,7 @@ impl DurableState {
             release: Release::new(&chains),
             chains,
             firms: vec![FirmProducers::default(); committee.size()],
+            recovery: RecoveryState::default(),
             committee,
         }
     }
@@ -60,6 +65,7 @@ impl DurableState {
             chains,
             firms,
             release,
+            recovery,
         } = self;
         codec::encode(&(
             node,
@@ -69,13 +75,22 @@ impl DurableState {
             chains,
             firms,
             release,
+            recovery,
         ))
     }
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
-        let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, firms, release) =
-            codec::decode(bytes)?;
+        let (
+            node,
+            last_index,
+            ack_counter,
+            producer_expiry_unix_ms,
+            chains,
+            firms,
+            release,
+            recovery,
+        ) = codec::decode(bytes)?;
         committee.check_member(node)?;
         let state = Self {
             committee,
@@ -86,6 +101,7 @@ impl DurableState {
             chains,
             firms,
             release,
+            recovery,
         };
         let is_complete = [state.chains.len(), state.firms.len()] == [state.committee.size(); 2];
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
@@ -120,19 +136,15 @@ impl DurableState {
                 let chain = &mut self.chains[sender.index()];
                 chain.append(batch, index);
                 // Admission has checked all of B3 for the node's own batches.
-                if sender == self.node {
+                if sender == self.node && !self.recovery.is_recovering {
                     chain.ack_next();
                 }
             }
             Record::Ack(ack) if ack.signer() == self.node => {
                 self.ack_counter = ack.statement.counter;
-                for (chain, tip) in self.chains.iter_mut().zip(&ack.tips) {
-                    while chain.acked_tip().height < tip.height {
-                        chain.ack_next();
-                    }
-                }
+                self.ack_tips(&ack.tips);
             }
-            Record::Ack(_) => {}
+            Record::Ack(ack) => self.recovery.insert_peer_ack(&ack.statement),
             Record::Quorum(quorum) => {
                 self.chains[quorum.chain.index()].certify_stored(quorum.height, index);
             }
@@ -153,8 +165,17 @@ impl DurableState {
                 self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
             }
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
-            Record::DiskLoss => {}
             Record::Hold(change) => self.release.apply_change(change),
+            Record::DiskLoss => self.recovery.is_recovering = true,
+            Record::Recovery(record) => self.apply_recovery(record),
+        }
+    }
+
+    fn ack_tips(&mut self, tips: &[Tip]) {
+        for (chain, tip) in self.chains.iter_mut().zip(tips) {
+            while chain.acked_tip().height < tip.height {
+                chain.ack_next();
+            }
         }
     }
 
@@ -181,7 +202,13 @@ impl DurableState {
 
     /// R4: the highest height of the chain of `sender` that this node has room for.
     pub(crate) fn get_max_pending_height(&self, sender: NodeId) -> Height {
-        self.get_chain(sender).delivered_height() + self.committee.max_pending_batches()
+        /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
+        const MAX_OPENING_COUNT: usize = 8;
+        let delivered = Tip::from_header(self.get_chain(sender).delivered_header());
+        let is_opening_due = delivered.incarnation < self.get_incarnation(sender);
+        let opening_count = if is_opening_due { MAX_OPENING_COUNT } else { 0 };
+        let window_batches = self.committee.limits().window_batches;
+        delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
     }
 
     /// The highest height that `certificate` certifies and this node has room for.
@@ -207,6 +234,15 @@ impl DurableState {
 
     pub(crate) fn producer_expiry_unix_ms(&self) -> u64 {
         self.producer_expiry_unix_ms
+    }
+
+    pub(crate) fn acked_tips(&self) -> impl Iterator<Item = Tip> {
+        self.chains.iter().map(Chain::acked_tip)
+    }
+
+    /// B7: the proof against each sender that has equivocated.
+    pub fn evidence(&self) -> impl Iterator<Item = &Evidence> {
+        self.chains.iter().filter_map(|chain| chain.evidence.as_ref())
     }
 
     pub fn delivered_heights(&self) -> impl Iterator<Item = Height> {

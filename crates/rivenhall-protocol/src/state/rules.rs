@@ -6,14 +6,17 @@ use crate::ids::{Height, NodeId};
 use crate::record::Delivery;
 
 impl DurableState {
-    /// Moves every acked tip as far as B3 allows. If one moved, the caller's next record must be
-    /// an ack of the new tips: that record is the decision.
-    pub(crate) fn extend_acked_tips(&mut self) {
+    /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next
+    /// record must then hold the new tips: that record is the decision.
+    pub(crate) fn extend_acked_tips(&mut self) -> bool {
+        let mut has_moved = false;
         for sender in self.committee.node_ids() {
             while self.can_ack_next(sender) {
                 self.chains[sender.index()].ack_next();
+                has_moved = true;
             }
         }
+        has_moved
     }
 
     /// B3. A stored batch is already known to be well formed, by itself and against its parent,
@@ -22,9 +25,9 @@ impl DurableState {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
         let height = batch.header.height;
-        // A higher incarnation counts only with the proof of a recovery (S5).
-        batch.header.incarnation == chain.acked_tip().incarnation
-            && self.is_within_window(batch)
+        // S5: an opening covers the tips that it reports, and is exempt from the window.
+        batch.reported_tips.iter().all(|&tip| chain.covers(tip))
+            && (batch.header.is_opening() || self.is_within_window(batch))
             && self.has_delivered_dependencies(batch)
             && self.check_requirements(sender, height)
             && self.check_producer_numbers(sender, height)

@@ -106,7 +106,7 @@ fn b3_signed_header_must_be_valid_and_describe_its_body() {
     assert_rejected(|fields| fields.message_count = u32::MAX, Header("too many messages"));
     assert_rejected(|fields| fields.body_bytes = u32::MAX, Header("the body is too large"));
     assert_rejected(|fields| fields.body_bytes -= 1, Body("its size differs from body_bytes"));
-    assert_rejected(|fields| fields.message_count = 0, Body("wrong message_count"));
+    assert_rejected(|fields| fields.message_count = 0, PeerFault::Opening("wrong body_digest"));
     assert_rejected(|fields| fields.message_count = 2, Body("a message does not decode"));
     assert_rejected(
         |fields| fields.body_digest.0[0] ^= 1,

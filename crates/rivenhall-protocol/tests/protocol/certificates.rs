@@ -5,11 +5,10 @@ use serde_json::Value;
 use crate::harness::*;
 
 /// Signs `statement` again, with the given incarnations of nodes.
-fn set_incarnations(fixture: &Fixture, statement: &mut Signed<AckStatement>, known: &[(u16, u32)]) {
+fn set_incarnations(fixture: &Fixture, statement: &mut Signed<AckStatement>, known: &[(u16, u64)]) {
     let incarnations =
         known.iter().map(|&(node, count)| (NodeId(node), Incarnation(count))).collect();
-    let edited = AckStatement { incarnations, ..AckStatement::clone(statement) };
-    *statement = Signed::new(edited, &fixture.committee, &create_key(statement.signer.0));
+    fixture.edit_knowledge(statement, |knowledge| knowledge.incarnations = incarnations);
 }
 
 /// The certificates of a batch of five messages, whose payloads are `secret-1` to `secret-5`.
@@ -187,7 +186,7 @@ fn b8_certificate_has_no_ack_that_another_says_is_superseded() {
 fn b8_certificate_tips_have_one_sender_incarnation() {
     let fixture = Fixture::new();
     let first = fixture.draft_first(1).sign();
-    let opening = fixture.draft_child(&first).edit_header(|fields| fields.incarnation.0 = 1).sign();
+    let opening = fixture.open_incarnation(1, &first);
     let mut certificate = fixture.sign_certificate(&[first.clone(), opening], 0..3);
     certificate.decode_frame(&fixture).unwrap();
     certificate.acks[2] = fixture.sign_proof(2, &first);
@@ -201,14 +200,14 @@ fn b8_certificate_tips_have_one_sender_incarnation() {
 fn b8_node_assembles_no_quorum_from_tips_of_two_incarnations() {
     let fixture = Fixture::new();
     let first = fixture.draft_first(1).sign();
-    let next = fixture.draft_child(&first).edit_header(|fields| fields.incarnation.0 = 1).sign();
+    let next = fixture.open_incarnation(1, &first);
     let mut node = Node::new(&fixture, 0);
     node.receive_batches([&first, &next]);
-    node.receive_acks([1], &next);
+    node.receive_acks([3], &next);
     node.receive_acks([2], &first);
     assert_eq!(node.list_delivered(), []);
-    node.receive_acks([3], &first);
-    assert_eq!(node.list_delivered(), [(1, 1)]);
+    node.receive_acks([2], &next);
+    assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
 }
 
 #[test]

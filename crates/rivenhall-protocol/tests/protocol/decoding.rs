@@ -131,6 +131,7 @@ fn signed_ack_needs_one_entry_per_node() {
             let ack = Ack::sign(
                 NodeId(1),
                 1,
+                Knowledge::default(),
                 vec![Tip::default(); tip_count],
                 progress,
                 &fixture.committee,

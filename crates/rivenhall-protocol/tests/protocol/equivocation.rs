@@ -142,11 +142,12 @@ fn b4_batch_that_contradicts_a_certificate_is_not_stored() {
 #[test]
 fn b4_numbers_of_an_abandoned_branch_are_free_again() {
     let fixture = Fixture::new();
-    let opening = [fixture.draft_first(1).edit_header(|fields| fields.incarnation.0 = 1).sign()];
-    let child = fixture.draft_child(&opening[0]).add_message(create_message("p", 1, "a")).sign();
+    let chain = fixture.create_chain(1, 3, "a");
+    let opening = fixture.open_incarnation(1, &chain[0]);
+    let child = fixture.draft_child(&opening).add_message(create_message("p", 2, "a")).sign();
     let mut node = Node::new(&fixture, 0);
-    node.receive_batches(&fixture.create_chain(1, 2, "a"));
-    node.receive_certified_batches(&opening);
+    node.receive_batches(&chain);
+    node.receive_certified_batches(&[chain[0].clone(), opening]);
     node.receive_batches([&child]);
     assert_eq!(node.get_acked_tip(1), child.header.tip());
 }

@@ -194,6 +194,7 @@ fn promises_hold_under_random_faults() {
     for seed in SEEDS {
         println!("seed {seed}");
         let mut run = Run::new(seed);
+        run.cluster.nodes[run.honest_count..].iter_mut().for_each(|node| node.is_twin = true);
         // Until the second twin publishes, the faulty node's chain grows like any other.
         let fork_round = run.random.random_range(0..ROUND_COUNT);
         for round in 0..ROUND_COUNT {

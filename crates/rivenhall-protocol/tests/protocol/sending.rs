@@ -88,18 +88,3 @@ fn b2_large_submission_is_pipelined_in_full_batches() {
     let counts = batches.map(|batch| batch.verify(&fixture.committee).unwrap().messages().count());
     assert_eq!(Vec::from_iter(counts), [3, 3, 1]);
 }
-
-/// A running clone signs with the same key.
-#[test]
-fn b1_sender_adopts_nothing_that_was_signed_with_another_disk() {
-    let fixture = Fixture::new();
-    let cloned = fixture.create_chain(0, 1, "clone");
-    let mut node = Node::new(&fixture, 0);
-    node.receive_frame(1, &cloned[0]);
-    node.receive_frame(1, &fixture.sign_ack(0, 100, &[], &[]));
-    node.submit_numbers(1, 1..=1, "a");
-    node.receive_certificate(&cloned);
-    assert_eq!(node.take_events(1), []);
-    node.receive_acks([1, 2], &node.list_sent_batches(None)[0]);
-    assert_eq!(node.list_delivered(), [(0, 1)]);
-}

@@ -38,9 +38,10 @@ fn check_votes(
     let signers: BTreeSet<_> = covering.map(|(statement, _)| statement.signer).collect();
     assert!(signers.len() >= history.compute_quorum(), "B5: no quorum: {}", description());
     for (statement, tip) in &votes {
-        let (signer, incarnation) = (statement.signer, statement.get_incarnation(statement.signer));
+        let (signer, incarnation) =
+            (statement.signer, statement.knowledge.get_incarnation(statement.signer));
         assert!(
-            votes.iter().all(|(other, _)| other.get_incarnation(signer) <= incarnation)
+            votes.iter().all(|(other, _)| other.knowledge.get_incarnation(signer) <= incarnation)
                 && tip.incarnation == votes[0].1.incarnation,
             "B8: {}",
             description()

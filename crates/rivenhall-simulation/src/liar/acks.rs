@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, AckStatement, Height, Incarnation, NodeId, Progress, Signed, Tip, VerifiedAck, encode_ack,
+    Ack, Height, Incarnation, Knowledge, NodeId, Progress, Tip, VerifiedAck, encode_ack,
 };
 
 use super::Behavior;
@@ -25,7 +25,7 @@ impl Claims {
         Self {
             tips: ack.tips.clone(),
             progress: Progress::clone(&ack.progress),
-            incarnations: ack.statement.incarnations.iter().copied().collect(),
+            incarnations: ack.statement.knowledge.incarnations.iter().copied().collect(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Claims {
         }
         if context.draw_lie(Behavior::FalseIncarnations, 0.5) {
             let incarnation = self.incarnations.entry(context.draw_node()).or_default();
-            let step = if context.rng.random_bool(0.25) { u32::MAX } else { 1 };
+            let step = if context.rng.random_bool(0.25) { u64::MAX } else { 1 };
             incarnation.0 = incarnation.0.saturating_add(step);
         }
     }
@@ -110,8 +110,7 @@ pub(super) fn impersonate_ack(ack: &Ack, signer: NodeId, context: &Context) -> A
 
 fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
     let Context { committee, key, .. } = context;
-    let ack = Ack::sign(signer, counter, claims.tips, claims.progress, committee, key);
     let incarnations = claims.incarnations.into_iter().collect();
-    let statement = AckStatement { incarnations, ..AckStatement::clone(&ack.statement) };
-    Ack { statement: Signed::new(statement, committee, key), ..ack }
+    let knowledge = Knowledge { incarnations, forked_chains: Vec::new() };
+    Ack::sign(signer, counter, knowledge, claims.tips, claims.progress, committee, key)
 }

@@ -53,17 +53,20 @@ impl Cluster {
         let nodes = COMMITTEE.node_ids().map(|id| {
             let file_system = format_node(id);
             let (state, writer, reader) = open_node(&file_system, id, options).unwrap();
-            let mut replica = Replica::new(state, create_key(id), Settings::default());
+            let mut replica = Replica::new(state, create_key(id), Settings::default(), 0);
             list_peers(id).for_each(|peer| replica.handle_connected(peer));
             Node { replica, writer, reader, file_system, groups: Vec::new() }
         });
-        Self {
+        let mut cluster = Self {
             nodes: nodes.collect(),
             published: Cursor::default(),
             isolated: None,
             now: Duration::ZERO,
             session_count: 0,
-        }
+        };
+        // The requests and the responses of S2.
+        (0..2).for_each(|_| cluster.run_step());
+        cluster
     }
 
     /// A cluster in which each node has published `round_count` batches of three messages.

@@ -56,6 +56,7 @@ struct MemberReport {
     delivered_height: u64,
     fault_count: u64,
     conflict_count: u64,
+    recovery_count: u64,
     equivocating: bool,
 }
 
@@ -83,6 +84,7 @@ impl StatusReport {
                 delivered_height: member.delivered_height,
                 fault_count: member.fault_count,
                 conflict_count: member.conflict_count,
+                recovery_count: member.recovery_count,
                 equivocating: status.equivocating_nodes.contains(&member.node),
             });
         Ok(Self {

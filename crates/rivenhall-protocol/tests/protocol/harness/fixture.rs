@@ -117,6 +117,7 @@ impl Fixture {
         Ack::sign(
             NodeId(signer),
             counter,
+            Knowledge::default(),
             list_tips(acked),
             progress,
             &self.committee,
@@ -135,6 +136,56 @@ impl Fixture {
             headers: batches.iter().map(|batch| batch.header.content.clone()).collect(),
             acks: signers.into_iter().map(|signer| self.sign_proof(signer, last)).collect(),
         }
+    }
+
+    /// Signs `statement` again after `edit`.
+    pub(crate) fn edit_knowledge(
+        &self,
+        statement: &mut Signed<AckStatement>,
+        edit: impl FnOnce(&mut Knowledge),
+    ) {
+        let mut edited = AckStatement::clone(statement);
+        edit(&mut edited.knowledge);
+        *statement = Signed::new(edited, &self.committee, &create_key(statement.signer.0));
+    }
+
+    pub(crate) fn sign_announcement(&self, node: u16, incarnation: u64) -> SignedAnnouncement {
+        let announcement =
+            Announcement { epoch: 0, node: NodeId(node), incarnation: Incarnation(incarnation) };
+        Signed::new(announcement, &self.committee, &create_key(node))
+    }
+
+    /// An opening after `parent`, in which the other nodes in turn report the `reported` tips.
+    pub(crate) fn create_opening(
+        &self,
+        incarnation: u64,
+        parent: &Batch,
+        reported: [&Batch; 3],
+    ) -> Opening {
+        let sender = parent.header.sender;
+        let signers = (0..).filter(|&signer| signer != sender.0);
+        let acks = signers.zip(reported).map(|(signer, batch)| {
+            let mut proof = self.sign_proof(signer, batch);
+            self.edit_knowledge(&mut proof.statement, |knowledge| {
+                knowledge.incarnations = vec![(sender, Incarnation(incarnation))];
+            });
+            proof
+        });
+        Opening {
+            announcement: self.sign_announcement(sender.0, incarnation),
+            parent_incarnation: parent.header.incarnation,
+            acks: acks.collect(),
+        }
+    }
+
+    pub(crate) fn sign_opening(&self, opening: &Opening, parent: &Batch) -> Batch {
+        let key = create_key(parent.header.sender.0);
+        opening.sign(self.draft_child(parent).fields, &self.committee, &key)
+    }
+
+    /// An opening batch in which all acks report `parent`.
+    pub(crate) fn open_incarnation(&self, incarnation: u64, parent: &Batch) -> Batch {
+        self.sign_opening(&self.create_opening(incarnation, parent, [parent; 3]), parent)
     }
 
     pub(crate) fn sign_proof(&self, signer: u16, batch: &Batch) -> AckProof {
@@ -199,5 +250,17 @@ impl ToFrame for Certificate {
 impl ToFrame for PeerMessage {
     fn to_frame(&self) -> Bytes {
         self.encode().to_frame()
+    }
+}
+
+impl ToFrame for RecoveryMessage {
+    fn to_frame(&self) -> Bytes {
+        PeerMessage::Recovery(self.clone()).to_frame()
+    }
+}
+
+impl ToFrame for SignedAnnouncement {
+    fn to_frame(&self) -> Bytes {
+        RecoveryMessage::Announcement(self.clone()).to_frame()
     }
 }

@@ -31,6 +31,9 @@ pub(crate) struct Node {
     pub(crate) is_disk_stalled: bool,
     pub(crate) now: Duration,
     pub(crate) commits: Vec<CommitId>,
+    pub(crate) nonce: u128,
+    /// A lying twin ignores the statements of its other copy, which would halt it (S2).
+    pub(crate) is_twin: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
     settings: Settings,
@@ -53,7 +56,9 @@ impl Node {
         let mut node = Self {
             id: NodeId(id),
             checkpoint: state.encode(),
-            replica: Replica::new(state, create_key(id), settings.clone()),
+            replica: Replica::new(state, create_key(id), settings.clone(), 0),
+            nonce: 0,
+            is_twin: false,
             log: Log::default(),
             sent: Vec::new(),
             is_disk_stalled: false,
@@ -64,6 +69,7 @@ impl Node {
             fixture: fixture.clone(),
         };
         node.connect_peers();
+        node.pass_disk_check();
         node
     }
 
@@ -72,6 +78,15 @@ impl Node {
             self.replica.handle_connected(peer);
         }
         self.advance_replica();
+    }
+
+    /// S2: every peer responds that it holds nothing from this node.
+    fn pass_disk_check(&mut self) {
+        let response = RecoveryMessage::Response { nonce: self.nonce, statements: Arc::default() };
+        let id = self.id;
+        for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
+            self.handle_frame(peer.0, &response);
+        }
     }
 
     /// Advances the replica, syncs its records unless the disk is stalled, and takes its outputs.
@@ -147,8 +162,23 @@ impl Node {
 
     /// Cuts the power: unsynced records and all volatile state are lost.
     pub(crate) fn restart_replica(&mut self, restart: Restart) {
+        self.start_replica(restart);
+        self.pass_disk_check();
+    }
+
+    /// Restarts from the first `record_count` records. The real peers answer the check.
+    pub(crate) fn restore_disk(&mut self, record_count: usize, is_loss_known: bool) {
+        self.log.records.truncate(record_count);
+        self.log.records.extend(is_loss_known.then_some(Record::DiskLoss));
+        self.sent.clear();
+        self.start_replica(Restart::Replay);
+    }
+
+    fn start_replica(&mut self, restart: Restart) {
         let state = self.rebuild_state(restart);
-        self.replica = Replica::new(state, create_key(self.id.0), self.settings.clone());
+        self.nonce += 1;
+        self.replica =
+            Replica::new(state, create_key(self.id.0), self.settings.clone(), self.nonce);
         self.is_disk_stalled = false;
         self.connect_peers();
     }
@@ -166,11 +196,16 @@ impl Node {
 
     /// Passes a frame to the replica, without letting time pass.
     pub(crate) fn handle_frame(&mut self, peer: u16, frame: &impl ToFrame) {
-        self.replica.handle_message(
-            self.now,
-            NodeId(peer),
-            frame.decode_frame(&self.fixture).unwrap(),
-        );
+        let message = frame.decode_frame(&self.fixture).unwrap();
+        let is_own = match &message {
+            PeerMessage::Batch(batch) => batch.header().sender == self.id,
+            PeerMessage::Certificate(certificate) => certificate.chain() == self.id,
+            PeerMessage::Recovery(_) => self.replica.phase() == Phase::Active,
+            _ => false,
+        };
+        if !(self.is_twin && is_own) {
+            self.replica.handle_message(self.now, NodeId(peer), message);
+        }
         self.advance_replica();
     }
 

@@ -1,0 +1,85 @@
+//! Incarnations: how a node that lost its disk disowns what it may have signed (B8, S3).
+
+use serde::{Deserialize, Serialize};
+
+use crate::committee::Committee;
+use crate::crypto::Domain;
+use crate::error::{PeerFault, ensure};
+use crate::header::Tip;
+use crate::ids::{Incarnation, NodeId};
+use crate::signed::{Hashable, Signable, Signed};
+
+const NONCE_BITS: u32 = 40;
+
+impl Incarnation {
+    /// How many recoveries the node has started.
+    pub fn count(self) -> u64 {
+        self.0 >> NONCE_BITS
+    }
+
+    /// A higher incarnation whose low bits are random. A node that has forgotten its incarnations
+    /// may repeat a count, but an ack that names this value was signed after this call.
+    pub fn create_successor(self, nonce: u128) -> Self {
+        let nonce_mask = (1 << NONCE_BITS) - 1;
+        Self((self.0 | nonce_mask).saturating_add(1) | (nonce as u64 & nonce_mask))
+    }
+}
+
+pub type SignedAnnouncement = Signed<Announcement>;
+
+/// S3: `node` supersedes its incarnations below this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub epoch: u64,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+impl Hashable for Announcement {
+    const DOMAIN: Domain = Domain::ANNOUNCEMENT;
+}
+
+impl Signable for Announcement {
+    fn signer(&self) -> NodeId {
+        self.node
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+}
+
+/// What the signer of an ack knows of the members. An honest signer can prove every entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Knowledge {
+    /// B8: the incarnations above 0, the signer's own included, sorted by node.
+    pub incarnations: Vec<(NodeId, Incarnation)>,
+    /// B7: the senders that have equivocated, sorted.
+    pub forked_chains: Vec<NodeId>,
+}
+
+impl Knowledge {
+    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        let index = self.incarnations.binary_search_by_key(&node, |&(node, _)| node);
+        index.map_or(Incarnation(0), |index| self.incarnations[index].1)
+    }
+
+    pub fn is_forked(&self, chain: NodeId) -> bool {
+        self.forked_chains.binary_search(&chain).is_ok()
+    }
+
+    /// Whether the ack's `tip` of `chain` counts towards a certificate. A forked (B7) or
+    /// superseded (S3) tip is only a report for nodes that recover.
+    pub fn is_vote(&self, chain: NodeId, tip: Tip) -> bool {
+        tip.incarnation >= self.get_incarnation(chain) && !self.is_forked(chain)
+    }
+
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let is_sorted = self.incarnations.is_sorted_by(|earlier, later| earlier.0 < later.0)
+            && self.forked_chains.is_sorted_by(|earlier, later| earlier < later);
+        ensure(is_sorted, PeerFault::Ack("incarnations or forked chains are not sorted by node"))?;
+        let last_nodes =
+            [self.incarnations.last().map(|(node, _)| node), self.forked_chains.last()];
+        last_nodes.into_iter().flatten().try_for_each(|&node| committee.check_member(node))
+    }
+}

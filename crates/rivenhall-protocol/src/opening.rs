@@ -1,0 +1,59 @@
+//! The body of an incarnation's first batch (S5): the proof that the batch extends everything
+//! that earlier incarnations can have had certified.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ack::AckProof;
+use crate::batch::Batch;
+use crate::certificate::verify_quorum;
+use crate::codec;
+use crate::committee::Committee;
+use crate::crypto::{Domain, SigningKey};
+use crate::error::{PeerFault, ensure};
+use crate::header::{HeaderFields, SignedHeader, Slot};
+use crate::ids::{Height, Incarnation};
+use crate::incarnation::SignedAnnouncement;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub announcement: SignedAnnouncement,
+    pub parent_incarnation: Incarnation,
+    /// The sender's chain in acks of q nodes that name the announced incarnation.
+    pub acks: Vec<AckProof>,
+}
+
+impl Opening {
+    /// Fills in the incarnation and the `fields` that describe the body, and signs.
+    pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
+        let body = codec::encode(self);
+        fields.incarnation = self.announcement.incarnation;
+        fields.body_bytes = body.len() as u32;
+        fields.body_digest = Domain::OPENING.hash(&body);
+        fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());
+        Batch { header: SignedHeader::new(fields, committee, key), body: body.into() }
+    }
+
+    /// No earlier incarnation can get a batch above this slot certified.
+    pub(crate) fn get_parent_slot(&self, header: &HeaderFields) -> Slot {
+        (self.parent_incarnation, Height(header.height.0 - 1))
+    }
+
+    /// The part of S5 that needs no state. The header of `batch` is valid.
+    pub(crate) fn decode(batch: &Batch, committee: &Committee) -> Result<Self, PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Opening(rule));
+        let (header, sender) = (&batch.header, batch.header.sender);
+        check(Domain::OPENING.hash(&batch.body) == header.body_digest, "wrong body_digest")?;
+        let opening: Self = codec::decode(&batch.body)?;
+        let announced = (opening.announcement.node, opening.announcement.incarnation);
+        check(announced == (sender, header.incarnation), "another incarnation is announced")?;
+        for AckProof { statement, tip, .. } in &opening.acks {
+            let incarnation = statement.knowledge.get_incarnation(sender);
+            check(incarnation == header.incarnation, "an ack names another incarnation")?;
+            check(!statement.knowledge.is_forked(sender), "an ack reports a fork")?;
+            check(tip.slot() <= opening.get_parent_slot(header), "a tip is above the parent")?;
+        }
+        opening.announcement.verify_signature(committee)?;
+        verify_quorum(&opening.acks, sender, committee)?;
+        Ok(opening)
+    }
+}

@@ -1,0 +1,98 @@
+//! Requests for a peer's statements, and the responses.
+//!
+//! One request serves two purposes: it reveals this node's old disk (S2), and it fetches the
+//! announcements, evidence and opening batches that the peer's acks refer to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ack::Ack;
+use crate::header::Tip;
+use crate::ids::NodeId;
+use crate::output::{Outgoing, Output};
+use crate::recovery_message::{RecoveryMessage, Statements};
+use crate::replica::outbox::Outbox;
+use crate::replica::tally::Tally;
+use crate::state::{Chain, DurableState};
+use crate::wire::PeerMessage;
+
+/// What an ack refers to is normally in transit, and arrives within the longest one-way delay.
+/// This also limits what a false claim costs (R3).
+const REQUEST_DELAY: Duration = Duration::from_millis(250);
+/// S3: each announcement costs every node a record and an ack.
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Exchange {
+    scheduled_peers: BTreeSet<NodeId>,
+    request_at: Option<Duration>,
+    /// When each node's next announcement is accepted.
+    announcement_times: BTreeMap<NodeId, Duration>,
+}
+
+impl Exchange {
+    pub(super) fn get_timeout(&self) -> Option<Duration> {
+        self.request_at
+    }
+
+    pub(super) fn schedule_request(&mut self, peer: NodeId) {
+        self.scheduled_peers.insert(peer);
+    }
+
+    pub(super) fn send_requests(&mut self, now: Duration, nonce: u128, outbox: &mut Outbox) {
+        if self.request_at.take_if(|time| *time <= now).is_some() {
+            for peer in std::mem::take(&mut self.scheduled_peers) {
+                send_message(peer, RecoveryMessage::Request { nonce }, outbox);
+            }
+        } else if !self.scheduled_peers.is_empty() {
+            self.request_at.get_or_insert(now + REQUEST_DELAY);
+        }
+    }
+
+    pub(super) fn admit_announcement(&mut self, now: Duration, node: NodeId) -> bool {
+        let admit_at = self.announcement_times.entry(node).or_default();
+        let is_admitted = *admit_at <= now;
+        if is_admitted {
+            *admit_at = now + MIN_ANNOUNCEMENT_INTERVAL;
+        }
+        is_admitted
+    }
+}
+
+/// Whether `ack` refers to an announcement, evidence or an opening batch that this node lacks.
+pub(super) fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
+    let knowledge = &ack.statement.knowledge;
+    let lacks_opening = |chain: NodeId| {
+        let stored = Tip::from_header(state.get_chain(chain).stored_header());
+        ack.tips[chain.index()].incarnation > stored.incarnation
+    };
+    !state.knows_incarnations(knowledge)
+        || knowledge.forked_chains.iter().any(|&chain| state.get_chain(chain).evidence.is_none())
+        || knowledge.incarnations.iter().any(|&(chain, _)| lacks_opening(chain))
+}
+
+pub(super) fn send_response(
+    peer: NodeId,
+    nonce: u128,
+    tally: &Tally,
+    state: &DurableState,
+    outbox: &mut Outbox,
+) {
+    let acks = [tally.get_newest_ack(peer).map(|ack| &ack.statement), state.get_logged_ack(peer)];
+    let statements = Arc::new(Statements {
+        ack: acks.into_iter().flatten().max_by_key(|ack| ack.version()).cloned(),
+        header: state.get_chain(peer).stored_signed_header().cloned(),
+        announcements: state.announcements().cloned().collect(),
+        evidence: state.evidence().cloned().collect(),
+    });
+    send_message(peer, RecoveryMessage::Response { nonce, statements }, outbox);
+    // A peer that stores a superseded branch does not know at which height to fetch these.
+    for batch in state.chains().iter().flat_map(Chain::pending_openings) {
+        outbox.push_output(Output::Send(peer, Outgoing::Batch(batch.index)));
+    }
+}
+
+pub(super) fn send_message(peer: NodeId, message: RecoveryMessage, outbox: &mut Outbox) {
+    outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Recovery(message))));
+}

@@ -1,0 +1,220 @@
+//! Decides whether this node may sign: it checks the disk against what peers hold (S2), and
+//! recovers if the disk lacks something (S3 to S5).
+
+mod adoption;
+mod exchange;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use self::adoption::Adoption;
+use self::exchange::Exchange;
+use super::intake;
+use super::outbox::Outbox;
+use super::peers::Peers;
+use super::tally::Tally;
+use crate::ack::{Ack, AckStatement};
+use crate::crypto::SigningKey;
+use crate::header::{Header, Tip};
+use crate::ids::NodeId;
+use crate::incarnation::SignedAnnouncement;
+use crate::output::Phase;
+use crate::record::Record;
+use crate::recovery_message::{RecoveryMessage, Statements};
+use crate::state::DurableState;
+use crate::wire::PeerMessage;
+
+#[derive(Clone, Debug)]
+enum Mode {
+    /// S2: the peers that have responded since this start.
+    Checking(BTreeSet<NodeId>),
+    Recovering(Adoption),
+    Signing,
+    Halted,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Recovery {
+    nonce: u128,
+    mode: Mode,
+    exchange: Exchange,
+}
+
+impl Recovery {
+    pub(super) fn new(nonce: u128) -> Self {
+        Self { nonce, mode: Mode::Checking(BTreeSet::new()), exchange: Exchange::default() }
+    }
+
+    pub(super) fn can_sign(&self) -> bool {
+        matches!(self.mode, Mode::Signing)
+    }
+
+    pub(super) fn is_halted(&self) -> bool {
+        matches!(self.mode, Mode::Halted)
+    }
+
+    pub(super) fn get_phase(&self, state: &DurableState) -> Phase {
+        let quorum = state.committee().quorum();
+        match &self.mode {
+            Mode::Checking(responders) => {
+                Phase::Checking { response_count: responders.len(), required_count: quorum - 1 }
+            }
+            Mode::Recovering(adoption) => Phase::Recovering {
+                covered_count: adoption.covered_count(),
+                required_count: quorum,
+            },
+            Mode::Signing => match state.count_unsettled_tips() {
+                0 => Phase::Active,
+                chain_count => Phase::Settling { chain_count },
+            },
+            Mode::Halted => Phase::Halted,
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> Option<Duration> {
+        match &self.mode {
+            Mode::Recovering(adoption) => Some(adoption.timeout()),
+            _ => self.exchange.get_timeout(),
+        }
+    }
+
+    /// A peer that was unreachable during the check may still reveal an old disk, or a clone.
+    pub(super) fn handle_connected(&self, peer: NodeId, outbox: &mut Outbox) {
+        exchange::send_message(peer, RecoveryMessage::Request { nonce: self.nonce }, outbox);
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        message: RecoveryMessage,
+        tally: &Tally,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        match message {
+            RecoveryMessage::Announcement(announcement) => {
+                self.handle_announcement(now, &announcement, state, outbox);
+            }
+            RecoveryMessage::Request { nonce } => {
+                exchange::send_response(peer, nonce, tally, state, outbox);
+            }
+            RecoveryMessage::Response { nonce, statements } => {
+                self.handle_statements(now, &statements, state, outbox);
+                if let Mode::Checking(responders) = &mut self.mode
+                    && nonce == self.nonce
+                {
+                    responders.insert(peer);
+                }
+            }
+        }
+    }
+
+    fn handle_statements(
+        &mut self,
+        now: Duration,
+        statements: &Statements,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if statements.ack.as_ref().is_some_and(|ack| is_lost_ack(ack, state))
+            || statements.header.as_ref().is_some_and(|header| is_lost_header(header, state))
+        {
+            self.handle_lost_statement(state, outbox);
+        }
+        for announcement in &statements.announcements {
+            self.handle_announcement(now, announcement, state, outbox);
+        }
+        for evidence in &statements.evidence {
+            intake::store_evidence(evidence.clone(), state, outbox);
+        }
+    }
+
+    fn handle_announcement(
+        &mut self,
+        now: Duration,
+        announcement: &SignedAnnouncement,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if announcement.incarnation <= state.get_incarnation(announcement.node) {
+            return;
+        }
+        if announcement.node == state.node() {
+            self.handle_lost_statement(state, outbox);
+        } else if !self.exchange.admit_announcement(now, announcement.node) {
+            return;
+        }
+        intake::store_announcement(announcement, state, outbox);
+    }
+
+    pub(super) fn handle_peer_ack(&mut self, ack: &Ack, state: &DurableState) {
+        if exchange::has_unproven_claim(ack, state) {
+            self.exchange.schedule_request(ack.signer());
+        }
+    }
+
+    /// S2: this node's key has signed something that its log lacks. If this process has signed
+    /// too, another copy of the node may be running, and only an operator can tell.
+    pub(super) fn handle_lost_statement(&mut self, state: &mut DurableState, outbox: &mut Outbox) {
+        if !state.is_recovering() {
+            outbox.append_record(state, Record::DiskLoss);
+        }
+        if self.can_sign() {
+            self.mode = Mode::Halted;
+        }
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        now: Duration,
+        key: &SigningKey,
+        peers: &Peers,
+        tally: &Tally,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if let Mode::Checking(responders) = &self.mode {
+            if responders.len() + 1 < state.committee().quorum() {
+                let silent_peers = peers.connected_ids().filter(|peer| !responders.contains(peer));
+                silent_peers.for_each(|peer| self.exchange.schedule_request(peer));
+            } else if state.is_recovering() {
+                self.mode = Mode::Recovering(Adoption::new(self.nonce));
+            } else {
+                self.mode = Mode::Signing;
+            }
+        }
+        if let Mode::Recovering(adoption) = &mut self.mode {
+            adoption.advance(now, key, tally, &mut self.exchange, state, outbox);
+            if !state.is_recovering() {
+                self.mode = Mode::Signing;
+            }
+        }
+        self.exchange.send_requests(now, self.nonce, outbox);
+    }
+}
+
+/// S2: whether `message` proves that this node has signed something that its log lacks.
+pub(super) fn is_lost_statement(message: &PeerMessage, state: &DurableState) -> bool {
+    match message {
+        PeerMessage::Ack(ack) => is_lost_ack(&ack.statement, state),
+        PeerMessage::Batch(batch) => is_lost_header(batch.header(), state),
+        PeerMessage::Certificate(certificate) if certificate.chain() == state.node() => {
+            let (chain, height) = (state.own_chain(), certificate.certified_height());
+            let stored = chain.get_pending(height);
+            height > chain.certified_height()
+                && stored.is_none_or(|batch| !certificate.headers.contains(&batch.header))
+        }
+        _ => false,
+    }
+}
+
+fn is_lost_ack(statement: &AckStatement, state: &DurableState) -> bool {
+    statement.signer == state.node()
+        && statement.version() > (state.get_incarnation(state.node()), state.ack_counter())
+}
+
+fn is_lost_header(header: &Header, state: &DurableState) -> bool {
+    header.sender == state.node()
+        && header.tip().slot() > Tip::from_header(state.own_chain().stored_header()).slot()
+}

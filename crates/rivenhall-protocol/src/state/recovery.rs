@@ -1,0 +1,114 @@
+//! The durable part of recovery (S2 to S5): incarnations, and how far this node's own has come.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Chain, DurableState};
+use crate::ack::AckStatement;
+use crate::header::Tip;
+use crate::ids::{Height, Incarnation, NodeId};
+use crate::incarnation::{Knowledge, SignedAnnouncement};
+use crate::signed::Signed;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryRecord {
+    /// S3: a higher incarnation of a peer or of this node.
+    Announcement(SignedAnnouncement),
+    /// S4: the acked tips of a recovering node, which signs no ack.
+    Adoption(Vec<Tip>),
+    /// B4: an opening batch supersedes the stored batches of `chain` above `height`.
+    Truncation { chain: NodeId, height: Height },
+    /// S5: this node's last batch opens its new incarnation, unless its chain is forked.
+    Completion,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RecoveryState {
+    pub(super) is_recovering: bool,
+    announcements: BTreeMap<NodeId, SignedAnnouncement>,
+    /// S2: each peer's newest ack in the log, which reveals its old disk even if every node has
+    /// restarted.
+    peer_acks: BTreeMap<NodeId, Signed<AckStatement>>,
+    /// S5: the acked tips at the end of the last recovery, indexed by chain.
+    adopted_tips: Vec<Tip>,
+}
+
+impl RecoveryState {
+    pub(super) fn insert_peer_ack(&mut self, statement: &Signed<AckStatement>) {
+        let stored = self.peer_acks.entry(statement.signer).or_insert_with(|| statement.clone());
+        if stored.version() < statement.version() {
+            stored.clone_from(statement);
+        }
+    }
+}
+
+impl DurableState {
+    pub(super) fn apply_recovery(&mut self, record: &RecoveryRecord) {
+        match record {
+            RecoveryRecord::Announcement(announcement) => {
+                self.recovery.announcements.insert(announcement.node, announcement.clone());
+            }
+            RecoveryRecord::Adoption(tips) => self.ack_tips(tips),
+            RecoveryRecord::Truncation { chain, height } => {
+                self.chains[chain.index()].truncate(*height);
+            }
+            RecoveryRecord::Completion => {
+                let chain = &mut self.chains[self.node.index()];
+                if chain.evidence.is_none() {
+                    chain.ack_next();
+                }
+                self.recovery.is_recovering = false;
+                self.recovery.adopted_tips = self.acked_tips().collect();
+            }
+        }
+    }
+
+    /// S3: whether the log may lack statements that this node has signed.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_recovering
+    }
+
+    /// The highest incarnation that `node` is proven to have announced.
+    pub(crate) fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        self.recovery.announcements.get(&node).map_or(Incarnation(0), |it| it.incarnation)
+    }
+
+    pub(crate) fn announcements(&self) -> impl Iterator<Item = &SignedAnnouncement> {
+        self.recovery.announcements.values()
+    }
+
+    pub(crate) fn get_logged_ack(&self, peer: NodeId) -> Option<&Signed<AckStatement>> {
+        self.recovery.peer_acks.get(&peer)
+    }
+
+    pub(crate) fn get_knowledge(&self) -> Knowledge {
+        Knowledge {
+            incarnations: self.announcements().map(|it| (it.node, it.incarnation)).collect(),
+            forked_chains: self.evidence().map(|evidence| evidence.sender()).collect(),
+        }
+    }
+
+    /// Whether this node holds an announcement for every incarnation that `knowledge` names.
+    pub(crate) fn knows_incarnations(&self, knowledge: &Knowledge) -> bool {
+        knowledge.incarnations.iter().all(|&(node, named)| named <= self.get_incarnation(node))
+    }
+
+    /// B8: no two acks that pass this test supersede each other, so any q of them are a quorum.
+    pub(crate) fn is_current(&self, statement: &AckStatement) -> bool {
+        statement.version().0 == self.get_incarnation(statement.signer)
+            && self.knows_incarnations(&statement.knowledge)
+    }
+
+    /// S5: the adopted tips that are not yet delivered, forked or superseded. This node may have
+    /// delivered them before it lost its disk, so its next message must follow them (P4).
+    pub(crate) fn count_unsettled_tips(&self) -> usize {
+        let is_unsettled = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
+            chain.delivered_height() < tip.height
+                && chain.evidence.is_none()
+                && tip.incarnation >= self.get_incarnation(node)
+        };
+        let chains = self.committee.node_ids().zip(&self.chains);
+        chains.zip(&self.recovery.adopted_tips).filter(is_unsettled).count()
+    }
+}

@@ -1,0 +1,188 @@
+//! A node's own start-up check (S2) and recovery (S3 to S5).
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+/// Node 0 has published two messages. Returns its log length after the first.
+fn create_cluster_with_history(fixture: &Fixture) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(SECOND);
+    let backup_length = cluster.nodes[0].log.records.len();
+    cluster.nodes[0].submit_numbers(1, 2..=2, "a");
+    cluster.run_for(SECOND);
+    (cluster, backup_length)
+}
+
+/// The test plays node 3.
+fn run_without_liar(cluster: &mut Cluster, duration: Duration) {
+    cluster.run_with_links(duration, |source, destination| source != 3 && destination != 3);
+}
+
+/// Node 3 tells node 0 that it has recorded node 0's incarnation, and has acked only `acked`.
+fn send_lying_reply(fixture: &Fixture, cluster: &mut Cluster, acked: &[&Batch]) {
+    let incarnation = cluster.nodes[0].get_member(0).incarnation;
+    let mut ack = fixture.sign_ack(3, 1000, acked, &[]);
+    fixture
+        .edit_knowledge(&mut ack.statement, |it| it.incarnations = vec![(NodeId(0), incarnation)]);
+    cluster.nodes[0].receive_frame(3, &ack);
+}
+
+#[test]
+fn s2_node_signs_nothing_until_enough_peers_answer_its_nonce() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.restore_disk(0, false);
+    node.receive_batches(&fixture.create_chain(1, 1, "a"));
+    let (nonce, stale_nonce) = (node.nonce, node.nonce - 1);
+    for (peer, nonce) in [(1, nonce), (1, nonce), (2, stale_nonce)] {
+        node.receive_frame(peer, &RecoveryMessage::Response { nonce, statements: <_>::default() });
+    }
+    node.submit_numbers(1, 1..=1, "a");
+    let reason =
+        RefusalReason::Recovering(Phase::Checking { response_count: 1, required_count: 2 });
+    let refusal = Refusal { first_number: 1, next_number: 1, reason };
+    assert_eq!(node.take_events(1), [SessionEvent::Refused(refusal)]);
+    assert!(node.list_sent_acks().is_empty());
+
+    node.receive_frame(2, &RecoveryMessage::Response { nonce, statements: <_>::default() });
+    assert_eq!((node.replica.phase(), node.get_acked_tip(1).height), (Phase::Active, Height(1)));
+}
+
+#[test]
+fn s2_power_loss_alone_starts_no_recovery() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    for node in &mut cluster.nodes {
+        node.restore_disk(node.log.records.len(), false);
+    }
+    cluster.run_for(SECOND);
+    for node in &cluster.nodes {
+        assert_eq!(node.replica.phase(), Phase::Active);
+        assert_eq!(node.get_member(node.id.index()).incarnation, Incarnation(0));
+    }
+}
+
+#[test]
+fn s2_old_or_empty_disk_is_detected_and_the_chain_continues() {
+    for (is_empty, have_peers_restarted) in [(false, false), (false, true), (true, false)] {
+        let (mut cluster, backup_length) = create_cluster_with_history(&Fixture::new());
+        cluster.nodes[0].restore_disk(if is_empty { 0 } else { backup_length }, false);
+        if have_peers_restarted {
+            cluster.nodes[1..].iter_mut().for_each(|node| node.restart_replica(Restart::Replay));
+        }
+        cluster.run_for(2 * SECOND);
+        cluster.nodes[0].submit_numbers(2, 3..=3, "a");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_sequences(0), [3; 4]);
+        for node in &cluster.nodes {
+            let member = node.get_member(0);
+            assert_eq!((member.incarnation.count(), member.has_equivocated), (1, false));
+            let replayed = node.rebuild_state(Restart::Replay);
+            assert_eq!(replayed.encode(), node.replica.durable_state().encode());
+        }
+    }
+}
+
+#[test]
+fn s2_old_disk_that_lacks_only_acks_is_detected() {
+    let fixture = Fixture::new();
+    let mut cluster = Cluster::new(&fixture);
+    let backup_length = cluster.nodes[0].log.records.len();
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(SECOND);
+    cluster.nodes[0].restore_disk(backup_length, false);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.nodes[1].get_member(0).incarnation.count(), 1);
+}
+
+#[test]
+fn s2_running_node_halts_when_its_clone_has_recovered() {
+    let (mut cluster, backup_length) = create_cluster_with_history(&Fixture::new());
+    let mut clone = cluster.nodes[0].clone();
+    clone.restore_disk(backup_length, false);
+    cluster.nodes.push(clone);
+    cluster.run_for(3 * SECOND);
+    let phases = [0, 4].map(|index| cluster.nodes[index].replica.phase());
+    assert_eq!(phases, [Phase::Halted, Phase::Active]);
+    assert!(cluster.nodes[0].rebuild_state(Restart::Replay).is_recovering());
+    assert!(!cluster.nodes[1].get_member(0).has_equivocated);
+}
+
+#[test]
+fn s2_running_node_halts_at_any_statement_that_its_log_lacks() {
+    let fixture = Fixture::new();
+    let cloned = fixture.create_chain(0, 2, "clone");
+    let statements: [&dyn ToFrame; 4] = [
+        &cloned[1],
+        &fixture.sign_ack(0, 100, &[], &[]),
+        &fixture.sign_certificate(&cloned[..1], 1..4),
+        &fixture.sign_announcement(0, 1),
+    ];
+    for statement in statements {
+        let mut node = Node::new(&fixture, 0);
+        node.submit_numbers(1, 1..=1, "a");
+        node.receive_frame(1, &statement.decode_frame(&fixture).unwrap());
+        node.sent.clear();
+        node.submit_numbers(1, 2..=2, "a");
+        node.receive_batches(&fixture.create_chain(1, 1, "a"));
+        assert_eq!((node.replica.phase(), node.sent.len()), (Phase::Halted, 0));
+        assert_eq!(node.take_events(1), []);
+    }
+}
+
+#[test]
+fn s3_repeated_and_interrupted_recoveries_use_rising_incarnations() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    for duration_ms in [1, 3, 30, 60, 110, 160, 300, 700] {
+        cluster.nodes[0].restore_disk(0, true);
+        cluster.run_for(duration_ms * MILLISECOND);
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.nodes[0].submit_numbers(2, 3..=3, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [3; 4]);
+}
+
+/// Nodes 0, 1 and 3 have acked branch "a", so node 3 can hold its certificate. Node 2 acks "b".
+#[test]
+fn s4_recovered_node_casts_no_vote_against_a_forgotten_ack() {
+    let fixture = Fixture::new();
+    let (first, second) = (fixture.create_chain(3, 1, "a"), fixture.create_chain(3, 2, "b"));
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.receive_batches(&first));
+    cluster.nodes[0].restore_disk(0, true);
+    [0, 2].into_iter().for_each(|index| cluster.nodes[index].receive_batches(&second));
+    let is_linked = |source, destination| matches!((source, destination), (0, 1 | 2) | (1 | 2, 0));
+    cluster.run_with_links(100 * MILLISECOND, is_linked);
+    send_lying_reply(&fixture, &mut cluster, &[&second[1]]);
+    cluster.run_with_network(10 * SECOND, |source, destination, message| {
+        if let (0, PeerMessage::Ack(ack)) = (source, message) {
+            assert!(!ack.statement.knowledge.is_vote(NodeId(3), ack.tips[3]));
+        }
+        is_linked(source, destination).then_some(MILLISECOND)
+    });
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+}
+
+#[test]
+fn s5_node_publishes_only_after_what_it_may_have_delivered() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(3, 1, "a");
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.receive_batches(&chain));
+    // Node 2 gets no batch of node 3, so that batch has no quorum.
+    let withhold_batch = |source, destination, message: &PeerMessage| {
+        let is_withheld = matches!(message, PeerMessage::Batch(it) if it.header().sender.0 == 3);
+        (source != 3 && destination != 3 && !is_withheld).then_some(MILLISECOND)
+    };
+    cluster.run_with_network(100 * MILLISECOND, withhold_batch);
+    send_lying_reply(&fixture, &mut cluster, &[]);
+    cluster.run_with_network(SECOND, withhold_batch);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Settling { chain_count: 1 });
+
+    run_without_liar(&mut cluster, 10 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+    assert_eq!(cluster.list_sequences(3)[..3], [1; 3]);
+}
