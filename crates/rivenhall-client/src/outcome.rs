@@ -106,7 +106,7 @@ impl FailureReason {
     }
 }
 
-fn get_refusal_code(reason: RefusalReason) -> &'static str {
+pub(crate) fn get_refusal_code(reason: RefusalReason) -> &'static str {
     reason.as_str_name().trim_start_matches("REFUSAL_REASON_")
 }
 

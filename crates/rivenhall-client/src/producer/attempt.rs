@@ -159,8 +159,10 @@ impl Attempt<'_> {
             Some(Refused(refusal)) => {
                 let mut window = self.shared.window.lock();
                 window.handle_refusal(&refusal).map_err(to_error)?;
-                window.counters.temporary_refusal_count +=
-                    u64::from(refusal.retry_delay_ms.is_some());
+                if refusal.retry_delay_ms.is_some() {
+                    window.counters.temporary_refusal_count += 1;
+                    *window.temporary_refusal_counts.entry(refusal.reason()).or_default() += 1;
+                }
                 let has_no_quorum = refusal.reason() == proto::RefusalReason::NoQuorum;
                 if has_no_quorum && self.node_count > 1 && window.in_flight_count() > 0 {
                     // This node cannot certify the earlier messages either.

@@ -6,6 +6,7 @@ mod options;
 mod retry;
 mod window;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
+use crate::outcome::get_refusal_code;
 use crate::selector::NodeSelector;
 use crate::{Client, Error, PendingOutcome, Publication};
 
@@ -107,6 +109,12 @@ impl Producer {
 
     pub fn get_counters(&self) -> ProducerCounters {
         self.shared.window.lock().counters
+    }
+
+    /// [`ProducerCounters::temporary_refusal_count`] by reason code, such as `NO_QUORUM`.
+    pub fn get_temporary_refusal_counts(&self) -> BTreeMap<&'static str, u64> {
+        let counts = &self.shared.window.lock().temporary_refusal_counts;
+        counts.iter().map(|(&reason, &count)| (get_refusal_code(reason), count)).collect()
     }
 
     /// A `size_bytes` above `window_bytes` waits for an empty window.

@@ -1,7 +1,7 @@
 //! The messages of one producer that have no outcome yet. This module alone assigns numbers and
 //! decides between refused and unknown. It has no I/O, and time is an argument.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +46,7 @@ pub(super) struct Window {
     /// The producer was dropped or its task has ended, so no new message can be sent.
     pub(super) is_closed: bool,
     pub(super) counters: ProducerCounters,
+    pub(super) temporary_refusal_counts: BTreeMap<proto::RefusalReason, u64>,
 }
 
 struct Entry {
@@ -75,6 +76,7 @@ impl Window {
             stop_failure: None,
             is_closed: false,
             counters: ProducerCounters::default(),
+            temporary_refusal_counts: BTreeMap::new(),
         }
     }
 

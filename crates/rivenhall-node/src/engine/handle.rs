@@ -102,17 +102,22 @@ pub(crate) struct EngineHandle {
     next_session_id: Arc<AtomicU64>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
+    /// By peer.
+    pub(super) received_bytes: Arc<[AtomicU64]>,
 }
 
 impl EngineHandle {
     pub(super) fn new(
         deliveries: watch::Receiver<()>,
         readiness: watch::Receiver<Readiness>,
+        node_count: usize,
     ) -> (Self, ClientInputs) {
         let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let signals = Arc::<SessionSignals>::default();
         let inputs = ClientInputs { requests: request_receiver, signals: signals.clone() };
-        (Self { requests, signals, next_session_id: Arc::default(), deliveries, readiness }, inputs)
+        let received_bytes = (0..node_count).map(|_| AtomicU64::new(0)).collect();
+        let next_session_id = Arc::default();
+        (Self { requests, signals, next_session_id, deliveries, readiness, received_bytes }, inputs)
     }
 
     pub(crate) fn open_session(&self) -> Session {
@@ -144,6 +149,11 @@ impl EngineHandle {
         node: NodeId,
     ) -> Result<Option<Evidence>, EngineStopped> {
         self.call_engine(|reply| Request::GetEvidence(node, reply)).await
+    }
+
+    /// The size of all messages from `peer` since the start.
+    pub(crate) fn get_received_bytes(&self, peer: NodeId) -> u64 {
+        self.received_bytes[peer.index()].load(Ordering::Relaxed)
     }
 
     /// Changes after each commit that makes further deliveries readable from the store.

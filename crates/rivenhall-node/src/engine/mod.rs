@@ -11,6 +11,8 @@ mod tests;
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytesize::ByteSize;
 use futures::StreamExt;
@@ -52,6 +54,7 @@ pub(crate) struct Engine {
     peer_inputs: PeerInputs,
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
+    received_bytes: Arc<[AtomicU64]>,
 }
 
 impl Engine {
@@ -67,7 +70,9 @@ impl Engine {
         let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
         let (deliveries, delivery_receiver) = watch::channel(());
         let (readiness, readiness_receiver) = watch::channel(Readiness::Starting);
-        let (handle, client_inputs) = EngineHandle::new(delivery_receiver, readiness_receiver);
+        let node_count = replica.durable_state().committee().size();
+        let (handle, client_inputs) =
+            EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
         let (log, log_thread) = Log::new(writer, replica.durable_state().last_index(), deliveries);
         let mut engine = Self {
             replica,
@@ -84,6 +89,7 @@ impl Engine {
             commits: PendingCommits::default(),
             peer_inputs,
             peers,
+            received_bytes: handle.received_bytes.clone(),
         };
         engine.check_disk_budget();
         (engine, log_thread, handle)
@@ -178,6 +184,8 @@ impl Engine {
     fn handle_peer_messages(&mut self, messages: &mut Vec<ReceivedMessage>) {
         let now = self.clock_origin.elapsed();
         for received in messages.drain(..) {
+            let size_bytes = received.byte_permit.num_permits() as u64;
+            self.received_bytes[received.peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
             self.replica.handle_message(now, received.peer, received.message);
         }
     }

@@ -110,7 +110,7 @@ async fn backlog_holds_peer_messages_but_not_client_requests() {
     let message = ReceivedMessage {
         peer: NodeId(1),
         message: PeerMessage::Fetch(request),
-        _byte_permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+        byte_permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
     };
     fixture.peer_messages.send(message).await.unwrap();
     fixture.engine.get_status().await.unwrap();

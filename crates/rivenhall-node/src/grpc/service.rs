@@ -60,6 +60,7 @@ impl NodeService {
             fault_count: member.fault_count,
             conflict_count: member.conflict_count,
             recovery_count: member.incarnation.count(),
+            received_bytes: self.engine.get_received_bytes(member.node),
         }
     }
 }

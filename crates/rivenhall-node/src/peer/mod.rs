@@ -53,7 +53,7 @@ pub(crate) struct ReceivedMessage {
     pub(crate) peer: NodeId,
     pub(crate) message: PeerMessage,
     /// Returns the frame's size to the peer's byte share once the engine has taken the message.
-    pub(crate) _byte_permit: OwnedSemaphorePermit,
+    pub(crate) byte_permit: OwnedSemaphorePermit,
 }
 
 pub(crate) struct TransportConfig {

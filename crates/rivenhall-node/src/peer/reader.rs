@@ -38,7 +38,7 @@ pub(super) async fn read_frames(
             }
             FrameHeader::Message { size_bytes } => {
                 let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
-                let _byte_permit = wait_for_engine(&connection, acquisition).await?;
+                let byte_permit = wait_for_engine(&connection, acquisition).await?;
                 let frame = read_body(&mut stream, size_bytes as usize, record_input).await?;
                 let message = PeerMessage::decode(frame, committee)?;
                 let message = match &transport.config.interceptor {
@@ -46,7 +46,7 @@ pub(super) async fn read_frames(
                     None => Some(message),
                 };
                 if let Some(message) = message {
-                    let received = ReceivedMessage { peer, message, _byte_permit };
+                    let received = ReceivedMessage { peer, message, byte_permit };
                     wait_for_engine(&connection, transport.messages.send(received)).await?;
                 }
             }
