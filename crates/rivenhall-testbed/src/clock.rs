@@ -1,13 +1,9 @@
 //! The time base of a run: the time since the start of the load, and how late timers fire.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
-use tokio_util::sync::CancellationToken;
-
-/// 1,000 samples in a 10 s run, at negligible cost.
-const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
@@ -19,6 +15,37 @@ impl Clock {
         Self { origin: Instant::now() }
     }
 
+    /// Later steps of the wall clock have no effect.
+    pub(crate) fn start_at(start_time: SystemTime) -> Self {
+        let origin = match start_time.elapsed() {
+            Ok(elapsed) => Instant::now() - elapsed,
+            Err(remaining) => Instant::now() + remaining.duration(),
+        };
+        Self { origin }
+    }
+
+    /// Returns a clock that is `offset_us` ahead of this one.
+    pub(crate) fn add_offset(self, offset_us: i64) -> Self {
+        let offset = Duration::from_micros(offset_us.unsigned_abs());
+        Self { origin: if offset_us > 0 { self.origin - offset } else { self.origin + offset } }
+    }
+
+    pub(crate) fn get_origin(self) -> Instant {
+        self.origin
+    }
+
+    /// Negative before the start.
+    pub(crate) fn get_signed_time_us(self) -> i64 {
+        let now = Instant::now();
+        (now - self.origin).as_micros() as i64 - (self.origin - now).as_micros() as i64
+    }
+
+    /// The next multiple of `interval`.
+    pub(crate) fn find_next_tick(self, interval: Duration) -> Duration {
+        interval * (self.now().as_nanos() / interval.as_nanos() + 1) as u32
+    }
+
+    /// Zero before the start.
     pub(crate) fn now(self) -> Duration {
         self.origin.elapsed()
     }
@@ -35,22 +62,16 @@ impl Clock {
 /// much to every hop, so a large value means that the testbed itself distorts the latencies.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TimerLag {
-    pub mean: Duration,
+    pub total: Duration,
     pub max: Duration,
+    pub sample_count: u64,
 }
 
 impl TimerLag {
-    /// Samples on a fixed schedule, so that a long stall weighs in proportion to its length.
-    pub(crate) async fn measure_until(cancellation: CancellationToken) -> Self {
-        let mut interval = tokio::time::interval(LAG_SAMPLE_INTERVAL);
-        let (mut total, mut max, mut sample_count) = (Duration::ZERO, Duration::ZERO, 0);
-        while let Some(deadline) = cancellation.run_until_cancelled(interval.tick()).await {
-            let lag = deadline.elapsed();
-            total += lag;
-            max = max.max(lag);
-            sample_count += 1;
-        }
-        Self { mean: total / sample_count.max(1), max }
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.total += other.total;
+        self.max = self.max.max(other.max);
+        self.sample_count += other.sample_count;
     }
 }
 

@@ -10,14 +10,33 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use rivenhall_simulation::{SimulateArguments, run_simulate};
-use rivenhall_testbed::{CompareCommand, LiarCommand, RunOptions, Scenario, run_scenario};
+use rivenhall_testbed::{
+    CompareCommand, Deployment, HostOptions, LiarCommand, MergeOptions, PrepareOptions, Report,
+    RunOptions, merge_records, run_host, run_scenario,
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
     /// Run a scenario with real node processes on this machine, and check every promise
-    Run(RunArguments),
+    Run {
+        #[command(flatten)]
+        options: RunOptions,
+        #[command(flatten)]
+        output: ReportOutput,
+    },
+    /// Write the keys and configuration for running a scenario on many machines
+    Prepare(PrepareOptions),
+    /// Run this machine's share of a prepared scenario; repeat the command after a power loss
+    Host(HostOptions),
+    /// Merge the records of all machines, and check every promise
+    Merge {
+        #[command(flatten)]
+        options: MergeOptions,
+        #[command(flatten)]
+        output: ReportOutput,
+    },
     Compare(CompareCommand),
     #[command(subcommand)]
     Node(LiarCommand),
@@ -25,29 +44,15 @@ enum Command {
 }
 
 #[derive(Args)]
-struct RunArguments {
-    /// The scenario file, such as scenarios/smoke.toml
-    scenario: PathBuf,
+struct ReportOutput {
     /// Write the result to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// The node binary [default: `rivenhall` in the directory of this binary]
-    #[arg(long, value_name = "FILE")]
-    node_binary: Option<PathBuf>,
-    /// Keep the nodes' configuration, logs and data in this new or empty directory
-    #[arg(long, value_name = "DIR")]
-    work_directory: Option<PathBuf>,
 }
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    let result = match Command::parse() {
-        Command::Run(arguments) => run_command(arguments).await,
-        Command::Compare(command) => command.run(),
-        Command::Node(command) => command.run().await,
-        Command::Simulate(arguments) => run_simulate(&arguments).map_err(Into::into),
-    };
-    match result {
+    match run_command(Command::parse()).await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -56,50 +61,50 @@ async fn main() -> ExitCode {
     }
 }
 
-async fn run_command(arguments: RunArguments) -> Result<()> {
-    let scenario = Scenario::load(&arguments.scenario)?;
-    let options = RunOptions {
-        node_binary: find_node_binary(arguments.node_binary)?,
-        work_directory: arguments.work_directory,
-    };
-    // Created first, so that a bad path costs no run and an earlier report cannot pass for this one.
-    let create_report_file = |path: PathBuf| {
-        File::create(&path).with_context(|| format!("cannot create --report {}", path.display()))
-    };
-    let report_file = arguments.report.map(create_report_file).transpose()?;
-
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    eprintln!("running {}", arguments.scenario.display());
-    // Cancelling the run kills the nodes and removes the temporary directory.
-    let report = tokio::select! {
-        result = run_scenario(scenario, &options) => result?,
-        _ = interrupt.recv() => bail!("stopped by SIGINT"),
-        _ = terminate.recv() => bail!("stopped by SIGTERM"),
-    };
-
-    if let Some(mut file) = report_file {
-        writeln!(file, "{}", serde_json::to_string_pretty(&report)?)
-            .context("cannot write the --report file")?;
+async fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Run { options, output } => {
+            output.write_report(run_until_signal(run_scenario(&options))).await
+        }
+        Command::Prepare(options) => {
+            Ok(writeln!(io::stdout(), "{}", Deployment::prepare(&options)?)?)
+        }
+        Command::Host(options) => run_until_signal(run_host(&options)).await,
+        Command::Merge { options, output } => {
+            output.write_report(async { merge_records(&options) }).await
+        }
+        Command::Compare(command) => command.run(),
+        Command::Node(command) => command.run().await,
+        Command::Simulate(arguments) => Ok(run_simulate(&arguments)?),
     }
-    writeln!(io::stdout(), "{report}")?;
-    ensure!(report.has_passed(), "scenario {} failed", arguments.scenario.display());
-    Ok(())
 }
 
-fn find_node_binary(argument: Option<PathBuf>) -> Result<PathBuf> {
-    if let Some(path) = argument {
-        return path.canonicalize().with_context(|| {
-            format!("--node-binary is {}; give the path of a `rivenhall` binary", path.display())
-        });
+/// Cancelling a run kills its nodes and removes its temporary directory.
+async fn run_until_signal<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = run => result,
+        _ = interrupt.recv() => bail!("stopped by SIGINT"),
+        _ = terminate.recv() => bail!("stopped by SIGTERM"),
     }
-    let path = std::env::current_exe()?.with_file_name("rivenhall");
-    let profile_flag = if cfg!(debug_assertions) { "" } else { " --release" };
-    ensure!(
-        path.is_file(),
-        "the node binary {} does not exist; build it with `cargo build{profile_flag} -p rivenhall`, \
-         or pass --node-binary",
-        path.display()
-    );
-    Ok(path)
+}
+
+impl ReportOutput {
+    async fn write_report(self, run: impl Future<Output = Result<Report>>) -> Result<()> {
+        // Created first, so that a bad path costs no run and an old report cannot pass for this one.
+        let create_file = |path: PathBuf| {
+            File::create(&path)
+                .with_context(|| format!("cannot create --report {}", path.display()))
+        };
+        let file = self.report.map(create_file).transpose()?;
+        let report = run.await?;
+        if let Some(mut file) = file {
+            writeln!(file, "{}", serde_json::to_string_pretty(&report)?)
+                .context("cannot write the --report file")?;
+        }
+        writeln!(io::stdout(), "{report}")?;
+        ensure!(report.has_passed(), "the scenario failed");
+        Ok(())
+    }
 }

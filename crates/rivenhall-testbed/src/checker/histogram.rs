@@ -25,9 +25,9 @@ impl LatencyHistogram {
     }
 
     pub(super) fn compute_percentiles(&self) -> Percentiles {
-        let [p50_ms, p99_ms, max_ms] =
-            [0.5, 0.99, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0);
-        Percentiles { sample_count: self.0.len() as usize, p50_ms, p99_ms, max_ms }
+        let [p50_ms, p99_ms, p9999_ms, max_ms] = [0.5, 0.99, 0.9999, 1.0]
+            .map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0);
+        Percentiles { sample_count: self.0.len() as usize, p50_ms, p99_ms, p9999_ms, max_ms }
     }
 }
 

@@ -7,8 +7,10 @@
 //! All times are microseconds since one origin that the recorders share, normally the start of the load.
 
 mod chain_digest;
+mod compact_latency;
 mod histogram;
 mod latency;
+mod outage;
 mod payload;
 mod plan;
 mod publisher;
@@ -18,7 +20,8 @@ mod tests;
 mod verdict;
 mod violation;
 
-pub use latency::{LatencyOptions, Outage, Percentiles, PhaseLatency, Window};
+pub use latency::{LatencyOptions, Percentiles, PeriodLatency};
+pub use outage::Outage;
 pub use payload::{CausalPast, Instruction, MIN_PAYLOAD_BYTES, Position};
 pub use plan::Plan;
 pub use publisher::{Offer, Outcome, PublisherRecorder, PublisherSummary};

@@ -3,6 +3,7 @@
 //! Layout: an 8-byte checksum, a [`Header`], the causal past, and pseudorandom filler. The checksum also covers the
 //! [`Envelope`], so a subscriber detects altered or misattributed content without asking the publisher.
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -44,6 +45,11 @@ pub struct Instruction {
     pub account: u32,
     /// The order that this instruction cancels; `None` for an order.
     pub cancels: Option<Position>,
+    /// Whether its publisher sends nothing after it.
+    pub is_last: bool,
+    /// Whether its publisher uses a new producer name, and so sequence 1, for every message. The
+    /// offer number then serves as the producer sequence.
+    pub is_short_lived: bool,
 }
 
 /// The fields that travel beside a payload.
@@ -54,7 +60,7 @@ pub(super) struct Envelope<'a> {
 }
 
 impl Envelope<'_> {
-    fn compute_checksum(&self, content: &[u8]) -> u64 {
+    pub(super) fn compute_checksum(&self, content: &[u8]) -> u64 {
         [self.firm.as_bytes(), self.producer_name.as_bytes(), self.subject.as_bytes()]
             .into_iter()
             .fold(xxh3_64(content), |seed, field| xxh3_64_with_seed(field, seed))
@@ -89,7 +95,7 @@ pub(super) fn encode_payload(
         content[count_offset] += 1;
     }
     let (fields, filler) = content.split_at_mut(offset);
-    blake3::Hasher::new().update(&fields[..count_offset]).finalize_xof().fill(filler);
+    SmallRng::seed_from_u64(xxh3_64(&fields[..count_offset])).fill_bytes(filler);
     let checksum = envelope.compute_checksum(content);
     checksum_bytes.copy_from_slice(&checksum.to_le_bytes());
     (payload, checksum)

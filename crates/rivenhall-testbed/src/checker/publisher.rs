@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::chain_digest::{ChainDigest, SetDigest};
+use super::compact_latency::CompactLatency;
 use super::payload::{CausalPast, Envelope, Header, Instruction, encode_payload};
 use super::plan::{Plan, Sampler};
 
@@ -26,13 +27,14 @@ pub enum Outcome {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum SampleOutcome {
-    Certified { latency_us: u64 },
+    Certified(CompactLatency),
     Refused,
     Unknown,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Sample {
+    #[serde(skip)]
     number: u64,
     pub send_time_us: u64,
     pub outcome: SampleOutcome,
@@ -42,6 +44,8 @@ pub(super) struct Sample {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PublisherSummary {
     pub(super) producer: u32,
+    /// Whether the publisher was killed after this summary, so that it may have sent more messages.
+    pub is_incomplete: bool,
     pub(super) offered_count: u64,
     pub(super) certified_count: u64,
     pub(super) certified_digest: SetDigest,
@@ -79,6 +83,11 @@ impl PublisherRecorder {
             unresolved: BTreeMap::new(),
             summary: PublisherSummary { producer, ..PublisherSummary::default() },
         }
+    }
+
+    /// Sets the name for the next offers; see [`Instruction::is_short_lived`].
+    pub fn set_producer_name(&mut self, name: &str) {
+        name.clone_into(&mut self.producer_name);
     }
 
     /// Creates the next message, with a payload of `size_bytes` (at least [`MIN_PAYLOAD_BYTES`](super::MIN_PAYLOAD_BYTES)).
@@ -139,7 +148,8 @@ impl PublisherRecorder {
         if let Ok(index) = summary.samples.binary_search_by_key(&number, |sample| sample.number) {
             let sample = &mut summary.samples[index];
             sample.outcome = receipt_time_us.map_or(SampleOutcome::Refused, |time_us| {
-                SampleOutcome::Certified { latency_us: time_us.saturating_sub(sample.send_time_us) }
+                let latency_us = time_us.saturating_sub(sample.send_time_us);
+                SampleOutcome::Certified(CompactLatency::from_microseconds(latency_us))
             });
         }
     }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::chain_digest::{ChainDigest, SetDigest};
+use super::compact_latency::CompactLatency;
 use super::histogram::LatencyHistogram;
+use super::latency::WINDOW_US;
 use super::payload::{CausalPast, Envelope, Header, Instruction, Position, decode_payload};
 use super::plan::{Plan, Sampler};
 use super::violation::{Promise, ViolationLog};
@@ -33,7 +35,19 @@ pub(super) struct ProducerSummary {
     pub count: u64,
     pub digest: SetDigest,
     /// Latencies of the sampled messages in producer order, which identifies them without a key.
-    pub latencies_us: Vec<u64>,
+    pub latencies: Vec<CompactLatency>,
+    /// The highest latency of all messages, by window of send time.
+    pub window_maxima: Vec<CompactLatency>,
+}
+
+impl ProducerSummary {
+    fn update_window_maximum(&mut self, send_time_us: u64, latency: CompactLatency) {
+        let (maxima, index) = (&mut self.window_maxima, (send_time_us / WINDOW_US) as usize);
+        if index >= maxima.len() {
+            maxima.resize(index + 1, CompactLatency::default());
+        }
+        maxima[index] = maxima[index].max(latency);
+    }
 }
 
 /// What [`judge_history`](super::judge_history) needs from one subscriber.
@@ -48,15 +62,16 @@ pub struct SubscriberSummary {
     pub(super) violations: ViolationLog,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct ChainState {
     firm: String,
+    is_honest: bool,
     last_sequence: u64,
     received_count: u64,
     digest: ChainDigest,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct ProducerState {
     last_sequence: u64,
     last_number: u64,
@@ -64,15 +79,18 @@ struct ProducerState {
 }
 
 /// Records one unfiltered subscription from the beginning, across reconnections and changes of node.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SubscriberRecorder {
     subscriber: u32,
     sampler: Sampler,
     block_limit: usize,
+    has_window_maxima: bool,
     chains: Vec<ChainState>,
     producers: Vec<ProducerState>,
+    #[serde(skip)]
     read_past: CausalPast,
     /// The causal past of the current message; a field so that its allocation is reused.
+    #[serde(skip)]
     message_past: Vec<Position>,
     latencies: LatencyHistogram,
     violations: ViolationLog,
@@ -80,13 +98,17 @@ pub struct SubscriberRecorder {
 
 impl SubscriberRecorder {
     pub fn new(plan: &Plan, subscriber: u32) -> Self {
-        let create_chain =
-            |firm: &String| ChainState { firm: firm.clone(), ..ChainState::default() };
+        let create_chain = |(node, firm): (usize, &String)| ChainState {
+            firm: firm.clone(),
+            is_honest: plan.is_honest(node),
+            ..ChainState::default()
+        };
         Self {
             subscriber,
             sampler: plan.create_sampler(),
             block_limit: plan.compute_block_limit(),
-            chains: plan.node_firms.iter().map(create_chain).collect(),
+            has_window_maxima: plan.has_window_maxima(),
+            chains: plan.node_firms.iter().enumerate().map(create_chain).collect(),
             producers: Vec::new(),
             read_past: CausalPast::default(),
             message_past: Vec::new(),
@@ -95,7 +117,8 @@ impl SubscriberRecorder {
         }
     }
 
-    /// Checks and records the next message. Returns `None`, after recording a violation, if no publisher sent it.
+    /// Checks and records the next message. Returns `None` if no publisher sent it, which is a
+    /// violation unless its sender is a liar.
     pub fn record_message(
         &mut self,
         message: &Received,
@@ -112,6 +135,13 @@ impl SubscriberRecorder {
         }
         self.check_chain_order(message);
         let envelope = Envelope { firm, producer_name, subject };
+        let chain = &mut self.chains[usize::from(message.sender)];
+        if !chain.is_honest {
+            // A liar may send any content, as long as all subscribers get the same.
+            let checksum = envelope.compute_checksum(message.payload);
+            chain.digest.insert(message.sequence, producer_sequence, checksum, self.block_limit);
+            return None;
+        }
         let Some((header, checksum)) =
             decode_payload(&envelope, message.payload, &mut self.message_past)
         else {
@@ -124,8 +154,13 @@ impl SubscriberRecorder {
         if producer as usize >= self.producers.len() {
             self.producers.resize_with(producer as usize + 1, ProducerState::default);
         }
+        let earlier_name_count = if instruction.is_short_lived { number - 1 } else { 0 };
+        let position = Position {
+            producer,
+            producer_sequence: producer_sequence.saturating_add(earlier_name_count),
+        };
         self.check_causal_order(message, instruction.cancels);
-        self.check_producer_order(message, &header);
+        self.check_producer_order(message, position, number);
 
         let chain = &mut self.chains[usize::from(message.sender)];
         chain.digest.insert(message.sequence, producer_sequence, checksum, self.block_limit);
@@ -134,10 +169,13 @@ impl SubscriberRecorder {
         summary.digest.merge(SetDigest::from_hash(checksum));
         let latency_us = receive_time_us.saturating_sub(instruction.send_time_us);
         self.latencies.record_latency(latency_us, 1);
+        let latency = CompactLatency::from_microseconds(latency_us);
         if self.sampler.is_sampled(producer, number) {
-            summary.latencies_us.push(latency_us);
+            summary.latencies.push(latency);
         }
-        let position = Position { producer, producer_sequence };
+        if self.has_window_maxima && latency_us > 0 {
+            summary.update_window_maximum(instruction.send_time_us, latency);
+        }
         self.read_past.insert(position);
         Some(Observation { position, instruction })
     }
@@ -207,11 +245,11 @@ impl SubscriberRecorder {
     fn check_producer_order(
         &mut self,
         message: &Received,
-        &Header { producer, number, .. }: &Header,
+        Position { producer, producer_sequence: sequence }: Position,
+        number: u64,
     ) {
         let state = &mut self.producers[producer as usize];
-        let (sequence, last_sequence, last_number) =
-            (message.producer_sequence, state.last_sequence, state.last_number);
+        let ProducerState { last_sequence, last_number, .. } = *state;
         state.last_sequence = last_sequence.max(sequence);
         state.last_number = last_number.max(number);
         if last_sequence.checked_add(1) != Some(sequence) || number <= last_number {

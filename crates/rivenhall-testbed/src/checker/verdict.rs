@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::chain_digest::{ChainDigest, Fork, SetDigest, compare_digests};
 use super::histogram::LatencyHistogram;
-use super::latency::{Latency, LatencyOptions, Percentiles, PhaseLatency, Window, measure_latency};
+use super::latency::{Latency, LatencyOptions, Percentiles, PeriodLatency, measure_latency};
 use super::plan::Plan;
 use super::publisher::PublisherSummary;
 use super::subscriber::SubscriberSummary;
@@ -35,9 +35,15 @@ pub struct Verdict {
     pub receipt: Percentiles,
     /// From the intended send time to each subscriber, of all received messages, outages included.
     pub delivery: Percentiles,
-    /// One per entry of [`LatencyOptions::phase_starts_us`].
-    pub phases: Vec<PhaseLatency>,
-    pub windows: Vec<Window>,
+    /// Sampled messages that do not count for latency, because their sender did not survive.
+    pub excluded_sample_count: usize,
+    /// One per entry of [`LatencyOptions::phases_us`].
+    pub phases: Vec<PeriodLatency>,
+    /// One per second.
+    pub windows: Vec<PeriodLatency>,
+    /// For each entry of [`LatencyOptions::outages`], when the node's subscriber had caught up;
+    /// `u64::MAX` if it never did.
+    pub current_times_us: Vec<u64>,
 }
 
 /// Judges a run that has drained. A subscriber of `plan` without a summary counts as having received nothing.
@@ -48,21 +54,22 @@ pub fn judge_history(
     options: &LatencyOptions,
 ) -> Verdict {
     let mut log = ViolationLog::default();
-    let absent = SubscriberSummary::default();
-    let subscriber_count = subscribers
-        .iter()
-        .map(|summary| summary.subscriber + 1)
-        .fold(plan.subscriber_count, u32::max);
-    let mut indexed = vec![&absent; subscriber_count as usize];
-    for summary in subscribers {
-        indexed[summary.subscriber as usize] = summary;
+    let absent: Vec<_> = (0..plan.subscriber_count)
+        .filter(|&subscriber| plan.is_honest(subscriber as usize))
+        .map(|subscriber| SubscriberSummary { subscriber, ..SubscriberSummary::default() })
+        .collect();
+    let mut indexed = BTreeMap::new();
+    for summary in absent.iter().chain(subscribers) {
+        indexed.insert(summary.subscriber, summary);
         log.merge(format_args!("subscriber {}", summary.subscriber), &summary.violations);
     }
+    let indexed = Vec::from_iter(indexed.into_values());
     check_publishers_exist(publishers, subscribers, &mut log);
     let completed_count =
         publishers.iter().map(|publisher| check_producer(publisher, &indexed, &mut log)).sum();
     let partially_compared_block_count = check_chains(plan, publishers, subscribers, &mut log);
-    let Latency { overall, phases, windows } = measure_latency(publishers, &indexed, options);
+    let Latency { overall, phases, windows, current_times_us } =
+        measure_latency(plan, publishers, &indexed, options);
 
     let offered_count = publishers.iter().map(|publisher| publisher.offered_count).sum();
     let certified_count = publishers.iter().map(|publisher| publisher.certified_count).sum();
@@ -83,8 +90,10 @@ pub fn judge_history(
         delivery: (subscribers.iter().map(|summary| &summary.latencies))
             .fold(LatencyHistogram::default(), LatencyHistogram::merge)
             .compute_percentiles(),
+        excluded_sample_count: overall.excluded_sample_count,
         phases,
         windows,
+        current_times_us,
     }
 }
 
@@ -110,7 +119,8 @@ fn check_publishers_exist(
 /// Checks P1, P5 and P6 for one producer, and returns how many of its messages every subscriber received.
 ///
 /// A message requires its predecessor (D5), so a correct subscriber has every certified offer and a prefix of the
-/// unknown ones. Its count therefore determines its digest.
+/// unknown ones. Its count therefore determines its digest. Beyond the end of an incomplete summary, subscribers are
+/// compared with each other.
 fn check_producer(
     publisher: &PublisherSummary,
     subscribers: &[&SubscriberSummary],
@@ -125,7 +135,9 @@ fn check_producer(
     }
 
     let mut counts = Vec::with_capacity(subscribers.len());
-    for (subscriber, summary) in subscribers.iter().enumerate() {
+    let mut unrecorded_digests = BTreeMap::new();
+    for summary in subscribers {
+        let subscriber = summary.subscriber;
         let received = summary.producers.get(producer as usize);
         let (count, digest) = received
             .map_or((0, SetDigest::default()), |received| (received.count, received.digest));
@@ -136,6 +148,10 @@ fn check_producer(
         match count.checked_sub(certified_count) {
             None => log.report(Promise::P1, format_args!("{prefix}, but {certified_count} are certified")),
             Some(extra_count) if expected_digests.get(extra_count as usize) == Some(&digest) => {}
+            Some(extra_count)
+                if publisher.is_incomplete
+                    && extra_count as usize >= expected_digests.len()
+                    && *unrecorded_digests.entry(count).or_insert(digest) == digest => {}
             Some(_) => log.report(
                 Promise::P6,
                 format_args!("{prefix} ({certified_count} are certified), among them a refused or repeated one"),

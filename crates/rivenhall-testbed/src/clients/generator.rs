@@ -1,6 +1,6 @@
 //! The content of one publisher's messages: orders, and cancellations of delivered orders.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::{RngExt, distr::weighted::WeightedIndex, rngs::SmallRng};
@@ -8,15 +8,12 @@ use rand_distr::Zipf;
 use rivenhall_client::Publication;
 use rivenhall_protocol::{MessageId, Requirement};
 
-use super::{Workload, subscriber::SubscriberState};
-use crate::{
-    checker::{CausalPast, Instruction, Position, PublisherRecorder},
-    clock::to_microseconds,
-};
+use super::{Workload, subscriber::SubscriberState, workload::format_producer_name};
+use crate::checker::{CausalPast, Instruction, Position, PublisherRecorder};
 
 /// Limits copies of the subscriber's cursor at high rates. It is shorter than any delivery, so the
 /// copy is still recent enough to expose reordering.
-const CURSOR_REFRESH_INTERVAL: Duration = Duration::from_millis(1);
+const CURSOR_REFRESH_INTERVAL_US: u64 = 1000;
 
 pub(super) struct Generator {
     workload: Arc<Workload>,
@@ -26,7 +23,7 @@ pub(super) struct Generator {
     accounts: Zipf<f64>,
     payload_indexes: WeightedIndex<u64>,
     causal_past: CausalPast,
-    next_refresh_time: Duration,
+    next_refresh_time_us: u64,
 }
 
 impl Generator {
@@ -45,14 +42,14 @@ impl Generator {
             subscriber,
             rng,
             causal_past: CausalPast::default(),
-            next_refresh_time: Duration::ZERO,
+            next_refresh_time_us: 0,
         }
     }
 
-    /// Returns the next message and its offer number in `recorder`.
+    /// Completes `instruction`, and returns its offer number in `recorder` and its message.
     pub(super) fn create_message(
         &mut self,
-        send_time: Duration,
+        instruction: Instruction,
         recorder: &mut PublisherRecorder,
     ) -> (u64, Publication) {
         let load = &self.workload.scenario.load;
@@ -65,34 +62,32 @@ impl Generator {
         // A cancellation carries no cursor, so `requires` alone must keep it behind its order.
         let (kind, account, after) = match cancelled_order {
             Some(order) => ("cancellation", order.instruction.account, Vec::new()),
-            None => ("order", account, self.refresh_causal_past(send_time)),
+            None => ("order", account, self.refresh_causal_past(instruction.send_time_us)),
         };
         let subject = format!("settlement.{kind}.{account}");
         let cancels = cancelled_order.map(|order| order.position);
         let requires = Vec::from_iter(cancels.map(|order| self.create_requirement(order)));
-        let instruction =
-            Instruction { send_time_us: to_microseconds(send_time), account, cancels };
+        let instruction = Instruction { account, cancels, ..instruction };
         let offer = recorder.create_offer(&subject, instruction, &self.causal_past, size_bytes);
         (offer.number, Publication { subject, payload: offer.payload.into(), requires, after })
     }
 
     /// Returns the `after` that covers the new causal past. Later messages need not repeat it,
     /// because each message of a named producer follows its predecessor (D5).
-    fn refresh_causal_past(&mut self, send_time: Duration) -> Vec<MessageId> {
-        if send_time < self.next_refresh_time {
+    fn refresh_causal_past(&mut self, send_time_us: u64) -> Vec<MessageId> {
+        if send_time_us < self.next_refresh_time_us {
             return Vec::new();
         }
-        self.next_refresh_time = send_time + CURSOR_REFRESH_INTERVAL;
+        self.next_refresh_time_us = send_time_us + CURSOR_REFRESH_INTERVAL_US;
         let subscriber = self.subscriber.lock();
         self.causal_past.clone_from(subscriber.recorder.get_causal_past());
-        subscriber.cursor.entries().collect()
+        subscriber.cursor.clone()
     }
 
     fn create_requirement(&self, order: Position) -> Requirement {
-        let publisher = &self.workload.publishers[order.producer as usize];
         Requirement {
-            firm: publisher.firm.clone(),
-            producer: publisher.producer.clone(),
+            firm: self.workload.get_publisher(order.producer).firm.clone(),
+            producer: format_producer_name(order.producer),
             producer_sequence: order.producer_sequence,
         }
     }

@@ -1,7 +1,8 @@
 //! The clients of one machine: its share of the publishers and subscribers, reduced to a
-//! serializable summary. They use only client profiles and know nothing of processes or faults.
+//! serializable record. They use only client profiles and know nothing of processes or faults.
 
 mod generator;
+mod liar_load;
 mod publisher;
 mod schedule;
 mod subscriber;
@@ -9,209 +10,173 @@ mod subscriber;
 mod tests;
 mod workload;
 
-use std::{
-    ops::Range,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rivenhall_client::Client;
-use rivenhall_node::provision::ClusterLayout;
+use rivenhall_node::{NodeConfig, provision::ClusterLayout};
 use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
-use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::{publisher::PublishCounters, workload::Workload};
 use self::{
-    publisher::Publisher,
+    publisher::{Publisher, PublisherState},
     subscriber::{Subscriber, SubscriberState},
 };
-use crate::{
-    checker::{PublisherSummary, SubscriberSummary},
-    clock::{Clock, TimerLag},
-    scenario::Scenario,
-};
+use crate::{checker::PublisherSummary, clock::Clock, deployment::apply_node_settings};
 
 /// The resolution of a run's duration: 0.1% of a 10 s run.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How long subscribers keep reading after their last expected message, to record a trailing
-/// duplicate. It exceeds one delivery across the most distant regions.
-const LINGER_TIME: Duration = Duration::from_millis(500);
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ClientSummary {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClientRecord {
+    /// How often the clients have started. Publishers use new producers each time, because they
+    /// cannot repeat the messages that were in flight.
+    start_count: usize,
     pub publishers: Vec<PublisherSummary>,
-    pub subscribers: Vec<SubscriberSummary>,
+    pub subscribers: BTreeMap<usize, SubscriberState>,
     pub counters: PublishCounters,
-    /// From the start of the load until all messages were complete, or the clients gave up.
-    pub duration: Duration,
-    pub timer_lag: TimerLag,
-    /// Why the clients could not finish.
-    pub errors: Vec<String>,
-}
-
-impl ClientSummary {
-    fn add_publisher(&mut self, publisher: Publisher) {
-        self.publishers.push(publisher.finish(&mut self.counters));
-    }
 }
 
 pub(crate) struct Clients {
     workload: Arc<Workload>,
+    /// The publishers of this machine's earlier processes.
+    earlier_record: ClientRecord,
+    publisher_states: Vec<Arc<Mutex<PublisherState>>>,
+    subscriber_states: BTreeMap<usize, Arc<Mutex<SubscriberState>>>,
+    /// Each of these three moves to a task when the load starts.
     publishers: Vec<Publisher>,
     subscribers: Vec<Subscriber>,
+    liar_clients: Vec<Client>,
 }
 
 impl Clients {
     /// Connects the clients whose home node is in `home_nodes`, each with its own connection.
+    /// Subscribers continue from their cursors in `record`.
     pub(crate) async fn connect(
-        workload: Arc<Workload>,
+        workload: &Arc<Workload>,
         layout: &ClusterLayout,
-        home_nodes: Range<usize>,
+        home_nodes: &[usize],
+        record: ClientRecord,
     ) -> Result<Self> {
-        let Workload { scenario, checker_plan, .. } = &*workload;
-        let mut subscribers = Vec::new();
-        let specs = workload.subscribers.iter().enumerate();
-        for (index, spec) in specs.filter(|(_, spec)| home_nodes.contains(&spec.home_node)) {
-            let node = spec.home_node;
-            let nodes = match spec.roaming_interval {
-                Some(_) => scenario.topology.get_firm_nodes(scenario.topology.get_firm(node)),
-                None => node..node + 1,
-            };
-            // A node's own subscriber checks that node, so it fails over only if it never returns.
-            let profile_path = if nodes.len() > 1 || scenario.stopped_nodes.contains(&node) {
-                layout.firm_profile_path(&checker_plan.node_firms[node])
-            } else {
-                layout.node_profile_path(NodeId(node as u16))
-            };
-            subscribers.push(Subscriber {
-                index,
-                client: connect_client(profile_path).await?,
-                state: Arc::new(Mutex::new(SubscriberState::new(checker_plan, index))),
-                nodes,
-                roaming_interval: spec.roaming_interval.unwrap_or(Duration::MAX),
-            });
-        }
-
-        let mut publishers = Vec::new();
-        let specs = workload.publishers.iter().enumerate();
-        for (index, spec) in specs.filter(|(_, spec)| home_nodes.contains(&spec.home_node)) {
-            let client = connect_client(layout.firm_profile_path(&spec.firm)).await?;
-            let subscriber = subscribers[spec.home_node - home_nodes.start].state.clone();
-            publishers.push(Publisher::new(&workload, index, &client, subscriber)?);
-        }
-        Ok(Self { workload, publishers, subscribers })
-    }
-
-    /// Offers the load and drains. The scenario fixes the number of messages, so a machine knows
-    /// that it is done without asking the others. If `abort` completes, the run ends with its error.
-    pub(crate) async fn run_load(
-        self,
-        clock: Clock,
-        abort: impl Future<Output = anyhow::Error>,
-    ) -> ClientSummary {
-        let mut tasks = ClientTasks::spawn(self.publishers, self.subscribers, clock);
-        let timer_lag = tokio::spawn(TimerLag::measure_until(tasks.cancellation.child_token()));
-        let result = tokio::select! {
-            error = abort => Err(error),
-            result = tasks.wait_until_drained(&self.workload.scenario, clock) => result,
+        let mut clients = Self {
+            workload: workload.clone(),
+            earlier_record: record,
+            publisher_states: Vec::new(),
+            subscriber_states: BTreeMap::new(),
+            publishers: Vec::new(),
+            subscribers: Vec::new(),
+            liar_clients: Vec::new(),
         };
-        tasks.summary.errors.extend(result.err().map(|error| format!("{error:#}")));
-        let summary = tasks.stop_all().await;
-        ClientSummary { timer_lag: timer_lag.await.expect("the timer task panicked"), ..summary }
-    }
-}
-
-async fn connect_client(profile_path: PathBuf) -> Result<Client> {
-    let result = Client::connect(&profile_path).await;
-    result.with_context(|| format!("cannot connect with profile {}", profile_path.display()))
-}
-
-/// One task per client.
-#[derive(Default)]
-struct ClientTasks {
-    publishers: JoinSet<Publisher>,
-    /// Each returns its error, or `None` if it was cancelled.
-    subscribers: JoinSet<Option<String>>,
-    subscriber_states: Vec<(usize, Arc<Mutex<SubscriberState>>)>,
-    last_offer_time_us: Arc<AtomicU64>,
-    cancellation: CancellationToken,
-    summary: ClientSummary,
-}
-
-impl ClientTasks {
-    fn spawn(publishers: Vec<Publisher>, subscribers: Vec<Subscriber>, clock: Clock) -> Self {
-        let mut tasks = Self::default();
-        for subscriber in subscribers {
-            let cancellation = tasks.cancellation.child_token();
-            tasks.subscriber_states.push((subscriber.index, subscriber.state.clone()));
-            tasks.subscribers.spawn(async move {
-                let error = cancellation.run_until_cancelled(subscriber.read_stream(clock)).await?;
-                Some(format!("subscriber {}: {:#}", subscriber.index, anyhow::Error::new(error)))
-            });
+        clients.connect_subscribers(layout, home_nodes).await?;
+        let first_producer = clients.earlier_record.start_count * workload.publishers.len();
+        clients.earlier_record.start_count += 1;
+        let specs = workload.publishers.iter().zip(first_producer as u32..);
+        for (spec, producer) in specs.filter(|(spec, _)| home_nodes.contains(&spec.home_node)) {
+            let client = connect_client(layout.firm_profile_path(&spec.firm)).await?;
+            let subscriber = clients.subscriber_states[&spec.home_node].clone();
+            let publisher = Publisher::new(workload, producer, client, subscriber)?;
+            clients.publisher_states.push(publisher.state.clone());
+            clients.publishers.push(publisher);
         }
-        for mut publisher in publishers {
-            let cancellation = tasks.cancellation.child_token();
-            let last_offer_time_us = tasks.last_offer_time_us.clone();
-            tasks.publishers.spawn(async move {
-                let load = publisher.publish_schedule(clock, &last_offer_time_us);
-                cancellation.run_until_cancelled(load).await;
-                publisher
-            });
+        for &node in home_nodes.iter().filter(|&&node| !workload.scenario.is_honest(node)) {
+            let profile_path = layout.node_profile_path(NodeId(node as u16));
+            clients.liar_clients.push(connect_client(profile_path).await?);
         }
-        tasks
+        Ok(clients)
     }
 
-    async fn wait_until_drained(&mut self, scenario: &Scenario, clock: Clock) -> Result<()> {
-        let expected_count = scenario.load.count_messages();
-        let schedule_duration = scenario.get_schedule_duration();
+    /// Starts one task per client. A task fails only with an error that no retry can cure.
+    pub(crate) fn spawn_tasks(&mut self, tasks: &mut JoinSet<Result<()>>, clock: Clock) {
+        for subscriber in self.subscribers.drain(..) {
+            tasks.spawn(subscriber.read_stream(clock));
+        }
+        for mut publisher in self.publishers.drain(..) {
+            if self.earlier_record.start_count > 1 {
+                publisher.schedule.skip_until(clock.now());
+            }
+            tasks.spawn(publisher.publish_schedule(clock));
+        }
+        for client in self.liar_clients.drain(..) {
+            tasks.spawn(liar_load::publish_unrecorded(client, self.workload.clone(), clock));
+        }
+    }
+
+    /// Returns once every publisher here has all its receipts, and every subscriber here has the
+    /// last message of every publisher of the run.
+    pub(crate) async fn wait_until_drained(&self, clock: Clock) -> Result<()> {
+        let scenario = &self.workload.scenario;
+        let expected_count = self.workload.count_active_publishers();
+        clock.wait_until(scenario.load.get_duration()).await;
         loop {
             sleep(DRAIN_POLL_INTERVAL).await;
-            self.summary.duration = clock.now();
-            while let Some(publisher) = self.publishers.try_join_next() {
-                self.summary.add_publisher(publisher?);
-            }
-            if let Some(error) = self.subscribers.try_join_next().transpose()?.flatten() {
-                bail!(error);
-            }
             let incomplete_subscribers: Vec<_> = (self.subscriber_states.iter())
-                .filter(|(_, state)| state.lock().received_count < expected_count)
+                .filter(|(_, state)| state.lock().finished_publishers.len() < expected_count)
                 .map(|(index, _)| index)
                 .collect();
-            if self.publishers.is_empty() && incomplete_subscribers.is_empty() {
-                clock.wait_until(clock.now().max(schedule_duration) + LINGER_TIME).await;
+            let publishers = self.publisher_states.iter();
+            let unfinished_count =
+                publishers.clone().filter(|state| !state.lock().is_finished).count();
+            if unfinished_count == 0 && incomplete_subscribers.is_empty() {
                 return Ok(());
             }
-
-            let last_offer_time_us = self.last_offer_time_us.load(Ordering::Relaxed);
-            let drain_start = Duration::from_micros(last_offer_time_us).max(schedule_duration);
+            let drain_start = (publishers.map(|state| state.lock().last_offer_time))
+                .fold(scenario.get_schedule_duration(), Duration::max);
             ensure!(
                 clock.now() < drain_start + scenario.drain_timeout,
-                "drain_timeout ({:?}) expired: {} publishers lack receipts, and subscribers \
-                 {incomplete_subscribers:?} lack messages",
+                "drain_timeout ({:?}) expired: {unfinished_count} publishers lack receipts, and \
+                 subscribers {incomplete_subscribers:?} lack messages",
                 scenario.drain_timeout,
-                self.publishers.len()
             );
         }
     }
 
-    async fn stop_all(self) -> ClientSummary {
-        let mut summary = self.summary;
-        self.cancellation.cancel();
-        for publisher in self.publishers.join_all().await {
-            summary.add_publisher(publisher);
+    /// `is_final` says that the tasks have stopped.
+    pub(crate) fn create_record(&self, is_final: bool) -> ClientRecord {
+        let mut record = self.earlier_record.clone();
+        for state in self.publisher_states.iter().map(|state| state.lock()) {
+            let mut summary = state.recorder.create_summary();
+            summary.is_incomplete = !is_final;
+            record.publishers.push(summary);
+            record.counters.merge(&state.get_counters());
         }
-        summary.errors.extend(self.subscribers.join_all().await.into_iter().flatten());
-        for (_, state) in self.subscriber_states {
-            summary.subscribers.push(state.lock().recorder.create_summary());
-        }
-        summary
+        let states = self.subscriber_states.iter();
+        record.subscribers = states.map(|(&index, state)| (index, state.lock().clone())).collect();
+        record
     }
+
+    async fn connect_subscribers(
+        &mut self,
+        layout: &ClusterLayout,
+        home_nodes: &[usize],
+    ) -> Result<()> {
+        let Workload { scenario, checker_plan, subscribers, .. } = &*self.workload;
+        for spec in subscribers.iter().filter(|spec| home_nodes.contains(&spec.nodes[0])) {
+            let (index, node) = (spec.index, spec.nodes[0]);
+            // A node's own subscriber checks that node, so it fails over only if it never returns.
+            let profile_path = if spec.nodes.len() > 1 || scenario.stopped_nodes.contains(&node) {
+                layout.firm_profile_path(&checker_plan.node_firms[node])
+            } else {
+                layout.node_profile_path(NodeId(node as u16))
+            };
+            let state = self.earlier_record.subscribers.remove(&index);
+            let state = state.unwrap_or_else(|| SubscriberState::new(checker_plan, index));
+            let state = Arc::new(Mutex::new(state));
+            self.subscriber_states.insert(index, state.clone());
+            let client = connect_client(profile_path).await?;
+            let config = NodeConfig::load(layout.node_config_path(NodeId(node as u16)))?;
+            let mut consumers = apply_node_settings(scenario, &config)?.consumers;
+            // A roaming subscriber commits for none.
+            consumers.retain(|_| index == node);
+            self.subscribers.push(Subscriber { spec: spec.clone(), client, consumers, state });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn connect_client(profile_path: PathBuf) -> Result<Client> {
+    let result = Client::connect(&profile_path).await;
+    result.with_context(|| format!("cannot connect with profile {}", profile_path.display()))
 }

@@ -38,6 +38,13 @@ impl Schedule {
         };
         Self { segments, rng }
     }
+
+    /// Drops the messages that were due while the machine was down. The last one always remains,
+    /// because it tells the subscribers that the publisher has finished.
+    pub(super) fn skip_until(&mut self, time: Duration) {
+        let count: u64 = self.segments.iter().map(|segment| segment.message_count).sum();
+        self.take(count.saturating_sub(1) as usize).find(|&send_time| send_time >= time);
+    }
 }
 
 impl Iterator for Schedule {

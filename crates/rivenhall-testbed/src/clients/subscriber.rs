@@ -1,12 +1,20 @@
 //! One subscriber: reads the whole stream into its recorder, and keeps what publishers react to.
 
-use std::{collections::VecDeque, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use rivenhall_client::{Client, DeliveredMessage, Error, SubscribeOptions};
-use rivenhall_protocol::{Cursor, NodeId};
+use rivenhall_client::{Client, Consumer, ConsumerName, DeliveredMessage, Error, SubscribeOptions};
+use rivenhall_protocol::{MessageId, NodeId};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::workload::SubscriberSpec;
 use crate::{
     checker::{Observation, Plan, Received, SubscriberRecorder},
     clock::{Clock, to_microseconds},
@@ -16,12 +24,17 @@ use crate::{
 /// other nodes may still lack them, so cancelling one tests `requires`.
 const MAX_RECENT_ORDERS: usize = 1024;
 
-/// What a subscriber has read so far.
-pub(super) struct SubscriberState {
+/// What a subscriber has read so far. It is saved as a whole, as an application commits its cursor
+/// with its effects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SubscriberState {
     pub recorder: SubscriberRecorder,
-    pub received_count: u64,
-    pub cursor: Cursor,
+    publisher_count: u32,
+    /// Those whose last message it has read.
+    pub finished_publishers: BTreeSet<u32>,
+    pub cursor: Vec<MessageId>,
     /// Oldest first. A publisher removes the order that it cancels.
+    #[serde(skip)]
     pub recent_orders: VecDeque<Observation>,
 }
 
@@ -29,8 +42,9 @@ impl SubscriberState {
     pub(super) fn new(plan: &Plan, index: usize) -> Self {
         Self {
             recorder: SubscriberRecorder::new(plan, index as u32),
-            received_count: 0,
-            cursor: Cursor::default(),
+            publisher_count: plan.producer_count,
+            finished_publishers: BTreeSet::new(),
+            cursor: Vec::new(),
             recent_orders: VecDeque::new(),
         }
     }
@@ -45,10 +59,15 @@ impl SubscriberState {
             subject: message.subject(),
             payload: message.payload(),
         };
-        self.received_count += 1;
-        if let Some(observation) = self.recorder.record_message(&received, receive_time_us)
-            && observation.instruction.cancels.is_none()
-        {
+        let Some(observation) = self.recorder.record_message(&received, receive_time_us) else {
+            return;
+        };
+        let Observation { position, instruction } = observation;
+        if instruction.is_last {
+            self.finished_publishers.insert(position.producer % self.publisher_count);
+        }
+        // `requires` can name only a named producer.
+        if instruction.cancels.is_none() && !instruction.is_short_lived {
             if self.recent_orders.len() == MAX_RECENT_ORDERS {
                 self.recent_orders.pop_front();
             }
@@ -58,22 +77,25 @@ impl SubscriberState {
 }
 
 pub(super) struct Subscriber {
-    pub index: usize,
+    pub spec: SubscriberSpec,
     pub client: Client,
+    /// The named consumers for which it commits what it has read.
+    pub consumers: BTreeSet<ConsumerName>,
     pub state: Arc<Mutex<SubscriberState>>,
-    /// The nodes that it prefers in turn, each for `roaming_interval`.
-    pub nodes: Range<usize>,
-    pub roaming_interval: Duration,
 }
 
 impl Subscriber {
     /// Reads until it is cancelled or the client reports an error that no retry can cure.
-    pub(super) async fn read_stream(&self, clock: Clock) -> Error {
-        let mut nodes = self.nodes.clone().cycle().map(|node| NodeId(node as u16));
+    pub(super) async fn read_stream(self, clock: Clock) -> Result<()> {
+        let mut consumers = Vec::new();
+        for name in &self.consumers {
+            consumers.push(self.client.open_consumer(name.clone(), Duration::MAX).await?);
+        }
+        let mut nodes = self.spec.nodes.iter().cycle().map(|&node| NodeId(node as u16));
         loop {
-            let subscription = self.read_subscription(nodes.next(), clock);
-            if let Ok(Err(error)) = timeout(self.roaming_interval, subscription).await {
-                return error;
+            let subscription = self.read_subscription(nodes.next(), &consumers, clock);
+            if let Ok(Err(error)) = timeout(self.spec.roaming_interval, subscription).await {
+                return Err(error).context(format!("subscriber {}", self.spec.index));
             }
         }
     }
@@ -81,9 +103,10 @@ impl Subscriber {
     async fn read_subscription(
         &self,
         preferred_node: Option<NodeId>,
+        consumers: &[Consumer],
         clock: Clock,
     ) -> Result<Infallible, Error> {
-        let cursor = self.state.lock().cursor.clone();
+        let cursor = self.state.lock().cursor.iter().copied().collect();
         let mut subscription = self.client.subscribe(SubscribeOptions {
             cursor,
             preferred_node,
@@ -97,7 +120,9 @@ impl Subscriber {
             for message in &messages {
                 state.record_message(message, receive_time_us);
             }
-            state.cursor.clone_from(subscription.cursor());
+            state.cursor.clear();
+            state.cursor.extend(subscription.cursor().entries());
+            consumers.iter().try_for_each(|consumer| consumer.commit(subscription.cursor()))?;
         }
     }
 }

@@ -1,11 +1,16 @@
 //! Tests of the workload, the load schedule and the message generator.
 
+use std::ops::Range;
+
 use rand::{SeedableRng, rngs::SmallRng};
 
 use super::{generator::Generator, schedule::Schedule, *};
 use crate::{
     checker::{Instruction, Observation, Position, PublisherRecorder},
-    scenario::tests::parse_scenario,
+    scenario::{
+        Scenario,
+        tests::{get_scenario_directory, parse_scenario},
+    },
 };
 
 const THREE_PHASES: &str = "load.phases = [{ rate = 1001, duration = '2s' }, \
@@ -68,7 +73,7 @@ fn clients_are_spread_over_the_nodes_of_their_firm() {
         create_workload("load.message_count = 1\nroaming = { subscribers = 3, interval = '1s' }");
     let publisher_nodes: Vec<_> = workload.publishers.iter().map(|spec| spec.home_node).collect();
     assert_eq!(publisher_nodes, [0, 1, 0, 1, 2, 3, 4, 4, 5]);
-    let subscriber_nodes: Vec<_> = workload.subscribers.iter().map(|spec| spec.home_node).collect();
+    let subscriber_nodes: Vec<_> = workload.subscribers.iter().map(|spec| spec.nodes[0]).collect();
     assert_eq!(subscriber_nodes, [0, 1, 2, 3, 4, 5, 0, 2, 0]);
 }
 
@@ -85,8 +90,9 @@ fn delivered_order_is_cancelled_once_with_a_requirement() {
     let mut recorder = PublisherRecorder::new(&workload.checker_plan, 0, "firm-0", "publisher-0");
     let subscriber = Arc::new(Mutex::new(subscriber));
     let mut generator = Generator::new(workload, subscriber, SmallRng::seed_from_u64(1));
-    let messages: Vec<_> =
-        (0..1000).map(|_| generator.create_message(Duration::ZERO, &mut recorder).1).collect();
+    let messages: Vec<_> = (0..1000)
+        .map(|_| generator.create_message(Instruction::default(), &mut recorder).1)
+        .collect();
 
     let cancellations: Vec<_> = (messages.iter())
         .filter_map(|message| Some((&*message.subject, message.requires.first()?.to_string())))
@@ -94,4 +100,39 @@ fn delivered_order_is_cancelled_once_with_a_requirement() {
     assert_eq!(cancellations, [("settlement.cancellation.42", "firm-3/publisher-8/17".to_owned())]);
     let small_count = messages.iter().filter(|message| message.payload.len() == 100).count();
     assert!((700..800).contains(&small_count), "{small_count}");
+}
+
+#[test]
+fn reference_load_has_a_hot_node_and_a_publisher_on_every_node() {
+    let scenario = Scenario::load(&get_scenario_directory().join("reference.toml")).unwrap();
+    let (publishers, mut node_shares) = (Workload::new(scenario).publishers, [0.0; 64]);
+    for spec in &publishers {
+        node_shares[spec.home_node] += spec.share.end - spec.share.start;
+    }
+    assert_eq!(publishers.len(), 100);
+    assert!(node_shares[0] >= 0.2 && !node_shares.contains(&0.0), "{node_shares:?}");
+}
+
+#[test]
+fn liars_have_no_recorded_clients() {
+    let workload = create_workload(
+        "load.message_count = 1000\nliars.nodes = [4]\nload.short_lived = { publishers = 6, percent = 10 }",
+    );
+    assert!(workload.publishers.iter().all(|spec| spec.home_node != 4));
+    assert!(workload.subscribers.iter().map(|spec| spec.index).eq([0, 1, 2, 3, 5]));
+    let schedules = list_send_times(&workload);
+    assert_eq!([&schedules[..9], &schedules[9..]].map(|times| times.concat().len()), [900, 100]);
+}
+
+#[test]
+fn restarted_publisher_skips_its_backlog_but_not_its_last_message() {
+    let workload = create_workload(THREE_PHASES);
+    let list_times = |restart_seconds| {
+        let mut schedule =
+            Schedule::new(&workload.scenario.load, &(0.0..1.0), SmallRng::seed_from_u64(1));
+        schedule.skip_until(Duration::from_secs(restart_seconds));
+        Vec::from_iter(schedule.map(|time| time.as_secs()))
+    };
+    assert_eq!(list_times(1)[0], 1);
+    assert_eq!(list_times(9), [3]);
 }

@@ -1,100 +1,136 @@
-//! The cluster under test: production node processes on this machine, and the faults done to them.
+//! This machine's part of the cluster under test: node processes, and the faults done to them.
 
+mod launch;
+mod monitor;
 mod node;
 mod usage;
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use rivenhall_api::CommitteeFile;
-use rivenhall_node::{
-    NodeConfig,
-    provision::{
-        ClusterLayout, ClusterPlan, PORTS_PER_NODE, PortReservation, generate_cluster,
-        reserve_ports,
-    },
-};
-use rivenhall_protocol::NodeId;
+use tokio::task::JoinSet;
 
-use self::node::{NodeCommand, SupervisedNode};
-pub(crate) use self::{node::NodeSummary, usage::ResourceUsage};
+use self::{launch::NodeCommand, monitor::NodeMonitor, node::SupervisedNode};
+pub(crate) use self::{
+    monitor::{Downtime, NodeRecord, NodeSample},
+    usage::{ProcessUsage, SAMPLE_INTERVAL, measure_machine_cpu_seconds},
+};
 use crate::{
     clock::Clock,
-    scenario::{Fault, FaultAction, Scenario, format_firm_name},
+    host::HostSetup,
+    scenario::{Fault, FaultAction, Scenario},
     wan::Wan,
 };
 
+/// At 100 MB/s, an excess of 10 MB over the disk budget is then certain to be seen.
+const BUDGET_SCANS_PER_SAMPLE: u32 = 10;
+
 /// Dropping it kills the nodes.
 pub(crate) struct Cluster {
-    pub layout: ClusterLayout,
     nodes: Vec<SupervisedNode>,
     /// `None` if the nodes connect directly.
     wan: Option<Wan>,
-    _ports: PortReservation,
+}
+
+/// Gives access to the nodes' records while the cluster runs.
+pub(crate) struct ClusterMonitor(Vec<(usize, Arc<Mutex<NodeMonitor>>)>);
+
+impl ClusterMonitor {
+    pub(crate) fn create_records(&self) -> BTreeMap<usize, NodeRecord> {
+        self.0.iter().map(|(index, monitor)| (*index, monitor.lock().record.clone())).collect()
+    }
 }
 
 impl Cluster {
-    /// Generates keys and configuration in `directory`, and starts the nodes.
+    /// A node that has a record continues on its data directory; the others get a new one.
     pub(crate) async fn start(
-        scenario: &Scenario,
-        binary_path: &Path,
-        directory: &Path,
+        setup: &HostSetup,
+        mut records: BTreeMap<usize, NodeRecord>,
     ) -> Result<Self> {
-        let Scenario { topology, network, .. } = scenario;
-        let ports = reserve_ports(topology.node_count * PORTS_PER_NODE)?;
-        let mut plan = ClusterPlan::new_local(topology.node_count, 1, ports.first_port())?;
-        for (index, node) in plan.nodes.iter_mut().enumerate() {
-            node.firm = format_firm_name(topology.get_firm(index));
-            node.region = network.get_region_name(index).to_owned();
+        let scenario = &setup.workload.scenario;
+        let needs_wan = setup.is_only_host && scenario.needs_proxies();
+        let wan = if needs_wan { Some(start_wan(setup).await?) } else { None };
+        let mut commands = Vec::new();
+        for &index in &setup.share.nodes {
+            let command = NodeCommand::prepare(index, setup, wan.as_ref())?;
+            if !records.contains_key(&index) {
+                command.format_data_directory()?;
+            }
+            commands.push((command, records.remove(&index).unwrap_or_default()));
         }
-        let layout = generate_cluster(&plan, directory)?;
-
-        let mut wan = None;
-        if scenario.needs_proxies() {
-            let addresses: Vec<_> = plan.nodes.iter().map(|node| node.listen.peer).collect();
-            let get_conditions = |source, target| network.get_link_conditions(source, target);
-            let bandwidth = network.node_bandwidth_mbit_s;
-            wan = Some(Wan::start(&addresses, get_conditions, bandwidth, scenario.seed).await?);
-        }
-
-        let commands = (0..topology.node_count)
-            .map(|index| prepare_node(index, &layout, wan.as_ref(), binary_path))
-            .collect::<Result<Vec<_>>>()?;
-        let nodes = commands.into_iter().map(SupervisedNode::spawn).collect::<Result<_>>()?;
-        Ok(Self { layout, nodes, wan, _ports: ports })
+        let spawn_node = |(command, record)| SupervisedNode::spawn(command, scenario, record);
+        Ok(Self { nodes: commands.into_iter().map(spawn_node).collect::<Result<_>>()?, wan })
     }
 
-    pub(crate) async fn wait_until_ready(&mut self) -> Result<()> {
-        let nodes = self.nodes.iter_mut().map(SupervisedNode::wait_until_ready);
-        join_nodes(nodes).await.map(drop)
+    pub(crate) async fn wait_until_ready(&mut self, scenario: &Scenario) -> Result<()> {
+        let nodes = self.nodes.iter_mut().filter(|node| scenario.is_honest(node.index));
+        join_nodes(nodes.map(|node| (node.index, node.wait_until_ready()))).await
     }
 
-    /// Applies the schedule. Returns only if a node or a proxy fails by itself.
-    pub(crate) async fn run_faults(&mut self, faults: &[Fault], clock: Clock) -> anyhow::Error {
-        let nodes = self.nodes.iter_mut().enumerate();
-        let node_faults = nodes.map(|(index, node)| node.run_faults(index, faults, clock));
-        tokio::select! {
+    pub(crate) fn get_monitor(&self) -> ClusterMonitor {
+        ClusterMonitor(self.nodes.iter().map(|node| (node.index, node.monitor.clone())).collect())
+    }
+
+    pub(crate) fn spawn_samplers(
+        &self,
+        setup: &HostSetup,
+        tasks: &mut JoinSet<Result<()>>,
+        clock: Clock,
+    ) {
+        let Scenario { expect, network, .. } = &setup.workload.scenario;
+        let scans_per_sample = if expect.disk_within_budget { BUDGET_SCANS_PER_SAMPLE } else { 1 };
+        for SupervisedNode { command, monitor, .. } in &self.nodes {
+            let directory = command.config.storage.data_directory.clone();
+            tasks.spawn(monitor::sample_usage(monitor.clone(), directory, scans_per_sample, clock));
+            if network.region_count() > 1 {
+                let path = setup.key_layout.node_profile_path(command.config.node_id);
+                let workload = setup.workload.clone();
+                tasks.spawn(monitor::count_cross_region_bytes(monitor.clone(), path, workload));
+            }
+        }
+    }
+
+    /// Applies the schedule from `start_time` on. Returns only if a node or a proxy fails by itself.
+    pub(crate) async fn run_faults(
+        &mut self,
+        scenario: &Scenario,
+        clock: Clock,
+        start_time: Duration,
+    ) -> Result<Infallible> {
+        let nodes = self.nodes.iter_mut();
+        let node_faults =
+            nodes.map(|node| (node.index, node.run_faults(scenario, clock, start_time)));
+        Err(tokio::select! {
             Err(error) = join_nodes(node_faults) => error,
-            error = run_network_faults(self.wan.as_mut(), faults, clock) => error,
-        }
+            error = run_network_faults(self.wan.as_mut(), &scenario.faults, clock) => error,
+        })
     }
 
-    pub(crate) async fn stop(self, clock: Clock) -> Result<Vec<NodeSummary>> {
-        join_nodes(self.nodes.into_iter().map(|node| node.stop(clock))).await
+    pub(crate) async fn stop(mut self) -> Result<()> {
+        join_nodes(self.nodes.iter_mut().map(|node| (node.index, node.kill_process()))).await
     }
 }
 
-/// Runs one future per node and returns their values in node order, or the first error at once.
+/// Runs one future per node, and returns the first error at once, which `try_join_all` does not.
 async fn join_nodes<T>(
-    futures: impl Iterator<Item = impl Future<Output = Result<T>>>,
-) -> Result<Vec<T>> {
-    let futures = futures.enumerate().map(|(index, future)| async move {
-        future.await.map(|value| (index, value)).with_context(|| format!("node {index} failed"))
+    futures: impl Iterator<Item = (usize, impl Future<Output = Result<T>>)>,
+) -> Result<()> {
+    let futures = futures.map(|(index, future)| async move {
+        future.await.map(drop).with_context(|| format!("node {index} failed"))
     });
-    // `try_join_all` would report an error only after all earlier futures have finished.
-    let values: BTreeMap<_, _> = FuturesUnordered::from_iter(futures).try_collect().await?;
-    Ok(values.into_values().collect())
+    FuturesUnordered::from_iter(futures).try_collect().await
+}
+
+async fn start_wan(setup: &HostSetup) -> Result<Wan> {
+    let Scenario { network, seed, .. } = &setup.workload.scenario;
+    let nodes = CommitteeFile::load(setup.key_layout.committee_path())?.nodes;
+    let addresses =
+        nodes.iter().map(|node| node.peer_address.parse()).collect::<Result<Vec<_>, _>>()?;
+    let get_conditions = |source, target| network.get_link_conditions(source, target);
+    Wan::start(&addresses, get_conditions, network.node_bandwidth_mbit_s, *seed).await
 }
 
 async fn run_network_faults(
@@ -115,32 +151,4 @@ async fn run_network_faults(
         }
     }
     wan.wait_for_failure().await
-}
-
-/// Returns how to start the node and, with `wan`, makes it dial its peers through the proxies.
-fn prepare_node(
-    index: usize,
-    layout: &ClusterLayout,
-    wan: Option<&Wan>,
-    binary_path: &Path,
-) -> Result<NodeCommand> {
-    let node_id = NodeId(index as u16);
-    let config_path = layout.node_config_path(node_id);
-    let mut config = NodeConfig::load(&config_path)?;
-    if let Some(wan) = wan {
-        // The committee digest does not cover addresses (B6), so the copies are one committee.
-        let mut committee = CommitteeFile::load(&config.committee)?;
-        for (peer, address) in committee.nodes.iter_mut().zip(wan.get_peer_addresses(index)) {
-            peer.peer_address = address.to_string();
-        }
-        config.committee = layout.node_directory(node_id).join("proxy-committee.toml");
-        committee.save(&config.committee)?;
-        config.save(&config_path)?;
-    }
-    Ok(NodeCommand {
-        binary_path: binary_path.to_owned(),
-        config_path,
-        log_path: layout.node_directory(node_id).join("node.log"),
-        http_address: config.listen.http,
-    })
 }

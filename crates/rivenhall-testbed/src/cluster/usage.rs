@@ -1,33 +1,50 @@
-//! CPU time and peak memory of a process, from `/proc`.
+//! The state and resource usage of a process and of the machine, from `/proc`.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use procfs::{ProcResult, process::Process};
+use procfs::{CurrentSI, KernelStats, ProcResult, process::Process};
+
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ResourceUsage {
+pub(crate) struct ProcessUsage {
     /// User and system time of all threads.
     pub cpu_seconds: f64,
+    pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    pub open_file_count: u64,
 }
 
-impl ResourceUsage {
+impl ProcessUsage {
     pub(crate) fn measure_process(pid: u32) -> Result<Self> {
         let read_usage = || -> ProcResult<Self> {
             let process = Process::new(pid.cast_signed())?;
-            let stat = process.stat()?;
+            let (stat, status) = (process.stat()?, process.status()?);
             Ok(Self {
-                cpu_seconds: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
-                peak_rss_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
+                cpu_seconds: convert_ticks(stat.utime + stat.stime),
+                rss_bytes: status.vmrss.unwrap_or(0) * 1024,
+                peak_rss_bytes: status.vmhwm.unwrap_or(0) * 1024,
+                open_file_count: process.fd_count()? as u64,
             })
         };
         read_usage().with_context(|| format!("cannot read the resource usage of process {pid}"))
     }
+}
 
-    /// Adds the CPU times and keeps the larger peak.
-    pub(crate) fn merge(self, other: Self) -> Self {
-        Self {
-            cpu_seconds: self.cpu_seconds + other.cpu_seconds,
-            peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
-        }
-    }
+/// The busy time of all cores since the machine started.
+pub(crate) fn measure_machine_cpu_seconds() -> Result<f64> {
+    let time = KernelStats::current().context("cannot read /proc/stat")?.total;
+    let interrupt_ticks = time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
+    Ok(convert_ticks(time.user + time.nice + time.system + interrupt_ticks))
+}
+
+/// A thread obeys SIGSTOP only after its current disk operation.
+pub(super) fn has_running_thread(pid: u32) -> Result<bool> {
+    let threads = Process::new(pid.cast_signed())?.tasks()?.flatten();
+    Ok(threads.flat_map(|thread| thread.stat()).any(|stat| !matches!(stat.state, 'T' | 'Z')))
+}
+
+fn convert_ticks(tick_count: u64) -> f64 {
+    tick_count as f64 / procfs::ticks_per_second() as f64
 }

@@ -1,11 +1,13 @@
 //! The `[[faults]]` schedule, and the check that each step is possible after the earlier ones.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::{MAX_DURATION, Topology, format_firm_name, validate_range};
+use super::{
+    MAX_DURATION, POSITIVE_DURATIONS, Scenario, Topology, format_firm_name, validate_range,
+};
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Fault {
@@ -32,6 +34,32 @@ pub(crate) enum FaultAction {
     Resume {
         nodes: Vec<usize>,
     },
+    /// Kills the nodes and discards what they have not synced.
+    PowerLoss {
+        nodes: Vec<usize>,
+    },
+    /// Kills the nodes and removes their files.
+    EmptyDisk {
+        nodes: Vec<usize>,
+    },
+    BackupDisk {
+        nodes: Vec<usize>,
+    },
+    /// Kills the nodes and restores their latest backup.
+    OldDisk {
+        nodes: Vec<usize>,
+    },
+    SlowDisk {
+        nodes: Vec<usize>,
+        #[serde(deserialize_with = "super::deserialize_duration")]
+        sync_delay: Duration,
+    },
+    /// Declares a fault of the nodes' machines that the testbed does not inject itself.
+    ExternalOutage {
+        nodes: Vec<usize>,
+        #[serde(deserialize_with = "super::deserialize_duration")]
+        duration: Duration,
+    },
     Partition {
         sides: Vec<Vec<usize>>,
         #[serde(default)]
@@ -39,6 +67,29 @@ pub(crate) enum FaultAction {
     },
     // A unit variant would accept unknown keys.
     Heal {},
+}
+
+impl FaultAction {
+    /// Empty for a network fault.
+    pub(crate) fn get_nodes(&self) -> &[usize] {
+        match self {
+            Self::Kill { nodes }
+            | Self::Restart { nodes }
+            | Self::Pause { nodes }
+            | Self::Resume { nodes }
+            | Self::PowerLoss { nodes }
+            | Self::EmptyDisk { nodes }
+            | Self::BackupDisk { nodes }
+            | Self::OldDisk { nodes }
+            | Self::SlowDisk { nodes, .. }
+            | Self::ExternalOutage { nodes, .. } => nodes,
+            Self::Partition { .. } | Self::Heal {} => &[],
+        }
+    }
+
+    pub(crate) fn needs_disk_emulator(&self) -> bool {
+        matches!(self, Self::PowerLoss { .. } | Self::SlowDisk { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,19 +102,49 @@ enum NodeState {
 /// The state of the cluster after a prefix of the schedule.
 struct ClusterState {
     nodes: Vec<NodeState>,
+    nodes_with_backup: BTreeSet<usize>,
     is_partitioned: bool,
 }
 
 impl ClusterState {
-    fn apply_action(&mut self, action: &FaultAction) -> Result<()> {
+    fn apply_action(&mut self, action: &FaultAction, topology: &Topology) -> Result<()> {
         use NodeState::{Killed, Paused, Running};
+        if !matches!(action, FaultAction::Partition { .. } | FaultAction::Heal {}) {
+            ensure!(!action.get_nodes().is_empty(), "nodes is empty; list at least one node");
+            topology.validate_nodes("nodes", action.get_nodes())?;
+        }
         match action {
-            FaultAction::Kill { nodes } => self.set_states(nodes, &[Running, Paused], Killed)?,
+            FaultAction::Kill { nodes }
+            | FaultAction::PowerLoss { nodes }
+            | FaultAction::EmptyDisk { nodes } => {
+                self.set_states(nodes, &[Running, Paused], Killed)?
+            }
             FaultAction::Restart { nodes } => self.set_states(nodes, &[Killed], Running)?,
             FaultAction::Pause { nodes } => self.set_states(nodes, &[Running], Paused)?,
             FaultAction::Resume { nodes } => self.set_states(nodes, &[Paused], Running)?,
+            FaultAction::BackupDisk { nodes } => {
+                self.set_states(nodes, &[Running], Running)?;
+                self.nodes_with_backup.extend(nodes);
+            }
+            FaultAction::OldDisk { nodes } => {
+                self.set_states(nodes, &[Running, Paused], Killed)?;
+                ensure!(
+                    nodes.iter().all(|node| self.nodes_with_backup.contains(node)),
+                    "one of nodes {nodes:?} has no backup; add a \"backup_disk\" action before it"
+                );
+            }
+            &FaultAction::SlowDisk { sync_delay, .. } => {
+                validate_range("sync_delay", sync_delay, Duration::ZERO..=Duration::from_secs(60))?;
+            }
+            &FaultAction::ExternalOutage { duration, .. } => {
+                validate_range("duration", duration, POSITIVE_DURATIONS)?;
+            }
             FaultAction::Partition { sides, .. } => {
-                self.validate_sides(sides)?;
+                ensure!(
+                    sides.len() >= 2 && sides.iter().all(|side| !side.is_empty()),
+                    "sides is {sides:?}; give at least two non-empty lists of nodes"
+                );
+                topology.validate_nodes("sides", &sides.concat())?;
                 self.is_partitioned = true;
             }
             FaultAction::Heal {} => {
@@ -75,9 +156,7 @@ impl ClusterState {
     }
 
     fn set_states(&mut self, nodes: &[usize], from: &[NodeState], to: NodeState) -> Result<()> {
-        ensure!(!nodes.is_empty(), "nodes is empty; list at least one node");
         for &node in nodes {
-            validate_range("a node in nodes", node, 0..=self.nodes.len() - 1)?;
             let state = std::mem::replace(&mut self.nodes[node], to);
             ensure!(
                 from.contains(&state),
@@ -86,34 +165,24 @@ impl ClusterState {
         }
         Ok(())
     }
-
-    fn validate_sides(&self, sides: &[Vec<usize>]) -> Result<()> {
-        ensure!(
-            sides.len() >= 2 && sides.iter().all(|side| !side.is_empty()),
-            "sides is {sides:?}; give at least two non-empty lists of nodes"
-        );
-        let mut is_listed = vec![false; self.nodes.len()];
-        for &node in sides.iter().flatten() {
-            validate_range("a node in sides", node, 0..=self.nodes.len() - 1)?;
-            ensure!(!is_listed[node], "sides lists node {node} twice; put it on one side");
-            is_listed[node] = true;
-        }
-        Ok(())
-    }
 }
 
 /// Replays the schedule and returns the nodes that it leaves killed or paused. The final state
 /// must let every message complete, because the checker treats an incomplete one as a violation.
-pub(super) fn replay_faults(faults: &[Fault], topology: &Topology) -> Result<Vec<usize>> {
+pub(super) fn replay_faults(scenario: &Scenario) -> Result<Vec<usize>> {
+    let Scenario { faults, topology, .. } = scenario;
     let node_count = topology.node_count;
-    let mut state =
-        ClusterState { nodes: vec![NodeState::Running; node_count], is_partitioned: false };
+    let mut state = ClusterState {
+        nodes: vec![NodeState::Running; node_count],
+        nodes_with_backup: BTreeSet::new(),
+        is_partitioned: false,
+    };
     let mut previous_time = Duration::ZERO;
     for (index, fault) in faults.iter().enumerate() {
         validate_range(&format!("faults[{index}].at"), fault.at, previous_time..=MAX_DURATION)
             .context("faults must be listed in time order")?;
         state
-            .apply_action(&fault.action)
+            .apply_action(&fault.action, topology)
             .with_context(|| format!("faults[{index}] (at {:?})", fault.at))?;
         previous_time = fault.at;
     }
@@ -127,13 +196,13 @@ pub(super) fn replay_faults(faults: &[Fault], topology: &Topology) -> Result<Vec
          them until fewer than a third are stopped"
     );
     for firm in 0..topology.firm_count() {
-        let nodes = topology.get_firm_nodes(firm);
+        let nodes = scenario.list_honest_firm_nodes(firm);
         ensure!(
-            !nodes.clone().all(is_stopped),
+            nodes.is_empty() || !nodes.iter().copied().all(is_stopped),
             "faults leaves every node of {} stopped, so its publishers cannot finish; restart or \
              resume node {}",
             format_firm_name(firm),
-            nodes.start
+            nodes[0]
         );
     }
     Ok(stopped_nodes)

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use rivenhall_protocol::Limits;
 use serde::Deserialize;
 
-use super::{POSITIVE_DURATIONS, Topology, validate_range};
+use super::{POSITIVE_DURATIONS, PhaseExpectations, Topology, validate_range};
 use crate::checker::MIN_PAYLOAD_BYTES;
 
 #[derive(Debug, Deserialize)]
@@ -20,6 +20,9 @@ pub(crate) struct Load {
     publishers: Option<usize>,
     /// The most bytes that one publisher has offered without an outcome.
     pub publisher_window: ByteSize,
+    /// The part of a firm's traffic that its first node takes. Every node then has a publisher.
+    pub first_node_percent: Option<f64>,
+    pub short_lived: Option<ShortLived>,
     /// A Zipf exponent, like `account_skew`; 0 is uniform.
     pub firm_skew: f64,
     #[serde(rename = "accounts")]
@@ -36,6 +39,18 @@ pub(crate) struct Phase {
     pub rate: u64,
     #[serde(deserialize_with = "super::deserialize_duration")]
     pub duration: Duration,
+    #[serde(default)]
+    pub expect: PhaseExpectations,
+}
+
+/// Additional publishers that use a new unnamed producer and a new connection for every message.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ShortLived {
+    #[serde(rename = "publishers")]
+    pub publisher_count: usize,
+    /// Their part of the load.
+    pub percent: f64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -57,6 +72,8 @@ impl Default for Load {
             message_count: None,
             publishers: None,
             publisher_window: ByteSize::mib(8),
+            first_node_percent: None,
+            short_lived: None,
             firm_skew: 1.0,
             account_count: 10_000,
             account_skew: 1.0,
@@ -81,6 +98,16 @@ impl Load {
         self.publishers.unwrap_or(topology.node_count)
     }
 
+    pub(crate) fn compute_mean_payload_bytes(&self) -> f64 {
+        let total_bytes: u64 = self.payloads.iter().map(|entry| entry.size.0 * entry.weight).sum();
+        total_bytes as f64 / self.payloads.iter().map(|entry| entry.weight).sum::<u64>() as f64
+    }
+
+    /// Zero for a fixed number of messages.
+    pub(crate) fn get_duration(&self) -> Duration {
+        self.phases.iter().map(|phase| phase.duration).sum()
+    }
+
     /// Each phase with its start time.
     pub(crate) fn iter_phases(&self) -> impl Iterator<Item = (Duration, Phase)> {
         self.phases.iter().scan(Duration::ZERO, |end, &phase| {
@@ -100,8 +127,15 @@ impl Load {
             validate_range(&format!("{name}.duration"), phase.duration, POSITIVE_DURATIONS)?;
         }
         validate_range("the load's message count", self.count_messages(), 1..=10_u64.pow(12))?;
-        // Every firm has at least one publisher.
-        let publisher_counts = topology.firm_count()..=100_000;
+        let mut publisher_counts = topology.firm_count()..=100_000;
+        if let Some(percent) = self.first_node_percent {
+            validate_range("load.first_node_percent", percent, 1.0..=99.0)?;
+            publisher_counts = topology.node_count..=100_000;
+        }
+        if let Some(ShortLived { publisher_count, percent }) = self.short_lived {
+            validate_range("load.short_lived.publishers", publisher_count, 1..=10_000)?;
+            validate_range("load.short_lived.percent", percent, 0.0..=100.0)?;
+        }
         validate_range("load.publishers", self.count_publishers(topology), publisher_counts)?;
         validate_range("load.firm_skew", self.firm_skew, 0.0..=10.0)?;
         validate_range("load.accounts", self.account_count, 1..=u32::MAX)?;

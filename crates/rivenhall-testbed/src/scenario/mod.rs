@@ -1,7 +1,11 @@
 //! Scenario files: their format and validation. A loaded [`Scenario`] can always be run.
 
+mod expectations;
 mod faults;
+mod liars;
 mod load;
+mod random_faults;
+mod settings;
 #[cfg(test)]
 pub(crate) mod tests;
 mod topology;
@@ -9,13 +13,17 @@ mod topology;
 use std::{fmt::Debug, ops::RangeInclusive, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use rivenhall_api::{load_toml, save_toml};
+use rivenhall_protocol::Limits;
 use serde::{Deserialize, Deserializer, de::Error};
 
 pub(crate) use self::{
+    expectations::{Expectations, PhaseExpectations},
     faults::{Fault, FaultAction},
     load::Load,
-    topology::{Network, Topology, format_firm_name},
+    topology::{Network, Topology, format_firm_name, split_evenly},
 };
+use self::{liars::Liars, random_faults::RandomFaults, settings::NodeSettings};
 
 /// Longer than any soak test, and short enough that sums of durations cannot overflow.
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -23,7 +31,7 @@ const POSITIVE_DURATIONS: RangeInclusive<Duration> = Duration::from_millis(1)..=
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Scenario {
+pub(crate) struct Scenario {
     #[serde(default)]
     pub(crate) seed: u64,
     #[serde(default = "get_default_drain_timeout", deserialize_with = "deserialize_duration")]
@@ -35,6 +43,16 @@ pub struct Scenario {
     pub(crate) roaming: Option<Roaming>,
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    random_faults: Option<RandomFaults>,
+    #[serde(default)]
+    pub(crate) liars: Liars,
+    /// The committee file's limits.
+    #[serde(default)]
+    pub(crate) limits: Limits,
+    #[serde(default)]
+    pub(crate) node_settings: Vec<NodeSettings>,
+    #[serde(default)]
+    pub(crate) expect: Expectations,
     /// The nodes that are killed or paused after the last fault.
     #[serde(skip)]
     pub(crate) stopped_nodes: Vec<usize>,
@@ -51,22 +69,53 @@ pub(crate) struct Roaming {
 }
 
 impl Scenario {
-    pub fn load(path: &Path) -> Result<Self> {
-        let mut scenario: Self = rivenhall_api::load_toml(path)?;
+    pub(crate) fn load(path: &Path) -> Result<Self> {
+        let mut scenario: Self = load_toml(path)?;
         scenario.resolve(path).with_context(|| format!("invalid scenario {}", path.display()))?;
         Ok(scenario)
     }
 
-    /// Whether peer traffic must pass through the WAN emulation.
+    /// Copies `source`, which this scenario was loaded from, and its regions file.
+    pub(crate) fn save_copy(&self, source: &Path, target: &Path) -> Result<()> {
+        const REGIONS_FILE_NAME: &str = "regions.toml";
+        let mut document: toml::Value = load_toml(source)?;
+        if let Some(path) =
+            document.get_mut("network").and_then(|table| table.get_mut("regions_file"))
+        {
+            *path = REGIONS_FILE_NAME.into();
+            self.network.save_regions(&target.with_file_name(REGIONS_FILE_NAME))?;
+        }
+        Ok(save_toml(target, &document)?)
+    }
+
+    pub(crate) fn is_honest(&self, node: usize) -> bool {
+        !self.liars.nodes.contains(&node)
+    }
+
+    pub(crate) fn iter_honest_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.topology.node_count).filter(|&node| self.is_honest(node))
+    }
+
+    pub(crate) fn list_honest_firm_nodes(&self, firm: usize) -> Vec<usize> {
+        self.topology.get_firm_nodes(firm).filter(|&node| self.is_honest(node)).collect()
+    }
+
+    pub(crate) fn iter_node_faults(&self, node: usize) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| fault.action.get_nodes().contains(&node))
+    }
+
+    pub(crate) fn has_partition(&self) -> bool {
+        self.faults.iter().any(|fault| matches!(fault.action, FaultAction::Partition { .. }))
+    }
+
+    /// Whether peer traffic on one machine must pass through the WAN emulation.
     pub(crate) fn needs_proxies(&self) -> bool {
-        let is_partition = |fault: &Fault| matches!(fault.action, FaultAction::Partition { .. });
-        self.network.is_emulated() || self.faults.iter().any(is_partition)
+        self.network.is_emulated() || self.has_partition()
     }
 
     /// The time from the start of the load to the end of the last phase or to the last fault.
     pub(crate) fn get_schedule_duration(&self) -> Duration {
-        let load_duration = self.load.phases.iter().map(|phase| phase.duration).sum();
-        self.faults.iter().map(|fault| fault.at).fold(load_duration, Duration::max)
+        self.faults.iter().map(|fault| fault.at).fold(self.load.get_duration(), Duration::max)
     }
 
     /// Validates the file's values and fills in the fields that are derived from them.
@@ -76,16 +125,24 @@ impl Scenario {
         self.network.load_regions(path)?;
         self.network.validate()?;
         self.load.validate(&self.topology)?;
+        self.liars.validate(&self.topology)?;
+        for nodes in self.node_settings.iter().flat_map(|settings| &settings.nodes) {
+            self.topology.validate_nodes("node_settings.nodes", nodes)?;
+        }
         if let Some(roaming) = &self.roaming {
             validate_range("roaming.subscribers", roaming.subscriber_count, 1..=1024)?;
             validate_range("roaming.interval", roaming.interval, POSITIVE_DURATIONS)?;
             let node_count = self.topology.node_count;
             ensure!(
-                self.topology.firm_count() < node_count,
+                (0..self.topology.firm_count())
+                    .any(|firm| self.list_honest_firm_nodes(firm).len() > 1),
                 "roaming needs a firm with several nodes; set topology.firms below {node_count}"
             );
         }
-        self.stopped_nodes = faults::replay_faults(&self.faults, &self.topology)?;
+        if let Some(random_faults) = &self.random_faults {
+            self.faults = random_faults.draw_schedule(self)?;
+        }
+        self.stopped_nodes = faults::replay_faults(self)?;
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ pub(crate) fn parse_scenario(text: &str) -> Result<Scenario> {
     Scenario::load(&directory.path().join("scenario.toml"))
 }
 
-fn get_scenario_directory() -> PathBuf {
+pub(crate) fn get_scenario_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
@@ -88,6 +88,9 @@ fn unknown_keys_are_rejected_in_every_table() {
         "load.phases = [{ rate = 1, duration = '1s', extra = 1 }]",
         "load.payloads = [{ size = '1KiB', extra = 1 }]",
         "roaming.extra = 1",
+        "expect.extra = 1",
+        "limits.extra = 1",
+        "random_faults.extra = 1",
         "faults = [{ at = '1s', action = 'kill', nodes = [0], extra = 1 }]",
         "faults = [{ at = '1s', action = 'heal', extra = 1 }]",
     ] {
@@ -125,7 +128,10 @@ fn invalid_values_are_named() {
 
 #[test]
 fn impossible_fault_schedules_are_rejected() {
-    let cases: [(&[(u32, &str)], &str); 11] = [
+    let cases: [(&[(u32, &str)], &str); 14] = [
+        (&[(1, "'old_disk', nodes = [0]")], "has no backup"),
+        (&[(1, "'slow_disk', nodes = [], sync_delay = '1s'")], "nodes is empty"),
+        (&[(1, "'power_loss', nodes = [0, 1, 2, 3]")], "no quorum remains"),
         (&[(1, "'crash'")], "unknown variant `crash`"),
         (&[(1, "'kill', nodes = [4]")], "faults[0] (at 1s): a node in nodes is 4"),
         (&[(1, "'restart', nodes = [0]")], "node 0 is in state Running"),
@@ -152,4 +158,31 @@ fn node_may_stay_killed_if_its_firm_has_another() {
     let scenario = parse_scenario(&format!("{MINIMAL_SCENARIO}{addition}")).unwrap();
     assert_eq!(scenario.stopped_nodes, [2]);
     assert_eq!(scenario.get_schedule_duration(), Duration::from_secs(9));
+}
+
+#[test]
+fn seed_determines_a_valid_random_schedule() {
+    let draw_schedule = |seed: u64| {
+        let text = format!(
+            "seed = {seed}\ntopology.nodes = 4\nload.phases = [{{ rate = 1, duration = '1h' }}]\n\
+             [random_faults]\nmean_gap = '20s'\nmax_duration = '5s'\nactions = ['kill', 'pause', \
+             'partition', 'power_loss', 'empty_disk', 'old_disk', 'slow_disk']"
+        );
+        let faults = parse_scenario(&text).unwrap().faults;
+        assert!((300..400).contains(&faults.len()), "{}", faults.len());
+        format!("{faults:?}")
+    };
+    assert_eq!(draw_schedule(1), draw_schedule(1));
+    assert_ne!(draw_schedule(1), draw_schedule(2));
+}
+
+#[test]
+fn later_node_settings_override_single_keys() {
+    let settings = "node_settings = [{ a = { b = 1, c = 1 } }, { nodes = [2], a.c = 2 }]";
+    let scenario = parse_scenario(&format!("{MINIMAL_SCENARIO}{settings}")).unwrap();
+    for (node, expected) in [(0, "a = { b = 1, c = 1 }"), (2, "a = { b = 1, c = 2 }")] {
+        let mut config = toml::Table::new();
+        scenario.node_settings.iter().for_each(|table| table.apply_to_config(node, &mut config));
+        assert_eq!(config, expected.parse().unwrap());
+    }
 }

@@ -8,8 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rivenhall_api::{load_toml, resolve_path};
-use serde::Deserialize;
+use rivenhall_api::{load_toml, resolve_path, save_toml};
+use serde::{Deserialize, Serialize};
 
 use super::validate_range;
 use crate::wan::LinkConditions;
@@ -32,20 +32,35 @@ impl Topology {
 
     /// Firms own consecutive nodes, and the first `nodes % firms` firms own one more than the rest.
     pub(crate) fn get_firm_nodes(&self, firm: usize) -> Range<usize> {
-        let quotient = self.node_count / self.firm_count();
-        let remainder = self.node_count % self.firm_count();
-        let get_first_node = |firm: usize| firm * quotient + firm.min(remainder);
-        get_first_node(firm)..get_first_node(firm + 1)
+        split_evenly(self.node_count, self.firm_count(), firm)
     }
 
     pub(crate) fn get_firm(&self, node: usize) -> usize {
         (0..self.firm_count()).take_while(|&firm| self.get_firm_nodes(firm).end <= node).count()
     }
 
+    pub(super) fn validate_nodes(&self, parameter: &str, nodes: &[usize]) -> Result<()> {
+        for (index, &node) in nodes.iter().enumerate() {
+            validate_range(&format!("a node in {parameter}"), node, 0..=self.node_count - 1)?;
+            ensure!(
+                !nodes[..index].contains(&node),
+                "{parameter} lists node {node} twice; list it once"
+            );
+        }
+        Ok(())
+    }
+
     pub(super) fn validate(&self) -> Result<()> {
         validate_range("topology.nodes", self.node_count, 4..=1024)?;
         validate_range("topology.firms", self.firm_count(), 1..=self.node_count)
     }
+}
+
+/// Splits `0..item_count` into `part_count` consecutive parts, the larger ones first.
+pub(crate) fn split_evenly(item_count: usize, part_count: usize, part: usize) -> Range<usize> {
+    let (quotient, remainder) = (item_count / part_count, item_count % part_count);
+    let get_start = |part: usize| part * quotient + part.min(remainder);
+    get_start(part)..get_start(part + 1)
 }
 
 pub(crate) fn format_firm_name(firm: usize) -> String {
@@ -108,8 +123,16 @@ impl Network {
         }
     }
 
-    fn get_region(&self, node: usize) -> usize {
-        node % self.matrix.regions.len()
+    pub(crate) fn region_count(&self) -> usize {
+        self.matrix.regions.len()
+    }
+
+    pub(crate) fn get_region(&self, node: usize) -> usize {
+        node % self.region_count()
+    }
+
+    pub(super) fn save_regions(&self, path: &Path) -> Result<()> {
+        Ok(save_toml(path, &self.matrix)?)
     }
 
     pub(super) fn load_regions(&mut self, scenario_path: &Path) -> Result<()> {
@@ -142,7 +165,7 @@ impl Network {
 }
 
 /// The content of a regions file.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RoundTripMatrix {
     regions: Vec<String>,

@@ -57,10 +57,12 @@ impl History {
             producer_count: 4,
             subscriber_count: 3,
             message_count: 1000,
+            ..Plan::default()
         })
     }
 
     pub(super) fn from_plan(plan: Plan) -> Self {
+        let plan = Plan { home_nodes: (0..plan.node_firms.len()).collect(), ..plan };
         let create_publisher = |(firm, index): (&String, u32)| {
             PublisherRecorder::new(&plan, index, firm, PRODUCER_NAME)
         };

@@ -73,7 +73,8 @@ fn payload_has_the_requested_size_and_holds_extreme_values() {
     let mut history = create_history([0, 1, 2, 3]);
     history.past = history.record_stream(0).get_causal_past().clone();
     let cancels = Some(Position { producer: u32::MAX, producer_sequence: u64::MAX });
-    history.instruction = Instruction { send_time_us: 1 << 63, account: u32::MAX, cancels };
+    history.instruction =
+        Instruction { send_time_us: 1 << 63, account: u32::MAX, cancels, ..Instruction::default() };
     for size_bytes in [0, MIN_PAYLOAD_BYTES, 65, 2048] {
         history.size_bytes = size_bytes;
         let message = history.append_offer(2);
@@ -241,4 +242,53 @@ fn violations_are_all_counted_but_details_are_bounded() {
     let verdict = history.compute_verdict();
     assert_eq!(verdict.violation_counts[&P3], 300);
     assert_eq!(verdict.violations.iter().filter(|violation| violation.promise == P3).count(), 4);
+}
+
+#[test]
+fn liar_may_send_any_content_but_the_same_to_all() {
+    let plan = Plan { lying_nodes: vec![3], subscriber_count: 4, ..History::new().plan };
+    let mut history = History::from_plan(plan);
+    history.streams.pop();
+    history.publish_messages([2]);
+    let invented = Message { payload: vec![1, 2, 3], ..history.append_offer(3) };
+    history.deliver_everywhere(&invented);
+    assert_eq!(history.assert_correct().completed_count, 1);
+    history.streams[1][1].payload.pop();
+    history.assert_violates(&[P2], "different contents in 3:1..=1");
+}
+
+#[test]
+fn killed_publisher_may_have_sent_more_than_its_summary() {
+    let mut history = create_history([2]);
+    let (mut publishers, _) = history.create_summaries();
+    history.publish_messages([2, 2]);
+    let list_violations = |history: &History, publishers: &[PublisherSummary]| {
+        let (_, subscribers) = history.create_summaries();
+        let verdict = judge_history(&history.plan, publishers, &subscribers, &history.options);
+        Vec::from_iter(verdict.violation_counts.into_keys())
+    };
+    assert_eq!(list_violations(&history, &publishers), [P6]);
+    publishers[2].is_incomplete = true;
+    assert_eq!(list_violations(&history, &publishers), []);
+    history.streams[1][2].payload = history.append_offer(2).payload;
+    assert_eq!(list_violations(&history, &publishers), [P2, P6]);
+    history.streams.iter_mut().for_each(Vec::clear);
+    assert_eq!(list_violations(&history, &publishers), [P1]);
+}
+
+#[test]
+fn short_lived_producers_are_checked_as_one_sequence() {
+    let mut history = History::new();
+    history.instruction.is_short_lived = true;
+    for (producer_name, sender) in [("first", 0), ("second", 1)] {
+        history.publishers[0].set_producer_name(producer_name);
+        let position = Position { producer: 0, producer_sequence: 1 };
+        let message =
+            Message { producer_name, position, sender, sequence: 1, ..history.append_offer(0) };
+        history.record_receipt(&message);
+        history.deliver_everywhere(&message);
+    }
+    assert_eq!(history.assert_correct().completed_count, 2);
+    history.streams[0].reverse();
+    history.assert_violates(&[P6], "(offer 2) of producer 0 after sequence 0");
 }

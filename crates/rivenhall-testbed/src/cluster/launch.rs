@@ -1,0 +1,75 @@
+//! A node's files on the machine that runs it, and the command that starts it.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rivenhall_api::{CommitteeFile, save_toml};
+use rivenhall_node::{NodeConfig, init_node, process::NodeProcess};
+use rivenhall_protocol::NodeId;
+
+use crate::{deployment::apply_node_settings, host::HostSetup, wan::Wan};
+
+pub(super) struct NodeCommand {
+    pub config: NodeConfig,
+    pub config_path: PathBuf,
+    pub log_path: PathBuf,
+    binary_path: PathBuf,
+    has_low_priority: bool,
+}
+
+impl NodeCommand {
+    /// Writes the node's configuration beside its data, so that relative paths in the scenario's
+    /// settings lead to the same disk. With `wan`, the node dials its peers through the proxies.
+    pub(super) fn prepare(node: usize, setup: &HostSetup, wan: Option<&Wan>) -> Result<Self> {
+        let (node_id, scenario) = (NodeId(node as u16), &setup.workload.scenario);
+        let [directory, log_directory] =
+            [&setup.data_layout, &setup.output_layout].map(|layout| layout.node_directory(node_id));
+        for path in [&directory, &log_directory] {
+            fs::create_dir_all(path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        let mut config = NodeConfig::load(setup.key_layout.node_config_path(node_id))?;
+        config.storage.data_directory = "data".into();
+        if let Some(wan) = wan {
+            // The committee digest does not cover addresses (B6), so the copies are one committee.
+            let mut committee = CommitteeFile::load(&config.committee)?;
+            for (peer, address) in committee.nodes.iter_mut().zip(wan.get_peer_addresses(node)) {
+                peer.peer_address = address.to_string();
+            }
+            config.committee = directory.join("proxy-committee.toml");
+            committee.save(&config.committee)?;
+        }
+        let config_path = setup.data_layout.node_config_path(node_id);
+        apply_node_settings(scenario, &config)?.save(&config_path)?;
+
+        let mut binary_path = setup.node_binary.clone();
+        if !scenario.is_honest(node) {
+            save_toml(directory.join("liar.toml"), &scenario.liars.create_config(scenario.seed)?)?;
+            binary_path = std::env::current_exe()?;
+        }
+        Ok(Self {
+            config: NodeConfig::load(&config_path)?,
+            config_path,
+            log_path: log_directory.join("node.log"),
+            binary_path,
+            // That process is the network and all clients, which real nodes could not starve.
+            has_low_priority: setup.is_only_host,
+        })
+    }
+
+    pub(super) fn format_data_directory(&self) -> Result<()> {
+        let path = &self.config.storage.data_directory;
+        ensure!(!path.exists(), "{} is left from an earlier run; remove it", path.display());
+        fs::write(&self.log_path, "")?;
+        Ok(init_node(&self.config)?)
+    }
+
+    pub(super) fn spawn_process(&self) -> Result<NodeProcess> {
+        let Self { binary_path, config_path, log_path, config, .. } = self;
+        let process = NodeProcess::spawn(binary_path, config_path, log_path, config.listen.http)?;
+        if self.has_low_priority {
+            process.lower_priority()?;
+        }
+        Ok(process)
+    }
+}

@@ -1,0 +1,152 @@
+//! What is recorded about one node: its downtimes, and its resource usage over time.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::usage::{ProcessUsage, SAMPLE_INTERVAL};
+use crate::{
+    clients::{Workload, connect_client},
+    clock::Clock,
+    disk::measure_size_bytes,
+};
+
+/// The usage covers all of the node's processes, including the killed ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NodeRecord {
+    pub cpu_seconds: f64,
+    pub peak_rss_bytes: u64,
+    pub peak_disk_bytes: u64,
+    pub disk_budget_bytes: u64,
+    /// Peer messages from nodes in other regions.
+    pub cross_region_bytes: u64,
+    pub samples: Vec<NodeSample>,
+    pub downtimes: Vec<Downtime>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeSample {
+    pub time_seconds: f32,
+    /// Since the node first started.
+    pub cpu_seconds: f32,
+    pub rss_bytes: u64,
+    pub disk_bytes: u64,
+    pub open_file_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Downtime {
+    pub start: Duration,
+    /// When the process was last restarted or resumed.
+    pub return_time: Duration,
+    /// When the node was ready again.
+    pub end: Option<Duration>,
+    /// Whether the whole machine was affected.
+    pub is_external: bool,
+}
+
+impl NodeRecord {
+    /// Continues a downtime that has not ended.
+    pub(crate) fn start_downtime(&mut self, start: Duration) -> &mut Downtime {
+        if self.get_open_downtime().is_none() {
+            self.downtimes.push(Downtime { start, ..Downtime::default() });
+        }
+        self.get_open_downtime().expect("a downtime is open")
+    }
+
+    pub(super) fn get_open_downtime(&mut self) -> Option<&mut Downtime> {
+        self.downtimes.last_mut().filter(|downtime| downtime.end.is_none())
+    }
+}
+
+pub(super) struct NodeMonitor {
+    pub record: NodeRecord,
+    pid: Option<u32>,
+    /// The latest reading of process `pid`.
+    usage: ProcessUsage,
+    /// The same for its count of bytes from other regions.
+    cross_region_bytes: u64,
+}
+
+impl NodeMonitor {
+    pub(super) fn new(record: NodeRecord, pid: Option<u32>) -> Self {
+        Self { record, pid, usage: ProcessUsage::default(), cross_region_bytes: 0 }
+    }
+
+    /// Takes a last reading of the present process.
+    pub(super) fn set_process(&mut self, pid: Option<u32>) {
+        self.update_usage();
+        *self = Self::new(std::mem::take(&mut self.record), pid);
+    }
+
+    fn update_usage(&mut self) {
+        // The node's supervisor reports a process that has exited.
+        if let Some(Ok(usage)) = self.pid.map(ProcessUsage::measure_process) {
+            self.record.cpu_seconds += usage.cpu_seconds - self.usage.cpu_seconds;
+            self.record.peak_rss_bytes = self.record.peak_rss_bytes.max(usage.peak_rss_bytes);
+            self.usage = usage;
+        }
+    }
+
+    fn record_sample(&mut self, now: Duration, disk_bytes: u64) {
+        self.update_usage();
+        self.record.samples.push(NodeSample {
+            time_seconds: now.as_secs_f32(),
+            cpu_seconds: self.record.cpu_seconds as f32,
+            rss_bytes: self.usage.rss_bytes,
+            disk_bytes,
+            open_file_count: self.usage.open_file_count,
+        });
+    }
+}
+
+/// Measures the directory `scans_per_sample` times as often as the process, to find its peak.
+pub(super) async fn sample_usage(
+    monitor: Arc<Mutex<NodeMonitor>>,
+    data_directory: PathBuf,
+    scans_per_sample: u32,
+    clock: Clock,
+) -> Result<()> {
+    let mut sample_time = Duration::ZERO;
+    loop {
+        let directory = data_directory.clone();
+        let disk_bytes = spawn_blocking(move || measure_size_bytes(&directory)).await??;
+        {
+            let monitor = &mut *monitor.lock();
+            monitor.record.peak_disk_bytes = monitor.record.peak_disk_bytes.max(disk_bytes);
+            if sample_time <= clock.now() {
+                monitor.record_sample(clock.now(), disk_bytes);
+                sample_time = clock.find_next_tick(SAMPLE_INTERVAL);
+            }
+        }
+        clock.wait_until(clock.find_next_tick(SAMPLE_INTERVAL / scans_per_sample)).await;
+    }
+}
+
+/// Polls the node's status, because a killed process loses its counters.
+pub(super) async fn count_cross_region_bytes(
+    monitor: Arc<Mutex<NodeMonitor>>,
+    profile_path: PathBuf,
+    workload: Arc<Workload>,
+) -> Result<()> {
+    let client = connect_client(profile_path).await?;
+    let get_region = |node: u32| workload.scenario.network.get_region(node as usize);
+    loop {
+        // Twice per interval, so that a reading follows the last delivery.
+        sleep(SAMPLE_INTERVAL / 2).await;
+        let pid = monitor.lock().pid;
+        let Ok(status) = client.get_status().await else { continue };
+        let total_bytes: u64 = (status.members.iter())
+            .filter(|member| get_region(member.node) != get_region(status.node))
+            .map(|member| member.received_bytes)
+            .sum();
+        let monitor = &mut *monitor.lock();
+        if monitor.pid == pid {
+            let previous_bytes = std::mem::replace(&mut monitor.cross_region_bytes, total_bytes);
+            monitor.record.cross_region_bytes += total_bytes.saturating_sub(previous_bytes);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The result of a run: the JSON report and the summary for people.
+
+mod downtimes;
+mod expectations;
+mod resources;
+mod summary;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use self::{
+    downtimes::{DowntimeReport, list_downtimes},
+    resources::{Cores, HostReport, NodeReport},
+};
+use crate::{
+    checker::{
+        LatencyOptions, Outage, Percentiles, PeriodLatency, Promise, Verdict, Violation,
+        judge_history,
+    },
+    clients::{PublishCounters, Workload},
+    clock::{TimerLag, to_microseconds},
+    host::HostRecord,
+    scenario::Scenario,
+};
+
+/// `docs/testbed.md` defines the keys. JSON has no infinity, so an infinite value is `null`.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    passed: bool,
+    violation_count: u64,
+    violation_counts: BTreeMap<Promise, u64>,
+    violations: Vec<Violation>,
+    errors: Vec<String>,
+    missed_expectations: Vec<String>,
+    seed: u64,
+    node_count: usize,
+    scheduled_count: u64,
+    offered_count: u64,
+    certified_count: u64,
+    completed_count: u64,
+    refusal_count: u64,
+    #[serde(flatten)]
+    counters: PublishCounters,
+    partially_compared_block_count: u64,
+    duration_seconds: f64,
+    throughput_per_second: f64,
+    #[serde(flatten)]
+    latency: Latency,
+    excluded_sample_count: usize,
+    delivery: Percentiles,
+    max_current_after_seconds: Option<f64>,
+    clock_error_ms: f64,
+    node_cpu_seconds: f64,
+    cpu_us_per_message_and_node: f64,
+    max_node_rss_bytes: u64,
+    max_node_disk_bytes: u64,
+    cross_region_bytes: u64,
+    cross_region_bytes_per_payload_byte: f64,
+    testbed_cpu_seconds: f64,
+    testbed_rss_bytes: u64,
+    testbed_lag_mean_ms: f64,
+    testbed_lag_max_ms: f64,
+    phases: Vec<PhaseReport>,
+    downtimes: Vec<DowntimeReport>,
+    windows: Vec<PeriodLatency>,
+    hosts: Vec<HostReport>,
+    nodes: Vec<NodeReport>,
+}
+
+#[derive(Debug, Serialize)]
+struct Latency {
+    latency_sample_count: usize,
+    completion_p50_ms: f64,
+    completion_p99_ms: f64,
+    completion_p9999_ms: f64,
+    completion_max_ms: f64,
+    receipt_p50_ms: f64,
+    receipt_p99_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+struct PhaseReport {
+    start_seconds: f64,
+    end_seconds: f64,
+    rate_per_second: u64,
+    offered_per_second: f64,
+    completed_per_second: f64,
+    node_cores: Cores,
+    testbed_cores: Cores,
+    machine_cores: Cores,
+    #[serde(flatten)]
+    latency: Latency,
+}
+
+impl Report {
+    pub(crate) fn new(workload: &Workload, records: &[HostRecord]) -> Self {
+        let scenario = &workload.scenario;
+        let downtimes = list_downtimes(scenario, records);
+        let verdict =
+            judge_records(workload, records, downtimes.iter().map(|entry| entry.1).collect());
+        let downtimes: Vec<_> = (downtimes.iter().zip(&verdict.current_times_us))
+            .map(|(downtime, &time_us)| DowntimeReport::new(downtime, time_us))
+            .collect();
+        let hosts: Vec<_> =
+            records.iter().map(|record| HostReport::new(record, scenario)).collect();
+        let nodes = list_honest_nodes(scenario, records);
+        let (mut counters, mut lag) = (PublishCounters::default(), TimerLag::default());
+        for record in records {
+            counters.merge(&record.clients.counters);
+            lag.merge(record.timer_lag);
+        }
+        let durations = records.iter().map(|record| record.drain_time.unwrap_or(record.time));
+        let duration_seconds = durations.max().unwrap_or_default().as_secs_f64();
+        let node_cpu_seconds = nodes.iter().map(|node| node.cpu_seconds).sum();
+        let cross_region_bytes = nodes.iter().map(|node| node.cross_region_bytes).sum();
+        let completed_count = verdict.completed_count as f64;
+        let payload_bytes = completed_count * scenario.load.compute_mean_payload_bytes();
+        let mut report = Self {
+            passed: false,
+            phases: list_phases(scenario, &verdict, &nodes, &hosts),
+            violation_count: verdict.violation_count,
+            violation_counts: verdict.violation_counts,
+            violations: verdict.violations,
+            errors: list_errors(records),
+            missed_expectations: Vec::new(),
+            seed: scenario.seed,
+            node_count: scenario.topology.node_count,
+            scheduled_count: scenario.load.count_messages(),
+            offered_count: verdict.offered_count,
+            certified_count: verdict.certified_count,
+            completed_count: verdict.completed_count,
+            refusal_count: counters.refusal_counts.values().sum(),
+            counters,
+            partially_compared_block_count: verdict.partially_compared_block_count,
+            duration_seconds,
+            throughput_per_second: completed_count / duration_seconds,
+            latency: Latency::new(verdict.completion, verdict.receipt),
+            excluded_sample_count: verdict.excluded_sample_count,
+            delivery: verdict.delivery,
+            max_current_after_seconds: downtimes
+                .iter()
+                .filter_map(|downtime| downtime.current_after_seconds)
+                .reduce(f64::max),
+            clock_error_ms: hosts.iter().map(|host| host.clock_error_ms).fold(0.0, f64::max),
+            node_cpu_seconds,
+            cpu_us_per_message_and_node: node_cpu_seconds * 1e6
+                / (completed_count * nodes.len() as f64),
+            max_node_rss_bytes: nodes.iter().map(|node| node.peak_rss_bytes).fold(0, u64::max),
+            max_node_disk_bytes: nodes.iter().map(|node| node.peak_disk_bytes).fold(0, u64::max),
+            cross_region_bytes,
+            cross_region_bytes_per_payload_byte: cross_region_bytes as f64 / payload_bytes,
+            testbed_cpu_seconds: hosts.iter().map(|host| host.testbed_cpu_seconds).sum(),
+            testbed_rss_bytes: records.iter().map(|record| record.peak_rss_bytes).fold(0, u64::max),
+            testbed_lag_mean_ms: lag.total.as_secs_f64() * 1e3 / lag.sample_count.max(1) as f64,
+            testbed_lag_max_ms: lag.max.as_secs_f64() * 1e3,
+            downtimes,
+            windows: verdict.windows,
+            hosts,
+            nodes,
+        };
+        report.missed_expectations = expectations::list_misses(&report, scenario);
+        report.passed = report.violation_count == 0
+            && report.errors.is_empty()
+            && report.missed_expectations.is_empty();
+        report
+    }
+
+    /// Whether every message completed, no promise was broken, no node exited by itself and the
+    /// scenario's expectations were met.
+    pub fn has_passed(&self) -> bool {
+        self.passed
+    }
+}
+
+fn judge_records(workload: &Workload, records: &[HostRecord], outages: Vec<Outage>) -> Verdict {
+    let phases_us = (workload.scenario.load.iter_phases())
+        .map(|(start, phase)| to_microseconds(start)..to_microseconds(start + phase.duration));
+    let options = LatencyOptions { phases_us: phases_us.collect(), outages };
+    let (mut publishers, mut subscribers) = (Vec::new(), Vec::new());
+    for HostRecord { clients, .. } in records {
+        publishers.extend_from_slice(&clients.publishers);
+        subscribers
+            .extend(clients.subscribers.values().map(|state| state.recorder.create_summary()));
+    }
+    judge_history(&workload.checker_plan, &publishers, &subscribers, &options)
+}
+
+fn list_errors(records: &[HostRecord]) -> Vec<String> {
+    let describe_error = |HostRecord { host, error, .. }: &HostRecord| match records.len() {
+        1 => error.clone(),
+        _ => error.as_ref().map(|error| format!("host {host}: {error}")),
+    };
+    records.iter().filter_map(describe_error).collect()
+}
+
+fn list_honest_nodes(scenario: &Scenario, records: &[HostRecord]) -> Vec<NodeReport> {
+    let nodes = BTreeMap::from_iter(records.iter().flat_map(|record| &record.nodes));
+    let nodes = nodes.into_iter().filter(|(node, _)| scenario.is_honest(**node));
+    nodes.map(|(&node, record)| NodeReport::new(node, record, scenario)).collect()
+}
+
+fn list_phases(
+    scenario: &Scenario,
+    verdict: &Verdict,
+    nodes: &[NodeReport],
+    hosts: &[HostReport],
+) -> Vec<PhaseReport> {
+    let phases = scenario.load.iter_phases().zip(&verdict.phases).enumerate();
+    let phases = phases.map(|(index, ((start, phase), period))| PhaseReport {
+        start_seconds: start.as_secs_f64(),
+        end_seconds: (start + phase.duration).as_secs_f64(),
+        rate_per_second: phase.rate,
+        offered_per_second: period.offered_per_second,
+        completed_per_second: period.completed_per_second,
+        node_cores: nodes.iter().map(|node| node.cores_by_phase[index]).collect(),
+        testbed_cores: hosts.iter().map(|host| host.testbed_cores_by_phase[index]).collect(),
+        machine_cores: hosts.iter().map(|host| host.machine_cores_by_phase[index]).collect(),
+        latency: Latency::new(period.completion, period.receipt),
+    });
+    phases.collect()
+}
+
+impl Latency {
+    fn new(completion: Percentiles, receipt: Percentiles) -> Self {
+        Self {
+            latency_sample_count: completion.sample_count,
+            completion_p50_ms: completion.p50_ms,
+            completion_p99_ms: completion.p99_ms,
+            completion_p9999_ms: completion.p9999_ms,
+            completion_max_ms: completion.max_ms,
+            receipt_p50_ms: receipt.p50_ms,
+            receipt_p99_ms: receipt.p99_ms,
+        }
+    }
+}

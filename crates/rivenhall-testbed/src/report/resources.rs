@@ -1,0 +1,122 @@
+//! The resource usage of each node and each machine, by load phase.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::{
+    cluster::{NodeRecord, NodeSample},
+    host::HostRecord,
+    scenario::Scenario,
+};
+
+#[derive(Debug, Serialize)]
+pub(super) struct NodeReport {
+    pub node: usize,
+    region: String,
+    pub cpu_seconds: f64,
+    pub cores_by_phase: Vec<f64>,
+    pub peak_rss_bytes: u64,
+    pub peak_disk_bytes: u64,
+    pub disk_budget_bytes: u64,
+    pub cross_region_bytes: u64,
+    pub samples: Vec<NodeSample>,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct HostReport {
+    host: usize,
+    pub clock_offset_ms: f64,
+    pub clock_error_ms: f64,
+    pub testbed_cpu_seconds: f64,
+    pub testbed_cores_by_phase: Vec<f64>,
+    pub machine_cores_by_phase: Vec<f64>,
+}
+
+impl NodeReport {
+    pub(super) fn new(node: usize, record: &NodeRecord, scenario: &Scenario) -> Self {
+        let samples = record.samples.iter();
+        let cpu_times = CpuTimes(
+            samples.map(|sample| (sample.time_seconds.into(), sample.cpu_seconds.into())).collect(),
+        );
+        Self {
+            node,
+            region: scenario.network.get_region_name(node).to_owned(),
+            cpu_seconds: record.cpu_seconds,
+            cores_by_phase: cpu_times.compute_cores_by_phase(scenario),
+            peak_rss_bytes: record.peak_rss_bytes,
+            peak_disk_bytes: record.peak_disk_bytes,
+            disk_budget_bytes: record.disk_budget_bytes,
+            cross_region_bytes: record.cross_region_bytes,
+            samples: record.samples.clone(),
+        }
+    }
+}
+
+impl HostReport {
+    pub(super) fn new(record: &HostRecord, scenario: &Scenario) -> Self {
+        let (mut testbed, mut machine) = (CpuTimes(Vec::new()), CpuTimes(Vec::new()));
+        for sample in &record.samples {
+            testbed.0.push((sample.time_seconds, sample.testbed_cpu_seconds));
+            machine.0.push((sample.time_seconds, sample.machine_cpu_seconds));
+        }
+        Self {
+            host: record.host,
+            clock_offset_ms: record.clock_offset_us as f64 / 1e3,
+            clock_error_ms: record.clock_error_us as f64 / 1e3,
+            testbed_cpu_seconds: testbed.compute_increase(0.0..f64::INFINITY),
+            testbed_cores_by_phase: testbed.compute_cores_by_phase(scenario),
+            machine_cores_by_phase: machine.compute_cores_by_phase(scenario),
+        }
+    }
+}
+
+/// Pairs of a time and the CPU time until then, in seconds. A decrease is a restart.
+struct CpuTimes(Vec<(f64, f64)>);
+
+impl CpuTimes {
+    fn compute_cores_by_phase(&self, scenario: &Scenario) -> Vec<f64> {
+        let phases = scenario.load.iter_phases().map(|(start, phase)| {
+            let period = start.as_secs_f64()..(start + phase.duration).as_secs_f64();
+            self.compute_increase(period) / phase.duration.as_secs_f64()
+        });
+        phases.collect()
+    }
+
+    /// Interpolates linearly between readings.
+    fn compute_increase(&self, period: Range<f64>) -> f64 {
+        let increases = self.0.array_windows().map(|&[(start, before), (end, after)]| {
+            let overlap = end.min(period.end) - start.max(period.start);
+            if overlap > 0.0 { (after - before).max(0.0) * overlap / (end - start) } else { 0.0 }
+        });
+        increases.sum()
+    }
+}
+
+/// The median and the maximum over nodes or machines.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Cores {
+    pub median: f64,
+    pub max: f64,
+}
+
+impl FromIterator<f64> for Cores {
+    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
+        let mut values = Vec::from_iter(values);
+        values.sort_unstable_by(f64::total_cmp);
+        let [median, max] =
+            [values.get(values.len() / 2), values.last()].map(|value| *value.unwrap_or(&0.0));
+        Self { median, max }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cpu_time_is_interpolated_and_survives_a_restart() {
+        let times = CpuTimes(vec![(0.0, 5.0), (2.0, 7.0), (3.0, 0.5), (4.0, 3.5)]);
+        assert_eq!([1.0..3.5, 0.0..9.0].map(|period| times.compute_increase(period)), [2.5, 5.0]);
+    }
+}

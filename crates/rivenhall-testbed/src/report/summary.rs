@@ -1,0 +1,142 @@
+//! The summary for people. Details come first and the main figures last, where a terminal or a
+//! log's tail shows them.
+
+use std::fmt::{self, Formatter};
+
+use bytesize::ByteSize;
+
+use super::{Latency, PhaseReport, Report, resources::Cores};
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        for violation in &self.violations {
+            writeln!(formatter, "violation   {violation}")?;
+        }
+        for error in &self.errors {
+            writeln!(formatter, "error       {error}")?;
+        }
+        for miss in &self.missed_expectations {
+            writeln!(formatter, "missed      {miss}")?;
+        }
+        for phase in &self.phases {
+            writeln!(formatter, "phase       {phase}")?;
+        }
+        self.write_faults(formatter)?;
+        self.write_resources(formatter)?;
+        writeln!(
+            formatter,
+            "messages    {} offered ({} cancellations), {} certified, {} completed",
+            self.offered_count,
+            self.counters.cancellation_count,
+            self.certified_count,
+            self.completed_count
+        )?;
+        writeln!(
+            formatter,
+            "throughput  {:.0} messages/s on {} nodes for {:.2} s",
+            self.throughput_per_second, self.node_count, self.duration_seconds
+        )?;
+        writeln!(formatter, "latency     {}", self.latency)?;
+        write!(
+            formatter,
+            "result      {}: {} violations, {} errors, {} missed expectations",
+            if self.passed { "passed" } else { "FAILED" },
+            self.violation_count,
+            self.errors.len(),
+            self.missed_expectations.len()
+        )
+    }
+}
+
+impl Report {
+    fn write_faults(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let counters = &self.counters;
+        writeln!(
+            formatter,
+            "retries     {} refusals, {} failovers, {} messages sent again",
+            self.refusal_count, counters.failover_count, counters.retry_count
+        )?;
+        for (code, count) in &counters.refusal_counts {
+            writeln!(formatter, "retries     {count} after the refusal {code}")?;
+        }
+        for (code, count) in &counters.failure_counts {
+            writeln!(formatter, "retries     {count} after the client failed with {code}")?;
+        }
+        if let Some(seconds) = self.max_current_after_seconds {
+            writeln!(
+                formatter,
+                "downtimes   {}; nodes were current at most {seconds:.1} s after their return",
+                self.downtimes.len()
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_resources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if self.hosts.len() > 1 {
+            let offsets_ms = self.hosts.iter().map(|host| host.clock_offset_ms.abs());
+            writeln!(
+                formatter,
+                "clocks      corrected by up to {:.2} ms; up to {:.2} ms apart after the run",
+                offsets_ms.fold(0.0, f64::max),
+                self.clock_error_ms
+            )?;
+        }
+        writeln!(
+            formatter,
+            "testbed     {:.1} CPU seconds, peak RSS {}, timer lag mean {:.1} ms, max {:.1} ms",
+            self.testbed_cpu_seconds,
+            ByteSize(self.testbed_rss_bytes),
+            self.testbed_lag_mean_ms,
+            self.testbed_lag_max_ms
+        )?;
+        if self.cross_region_bytes > 0 {
+            writeln!(
+                formatter,
+                "network     {} across regions, {:.2} times the payload",
+                ByteSize(self.cross_region_bytes),
+                self.cross_region_bytes_per_payload_byte
+            )?;
+        }
+        writeln!(
+            formatter,
+            "nodes       {:.1} CPU seconds, {:.2} us per message and node, peak RSS {}, peak disk {}",
+            self.node_cpu_seconds,
+            self.cpu_us_per_message_and_node,
+            ByteSize(self.max_node_rss_bytes),
+            ByteSize(self.max_node_disk_bytes)
+        )
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { start_seconds, end_seconds, rate_per_second, latency, .. } = self;
+        writeln!(formatter, "{start_seconds}-{end_seconds} s at {rate_per_second}/s: {latency}")?;
+        write!(
+            formatter,
+            "              {:.0}/s completed; cores: node {}, testbed {}, machine {}",
+            self.completed_per_second, self.node_cores, self.testbed_cores, self.machine_cores
+        )
+    }
+}
+
+impl fmt::Display for Cores {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:.2} (max {:.2})", self.median, self.max)
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "completion p50 {:.1} ms, p99 {:.1} ms, p99.99 {:.1} ms, max {:.1} ms; receipt p99 {:.1} ms",
+            self.completion_p50_ms,
+            self.completion_p99_ms,
+            self.completion_p9999_ms,
+            self.completion_max_ms,
+            self.receipt_p99_ms
+        )
+    }
+}

@@ -1,0 +1,117 @@
+//! `prepare`, `host` and `merge`, with every host on this machine. The nodes run the `rivenhall`
+//! binary that `cargo test --workspace` builds.
+
+use std::{
+    fs,
+    process::{Child, Command, Stdio},
+    thread::sleep,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rivenhall_node::provision::{PortReservation, reserve_ports};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SCENARIO: &str = "topology = { nodes = 4, firms = 3 }
+load = { publishers = 6, phases = [{ rate = 200, duration = '8s' }] }
+node_settings = [{ storage.disk_budget = '1GiB' }]";
+const HOSTS: &str = "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1";
+/// The nodes need a fraction of a second on an idle machine.
+const START_DELAY_SECONDS: u64 = 12;
+
+struct Run {
+    directory: TempDir,
+    start_time: u64,
+    hosts: Vec<Child>,
+    _ports: PortReservation,
+}
+
+impl Run {
+    fn start(host_arguments: &str, host_count: usize) -> Self {
+        let (directory, _ports) = (tempfile::tempdir().unwrap(), reserve_ports(32).unwrap());
+        // The reservation itself holds every 16th UDP port.
+        let base_port = _ports.first_port() + 5;
+        fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+        let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_SECONDS;
+        let mut run = Self { directory, start_time, hosts: Vec::new(), _ports };
+        let prepare = format!(
+            "prepare scenario.toml --directory run --base-port {base_port} {host_arguments}"
+        );
+        assert!(run.spawn_command(&prepare).wait().unwrap().success());
+        run.hosts = (0..host_count).map(|index| run.spawn_host(index)).collect();
+        run
+    }
+
+    fn spawn_command(&self, arguments: &str) -> Child {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rivenhall-testbed"));
+        command.args(arguments.split(' ')).current_dir(&self.directory);
+        command.stdout(Stdio::null()).spawn().unwrap()
+    }
+
+    fn spawn_host(&self, index: usize) -> Child {
+        self.spawn_command(&format!(
+            "host run --index {index} --start-time {} --data-directory data/{index} \
+             --output-directory output/{index}",
+            self.start_time
+        ))
+    }
+
+    fn wait_until(&self, load_seconds: u64) {
+        let time = Duration::from_secs(self.start_time + load_seconds);
+        sleep(time.saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
+    }
+
+    /// A node stops with its host, and then releases the lock on its data directory.
+    fn restart_hosts(&mut self, indexes: &[usize]) {
+        self.wait_until(3);
+        indexes.iter().for_each(|&index| self.hosts[index].kill().unwrap());
+        self.wait_until(5);
+        for &index in indexes {
+            let data_directory =
+                self.directory.path().join(format!("data/{index}/node-{index}/data"));
+            fs::File::open(data_directory).unwrap().lock().unwrap();
+            self.hosts[index].wait().unwrap();
+            self.hosts[index] = self.spawn_host(index);
+        }
+    }
+
+    fn merge_records(&mut self) -> Value {
+        self.hosts.iter_mut().for_each(|host| _ = host.wait().unwrap());
+        let status = self.spawn_command("merge run output --report report.json").wait().unwrap();
+        let report = fs::read(self.directory.path().join("report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        assert_eq!(report["passed"], status.success());
+        report
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.hosts.iter_mut().for_each(|host| _ = host.kill());
+    }
+}
+
+#[test]
+fn killed_host_continues_from_its_record_and_a_missing_record_fails() {
+    let mut run = Run::start(&format!("--hosts {HOSTS}"), 4);
+    run.restart_hosts(&[0]);
+    let report = run.merge_records();
+    assert_eq!(report["passed"], true, "{report}");
+    assert_eq!(report["downtimes"][0]["node"], 0);
+    assert_eq!(report["nodes"][3]["disk_budget_bytes"], 1 << 30);
+    assert!((1000..1600).contains(&report["completed_count"].as_u64().unwrap()), "{report}");
+
+    fs::remove_file(run.directory.path().join("output/2/host-2.record")).unwrap();
+    let report = run.merge_records();
+    assert_eq!(report["passed"], false);
+    assert!(report["errors"][0].as_str().unwrap().starts_with("host 2: its record is missing"));
+}
+
+#[test]
+fn client_host_completes_every_message_although_all_other_hosts_are_killed() {
+    let mut run = Run::start(&format!("--hosts {HOSTS} --client-host 127.0.0.1"), 5);
+    run.restart_hosts(&[0, 1, 2, 3]);
+    let report = run.merge_records();
+    assert_eq!(report["passed"], true, "{report}");
+    assert_eq!(report["completed_count"], 1600);
+}
