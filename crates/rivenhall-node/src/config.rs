@@ -18,6 +18,9 @@ const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(1);
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Twice the time for which a client uses one generated name.
+const MIN_PRODUCER_LIFETIME: Duration = Duration::from_mins(10);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -72,7 +75,7 @@ impl Default for StorageConfig {
     }
 }
 
-/// Fixed values for intervals that the replica otherwise adapts; see [`Settings`].
+/// Values that replace the defaults of [`Settings`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
@@ -80,12 +83,25 @@ pub struct ProtocolConfig {
     pub batch_interval: Option<Duration>,
     #[serde(with = "interval_text")]
     pub ack_interval: Option<Duration>,
+    #[serde(with = "interval_text")]
+    pub unnamed_producer_lifetime: Option<Duration>,
+    /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
+    #[serde(skip)]
+    pub is_rejoining: bool,
 }
 
 impl ProtocolConfig {
     pub(crate) fn to_settings(self) -> Settings {
-        let Self { batch_interval, ack_interval } = self;
-        Settings { batch_interval, ack_interval, ..Settings::default() }
+        let Self { batch_interval, ack_interval, unnamed_producer_lifetime, is_rejoining } = self;
+        let unnamed_producer_lifetime =
+            unnamed_producer_lifetime.unwrap_or(Settings::default().unnamed_producer_lifetime);
+        Settings {
+            batch_interval,
+            ack_interval,
+            unnamed_producer_lifetime,
+            is_rejoining,
+            ..Settings::default()
+        }
     }
 }
 
@@ -123,6 +139,14 @@ impl NodeConfig {
         if disk_budget < MIN_DISK_BUDGET {
             let rule = format!("expected at least {MIN_DISK_BUDGET}, with a unit as in \"20GiB\"");
             return Err(InvalidInput::new("storage.disk_budget", disk_budget, rule));
+        }
+        if let Some(lifetime) = self.protocol.unnamed_producer_lifetime
+            && lifetime < MIN_PRODUCER_LIFETIME
+        {
+            let [lifetime, minimum] =
+                [lifetime, MIN_PRODUCER_LIFETIME].map(humantime::format_duration);
+            let rule = format!("expected at least {minimum}");
+            return Err(InvalidInput::new("protocol.unnamed_producer_lifetime", lifetime, rule));
         }
         for (parameter, interval) in [
             ("protocol.batch_interval", self.protocol.batch_interval),

@@ -47,7 +47,7 @@ impl Batch {
 
         let firm = committee.firm_name(header.sender);
         let mut fingerprints = Vec::with_capacity(header.message_count as usize);
-        let summary = self.summarize(firm, |message, encoding| {
+        let summary = self.summarize(committee, |message, encoding| {
             message.validate(committee)?;
             fingerprints.push(message.hash_encoding(firm, encoding));
             Ok(())
@@ -60,10 +60,10 @@ impl Batch {
     /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
     fn summarize(
         &self,
-        firm: &str,
+        committee: &Committee,
         mut inspect_message: impl FnMut(&Message, &[u8]) -> Result<(), PeerFault>,
     ) -> Result<Arc<Summary>, PeerFault> {
-        let mut builder = SummaryBuilder::new(firm, self.header.first_sequence);
+        let mut builder = SummaryBuilder::new(committee, &self.header);
         let mut input = split_body(&self.body).1;
         for _ in 0..self.header.message_count {
             let start = input;
@@ -192,7 +192,7 @@ impl BatchBuilder {
     ) -> VerifiedBatch {
         let batch = self.sign(fields, committee, key);
         let summary = batch
-            .summarize(committee.firm_name(batch.header.sender), |_, _| Ok(()))
+            .summarize(committee, |_, _| Ok(()))
             .expect("admitted messages form a well-formed body");
         VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into(), opening: None }
     }

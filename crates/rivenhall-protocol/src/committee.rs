@@ -11,6 +11,7 @@ use crate::error::{InvalidInput, PeerFault};
 use crate::ids::NodeId;
 use crate::message::MAX_METADATA_BYTES;
 use crate::names::validate_name;
+use crate::outline::Outline;
 use crate::signed::get_max_statement_bytes;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -26,6 +27,10 @@ pub struct Limits {
     pub max_payload_bytes: usize,
     pub max_batch_bytes: usize,
     pub max_batch_messages: usize,
+    /// D4: how many messages of a chain another chain of its firm may not yet depend on.
+    pub max_needed_digests: u64,
+    /// D4: the named and unexpired producers of all chains. Each chain has an equal share.
+    pub max_producers: usize,
     /// B2: how many undelivered batches a chain may have.
     pub window_batches: usize,
     /// B2: how many undelivered bytes a chain may have.
@@ -42,6 +47,9 @@ impl Default for Limits {
             max_payload_bytes: 1 << 20,
             max_batch_bytes: 2 << 20,
             max_batch_messages: 2048,
+            max_needed_digests: 100_000_000,
+            // Liars can fill a third of this, which takes about 110 MB of memory.
+            max_producers: 1 << 22,
             window_batches: 256,
             window_bytes: 32 << 20,
             // At 64 nodes, a shard is then six times as large as the certificate beside it.
@@ -62,6 +70,8 @@ impl Limits {
         let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
         check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
         check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
+        check_range("max_needed_digests", self.max_needed_digests as usize, 1, 1 << 40)?;
+        check_range("max_producers", self.max_producers, 1, 1 << 26)?;
         check_range("window_batches", self.window_batches, 1, 1 << 12)?;
         check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
         check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
@@ -85,6 +95,8 @@ pub struct Committee {
     members: Vec<Member>,
     verification_keys: Vec<VerificationKey>,
     firms: BTreeMap<String, Vec<NodeId>>,
+    /// The entry of `firms` for each node.
+    firms_by_node: Vec<Vec<NodeId>>,
     limits: Limits,
     digest: Digest,
 }
@@ -112,7 +124,8 @@ impl Committee {
             firms.entry(member.firm.clone()).or_default().push(node);
         }
         let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
-        Ok(Self { members, verification_keys, firms, limits, digest })
+        let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
+        Ok(Self { members, verification_keys, firms, firms_by_node, limits, digest })
     }
 
     pub fn size(&self) -> usize {
@@ -166,11 +179,34 @@ impl Committee {
         self.firms.get(firm).map_or(&[], Vec::as_slice)
     }
 
+    /// The nodes of the firm of `node`, which is one of them.
+    pub fn get_firm_of(&self, node: NodeId) -> &[NodeId] {
+        &self.firms_by_node[node.index()]
+    }
+
+    /// The other nodes of the firm of `node`.
+    pub(crate) fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.get_firm_of(node).iter().copied().filter(move |&other| other != node)
+    }
+
+    pub(crate) fn max_chain_producers(&self) -> usize {
+        self.limits.max_producers.div_ceil(self.size())
+    }
+
+    /// Bounds an attestation (G5): all headers, or a chunk that its last outline overfills.
+    fn max_attestation_bytes(&self) -> usize {
+        let statement_bytes = get_max_statement_bytes(self.size());
+        let chunk_bytes =
+            self.limits.max_batch_bytes + Outline::get_max_bytes(self.limits.max_batch_messages);
+        chunk_bytes.max(self.size() * statement_bytes) + 5 * statement_bytes
+    }
+
     /// No honest node sends a larger [`PeerMessage`](crate::PeerMessage).
     pub fn max_frame_bytes(&self) -> usize {
         let statement_bytes = get_max_statement_bytes(self.size());
         let certificate_bytes = (self.max_certificate_headers() + self.quorum()) * statement_bytes;
-        certificate_bytes.max(self.limits.max_batch_bytes + statement_bytes)
+        // An attestation can be larger than any batch.
+        certificate_bytes.max(self.max_attestation_bytes())
     }
 
     /// How many undelivered batches of one chain a node stores. The second window is for a

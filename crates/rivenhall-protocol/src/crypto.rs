@@ -18,6 +18,7 @@ impl Domain {
     pub(crate) const ACK_LEAF: Self = Self::new("rivenhall/1/ack-leaf");
     pub(crate) const ANNOUNCEMENT: Self = Self::new("rivenhall/1/announcement");
     pub(crate) const BATCH_SALT: Self = Self::new("rivenhall/1/batch-salt");
+    pub(crate) const CHUNK: Self = Self::new("rivenhall/1/chunk");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
     pub(crate) const CURSOR: Self = Self::new("rivenhall/1/cursor");
     pub(crate) const FINGERPRINT: Self = Self::new("rivenhall/1/fingerprint");
@@ -26,6 +27,7 @@ impl Domain {
     pub(crate) const MESSAGE_LEAF: Self = Self::new("rivenhall/1/message-leaf");
     pub(crate) const MESSAGE_SALT: Self = Self::new("rivenhall/1/message-salt");
     pub(crate) const OPENING: Self = Self::new("rivenhall/1/opening");
+    pub(crate) const PRODUCER: Self = Self::new("rivenhall/1/producer");
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
 
     const fn new(tag: &str) -> Self {

@@ -45,6 +45,8 @@ pub enum PeerFault {
     Certificate(&'static str),
     #[error("invalid opening batch: {0}")]
     Opening(&'static str),
+    #[error("malformed snapshot message: a wrong number of entries, or a wrong digest")]
+    Snapshot,
     #[error("invalid evidence: the two headers do not conflict")]
     Evidence,
     #[error("malformed fetch request: the height range is empty or starts at 0")]

@@ -28,6 +28,8 @@ pub struct HeaderFields {
     /// The Merkle root of the salted message fingerprints, or the hash of an opening.
     pub body_digest: Digest,
     pub range: RangePosition,
+    /// D2: from this batch on, the chain has no unnamed producer that was created earlier.
+    pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Vec<Height>,
 }
@@ -68,6 +70,7 @@ impl HeaderFields {
             body_bytes: 0,
             body_digest: Digest::default(),
             range,
+            producer_expiry_unix_ms: get_producer_expiry(parent),
             dependencies,
         }
     }
@@ -86,15 +89,6 @@ impl HeaderFields {
     pub fn find_message_index(&self, sequence: Sequence) -> Option<usize> {
         let index = sequence.0.checked_sub(self.first_sequence.0)?;
         (index < u64::from(self.message_count)).then_some(index as usize)
-    }
-
-    /// Whether batch `height` of `chain` is in this batch's causal past.
-    pub(crate) fn depends_on(&self, chain: NodeId, height: Height) -> bool {
-        if chain == self.sender {
-            height < self.height
-        } else {
-            height <= self.dependencies[chain.index()]
-        }
     }
 
     /// The part of B3 that needs only this header.
@@ -127,6 +121,10 @@ impl HeaderFields {
         let is_new_incarnation = self.incarnation > parent_tip.incarnation;
         check(is_new_incarnation == self.is_opening(), "an incarnation needs exactly one opening")?;
         check(
+            self.producer_expiry_unix_ms >= get_producer_expiry(parent),
+            "producer_expiry_unix_ms is below the parent's",
+        )?;
+        check(
             parent_dependencies.zip(&self.dependencies).all(|(earlier, later)| earlier <= later),
             "a dependency is below the parent's",
         )
@@ -135,6 +133,10 @@ impl HeaderFields {
 
 fn get_next_sequence(parent: Option<&Header>) -> Sequence {
     Sequence(parent.map_or(0, |parent| parent.last_sequence().0) + 1)
+}
+
+pub(crate) fn get_producer_expiry(header: Option<&Header>) -> u64 {
+    header.map_or(0, |header| header.producer_expiry_unix_ms)
 }
 
 impl Header {

@@ -14,6 +14,7 @@ mod certificate;
 mod codec;
 mod committee;
 mod consumer;
+mod copies;
 mod counters;
 mod crypto;
 mod cursor;
@@ -27,17 +28,23 @@ mod message;
 mod message_certificate;
 mod names;
 mod opening;
+mod outline;
 mod output;
+pub mod position;
+mod producers;
 mod query;
 mod range;
 mod record;
 mod recovery_message;
 mod replica;
 mod signed;
+mod snapshot;
+mod snapshot_message;
 mod state;
 mod subject;
 mod submission;
 mod summary;
+mod warning;
 mod wire;
 
 pub use ack::{Ack, AckProof, AckStatement, Progress, VerifiedAck};
@@ -48,6 +55,7 @@ pub use committee::{Committee, CommitteeError, Limits, Member};
 pub use consumer::{
     CommitId, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS, ReleaseBlocker,
 };
+pub use copies::{Copies, CopySearch};
 pub use counters::{Counter, Counters};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use cursor::Cursor;
@@ -58,8 +66,9 @@ pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
-pub use names::{MAX_NAME_BYTES, ProducerName, Requirement};
+pub use names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};
 pub use opening::Opening;
+pub use outline::{HeightRanges, History, Outline, OutlineSet};
 pub use output::{
     Comparison, FetchResponse, MemberStatus, Outgoing, Output, Phase, Receipt, Refusal,
     RefusalReason, SessionEvent, SessionId, Status,
@@ -70,10 +79,13 @@ pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
 pub use replica::{Replica, Settings};
 pub use signed::{Hashed, Signed};
+pub use snapshot::{Skip, Snapshot, SnapshotHeaders};
+pub use snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart};
 pub use state::{DurableState, RecoveryRecord};
 pub use subject::{SubjectPattern, validate_subject};
 pub use submission::{Submission, SubmissionBuilder};
 pub use summary::ProducerRun;
+pub use warning::{LimitKind, LimitUsage, Warning};
 pub use wire::{
     Fetch, FetchKind, PeerMessage, WIRE_VERSION, encode_ack, encode_batch, encode_certificate,
 };

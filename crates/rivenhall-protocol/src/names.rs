@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::byte_string;
 use crate::committee::Committee;
+use crate::crypto::Domain;
 use crate::error::InvalidInput;
 
 /// Applies to firm names, producer names and subjects, whose encoding has a one-byte length.
@@ -75,6 +77,54 @@ impl ProducerName {
     /// `None` for a named producer.
     pub fn created_unix_ms(&self) -> Option<u64> {
         parse_creation_time(&self.0)
+    }
+
+    pub fn to_key(&self) -> ProducerKey {
+        ProducerKey::new(&self.0)
+    }
+}
+
+/// Stands for a producer's name in the state, at a fixed size and without an allocation. Keys sort
+/// by creation time, and those of named producers last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProducerKey {
+    /// The creation time in Unix milliseconds, or `u64::MAX` for a named producer.
+    #[serde(with = "successor")]
+    created_unix_ms: u64,
+    /// A collision would let a lying firm evade D5. Finding one takes 2^96 hashes.
+    #[serde(with = "byte_string")]
+    pub hash: [u8; 24],
+}
+
+impl ProducerKey {
+    pub(crate) fn new(name: &str) -> Self {
+        let digest = Domain::PRODUCER.hash(name.as_bytes());
+        Self {
+            created_unix_ms: parse_creation_time(name).unwrap_or(u64::MAX),
+            hash: std::array::from_fn(|index| digest.0[index]),
+        }
+    }
+
+    /// The lowest key of a producer that was created at `created_unix_ms`.
+    pub(crate) fn new_lowest(created_unix_ms: u64) -> Self {
+        Self { created_unix_ms, hash: [0; 24] }
+    }
+
+    pub(crate) fn created_unix_ms(&self) -> u64 {
+        self.created_unix_ms
+    }
+}
+
+/// Serde adapter that adds 1, so that `u64::MAX` takes one byte and not ten.
+mod successor {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(value.wrapping_add(1))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        Ok(u64::deserialize(deserializer)?.wrapping_sub(1))
     }
 }
 

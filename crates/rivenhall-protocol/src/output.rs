@@ -7,6 +7,7 @@ use crate::crypto::Digest;
 use crate::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::names::{ProducerName, Requirement};
 use crate::query::Query;
+use crate::warning::{LimitUsage, Warning};
 use crate::wire::{Fetch, PeerMessage};
 
 #[derive(Clone, Debug)]
@@ -107,6 +108,8 @@ pub enum RefusalReason {
     MissingMessage(MessageId),
     #[error("timed out waiting for {0}, which `requires` names and is not delivered")]
     MissingRequirement(Requirement),
+    #[error("{0}")]
+    LimitReached(LimitUsage),
     #[error("the producer sequence leaves a gap after the producer's last message")]
     SequenceGap,
     #[error("producer {producer} has already used producer sequence {number} for other content")]
@@ -156,6 +159,7 @@ pub struct Status {
     pub is_disk_full: bool,
     /// Bytes of accepted publishes that are not yet in a batch.
     pub queued_bytes: usize,
+    pub warnings: Vec<Warning>,
     /// Indexed by node.
     pub members: Vec<MemberStatus>,
 }

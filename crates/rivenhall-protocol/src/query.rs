@@ -3,10 +3,33 @@
 //! The driver answers every query exactly once, after any delay and in any order, unless the node
 //! stops first. It has no limit of its own, so each component bounds its outstanding queries.
 
+use crate::copies::{Copies, CopySearch};
+use crate::outline::OutlineSet;
+use crate::record::Record;
+use crate::snapshot::Snapshot;
+use crate::snapshot_message::{Attestation, ChunkId};
+
 /// Like every output, a query leaves the replica once the records before it are durable.
 #[derive(Clone, Debug)]
-pub enum Query {}
+pub enum Query {
+    /// D2, D3
+    FindCopies(Box<CopySearch>),
+    /// G5: a chunk for a peer.
+    Attest(ChunkId),
+    /// G5: makes attested outlines durable.
+    StoreOutlines(OutlineSet),
+    /// G5: makes an attested snapshot durable. Its outlines are stored.
+    InstallSnapshot(Snapshot),
+}
 
 /// A failed read is an answer too. Each variant identifies its query.
 #[derive(Clone, Debug)]
-pub enum Answer {}
+pub enum Answer {
+    FindCopies(Box<CopySearch>, Option<Copies>),
+    Attest(Option<Attestation>),
+    StoreOutlines {
+        is_stored: bool,
+    },
+    /// The [`Record::Skip`] records to append; none after a failure.
+    InstallSnapshot(Vec<Record>),
+}

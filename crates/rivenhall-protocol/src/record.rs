@@ -19,6 +19,7 @@ use crate::error::PeerFault;
 use crate::header::{Evidence, Header, SignedHeader};
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::range::RangePosition;
+use crate::snapshot::Skip;
 use crate::state::RecoveryRecord;
 use crate::summary::ProducerRun;
 
@@ -32,6 +33,8 @@ pub enum Record {
     /// A certificate from a peer.
     Certificate(Arc<VerifiedCertificate>),
     Delivery(Delivery),
+    /// G5
+    Skip(Box<Skip>),
     Evidence(Evidence),
     /// D1: unnamed producers created before this Unix time in milliseconds are refused.
     ProducerExpiry(u64),
@@ -75,8 +78,37 @@ pub struct Delivery {
     /// The [`Record::Quorum`] or [`Record::Certificate`] that lists and certifies the header.
     pub proof: LogIndex,
     pub duplicates: Vec<DuplicateRun>,
-    /// Empty unless the chain is of this node's firm, whose retries the node answers (D1).
+    /// D3: the messages whose producer and number an earlier delivery used for other content.
+    pub conflict_count: u64,
     pub producers: Vec<ProducerRun>,
+    /// Whether the chain is of this node's firm, whose retries the node answers (D1).
+    pub is_own_firm: bool,
+    /// Present in a [`Skip`]: the last message of each chain in its snapshot.
+    pub snapshot_cursor: Option<Vec<MessageId>>,
+}
+
+impl Delivery {
+    /// The fields that `header` determines.
+    pub(crate) fn new(header: &Header, batch: LogIndex, proof: LogIndex) -> Self {
+        Self {
+            chain: header.sender,
+            height: header.height,
+            first_sequence: header.first_sequence,
+            message_count: header.message_count,
+            range: header.range,
+            batch,
+            proof,
+            duplicates: Vec::new(),
+            conflict_count: 0,
+            producers: Vec::new(),
+            is_own_firm: false,
+            snapshot_cursor: None,
+        }
+    }
+
+    pub fn is_skip(&self) -> bool {
+        self.snapshot_cursor.is_some()
+    }
 }
 
 /// D3: `count` messages from `first_sequence` on are duplicates of as many from `original` on,
@@ -97,6 +129,7 @@ enum Metadata<'a> {
     Quorum(Cow<'a, Quorum>),
     Certificate(Cow<'a, Certificate>),
     Delivery(Cow<'a, Delivery>),
+    Skip(Cow<'a, Skip>),
     Evidence(Cow<'a, Evidence>),
     ProducerExpiry(u64),
     DiskLoss,
@@ -116,6 +149,7 @@ impl Record {
             Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
+            Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
@@ -141,6 +175,7 @@ impl Record {
                 Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
             }
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
+            Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,

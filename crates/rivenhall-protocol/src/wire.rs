@@ -16,6 +16,7 @@ use crate::error::{PeerFault, ensure};
 use crate::header::{Evidence, SignedHeader};
 use crate::ids::{Height, NodeId};
 use crate::recovery_message::RecoveryMessage;
+use crate::snapshot_message::SnapshotMessage;
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 1;
@@ -27,6 +28,7 @@ pub enum PeerMessage {
     Ack(Arc<VerifiedAck>),
     Certificate(Arc<VerifiedCertificate>),
     Evidence(Evidence),
+    Snapshot(Arc<SnapshotMessage>),
     Fetch(Fetch),
     /// Ends the response to a request, even an empty one.
     FetchDone(Fetch),
@@ -57,6 +59,7 @@ enum Frame<'a> {
     Batch(Cow<'a, SignedHeader>),
     Certificate(Cow<'a, Certificate>),
     Evidence(Cow<'a, Evidence>),
+    Snapshot(Cow<'a, SnapshotMessage>),
     Fetch(Fetch),
     FetchDone(Fetch),
     Recovery(RecoveryMessage),
@@ -87,6 +90,7 @@ impl PeerMessage {
             Self::Ack(ack) => Encoded { metadata: ack.frame.clone(), payload: Bytes::new() },
             Self::Certificate(certificate) => encode_certificate(certificate),
             Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
+            Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
@@ -113,6 +117,10 @@ impl PeerMessage {
             Frame::Evidence(evidence) => {
                 evidence.verify(committee)?;
                 Self::Evidence(evidence.into_owned())
+            }
+            Frame::Snapshot(message) => {
+                message.validate(committee)?;
+                Self::Snapshot(Arc::new(message.into_owned()))
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
             Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),

@@ -19,6 +19,8 @@ pub(crate) enum FileName {
     Identity,
     DiskLoss,
     Checkpoint,
+    Base,
+    Outlines(u64),
     Segment(LogIndex),
     Index(LogIndex),
 }
@@ -26,6 +28,8 @@ pub(crate) enum FileName {
 impl FileName {
     fn parse(text: &str) -> Option<Self> {
         let name = match text.split_once('.') {
+            None if text == "base" => Self::Base,
+            Some((number, "outlines")) => Self::Outlines(number.parse().ok()?),
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
             None if text == "disk-loss" => Self::DiskLoss,
@@ -41,6 +45,8 @@ impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::DiskLoss => formatter.write_str("disk-loss"),
+            Self::Base => formatter.write_str("base"),
+            Self::Outlines(number) => write!(formatter, "{number:020}.outlines"),
             Self::Identity => formatter.write_str("identity"),
             Self::Checkpoint => formatter.write_str("checkpoint"),
             Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),

@@ -40,6 +40,9 @@ pub enum StorageError {
     Damaged { path: PathBuf, offset: u64, damage: Damage },
     #[error("log segment {path} is missing")]
     MissingSegment { path: PathBuf },
+    /// G1: the requested data is below the retention floor.
+    #[error("the requested data is older than what the node retains")]
+    Deleted,
     /// The checksums match, so the cause is a defect in the program and not in the disk.
     #[error("log record {index} is invalid: {reason}")]
     InvalidRecord { index: LogIndex, reason: String },

@@ -78,8 +78,9 @@ impl SegmentIndex {
         if !entry.delivery.duplicates.is_empty() {
             self.positions_with_duplicates.push(delivery_position);
         }
-        for (run, run_position) in entry.delivery.producers.iter().zip(0..) {
-            let producer = ProducerHash::new(&self.salt, &run.producer);
+        let own_runs = entry.delivery.producers.iter().take_while(|_| entry.delivery.is_own_firm);
+        for (run, run_position) in own_runs.zip(0..) {
+            let producer = ProducerHash::new(&self.salt, run.producer);
             self.runs.insert(RunKey {
                 producer,
                 first_number: run.first_number,
@@ -146,9 +147,7 @@ impl SegmentIndex {
             .collect();
         keys.sort_by_key(|key| key.delivery_position);
         keys.into_iter()
-            .map(|key| {
-                (self.get_entry(key.delivery_position).delivery.batch, self.get_run(key).clone())
-            })
+            .map(|key| (self.get_entry(key.delivery_position).delivery.batch, *self.get_run(key)))
             .collect()
     }
 
@@ -176,16 +175,17 @@ impl SegmentIndex {
 
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
         // Twice the size of a value allows for allocator overhead and half-full tree nodes.
-        let estimate_run_bytes = |run: &ProducerRun| {
-            2 * (size_of::<ProducerRun>() + size_of::<RunKey>()) + run.producer.as_str().len()
-        };
+        let key_bytes = 2 * self.runs.len() * size_of::<RunKey>();
         let delivery_bytes =
             self.entries.deliveries.iter().map(|IndexedDelivery { delivery, .. }| {
                 2 * size_of::<Delivery>()
                     + delivery.duplicates.len() * size_of::<DuplicateRun>()
-                    + delivery.producers.iter().map(estimate_run_bytes).sum::<usize>()
+                    + size_of_val(&delivery.producers[..])
             });
-        size_of::<Self>() + size_of_val(&self.entries.offsets[..]) + delivery_bytes.sum::<usize>()
+        size_of::<Self>()
+            + key_bytes
+            + size_of_val(&self.entries.offsets[..])
+            + delivery_bytes.sum::<usize>()
     }
 
     pub(crate) fn encode_file(&self, summary: &SegmentSummary) -> Vec<u8> {

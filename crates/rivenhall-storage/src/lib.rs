@@ -13,6 +13,7 @@ mod directory;
 mod envelope;
 mod error;
 mod file_system;
+mod history;
 mod identity;
 mod index;
 mod loss;

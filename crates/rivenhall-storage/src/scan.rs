@@ -60,6 +60,7 @@ pub(crate) fn decode_record(
 pub(crate) fn extract_delivery(record: Record) -> Option<Delivery> {
     match record {
         Record::Delivery(delivery) => Some(delivery),
+        Record::Skip(skip) => Some(skip.delivery),
         _ => None,
     }
 }

@@ -10,6 +10,7 @@ use crate::catalog::Catalog;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::file_system::FileSystem;
+use crate::history::{HistoryStore, recover_history};
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
 use crate::loss::commit_loss;
@@ -88,9 +89,11 @@ pub fn open_store(
         ),
         loaded_batches: Cache::new(loaded_batches_bytes, estimate_batch_bytes),
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
+        history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),
     });
     let mut writer = StoreWriter::new(store.clone(), options, segment, replayed_bytes);
+    recover_history(&store, &mut state, &mut writer)?;
     commit_loss(&store.directory, &mut state, &mut writer)?;
     Ok((state, writer, StoreReader { store }))
 }
@@ -107,6 +110,7 @@ pub(crate) struct Store {
     pub(crate) loaded_batches: Cache<VerifiedBatch>,
     /// By the segment's first index.
     pub(crate) indexes: Cache<SegmentIndex>,
+    pub(crate) history: HistoryStore,
     /// Excludes two readers from one temporary file. Only ever tried, so nothing waits for it.
     pub(crate) index_repair: Mutex<()>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rivenhall_protocol::{
-    Cursor, Delivery, Height, LogIndex, MessageId, NodeId, ProducerName, Sequence,
+    Committee, Cursor, Delivery, Height, LogIndex, MessageId, NodeId, ProducerKey, Sequence,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub(crate) struct SegmentSummary {
 pub(crate) struct LogProgress {
     pub(crate) last_index: LogIndex,
     chains: Vec<ChainProgress>,
+    /// G5: the last message of each chain in the snapshots that this node has taken.
+    snapshot_cursor: Vec<MessageId>,
 }
 
 /// A chain's last delivered batch and message.
@@ -54,7 +56,19 @@ impl LogProgress {
             let chain = delivery.chain.index();
             self.chains.resize(self.chains.len().max(chain + 1), ChainProgress::default());
             self.chains[chain] = delivery.into();
+            if let Some(ids) = &delivery.snapshot_cursor {
+                let cursor = Cursor::from_iter(self.snapshot_cursor.iter().chain(ids).copied());
+                self.snapshot_cursor = cursor.entries().collect();
+            }
         }
+    }
+
+    pub(crate) fn to_position(&self, committee: &Committee) -> Vec<Height> {
+        committee.node_ids().map(|chain| self.get_chain(chain).height).collect()
+    }
+
+    pub(crate) fn get_snapshot_cursor(&self) -> Cursor {
+        self.snapshot_cursor.iter().copied().collect()
     }
 
     pub(crate) fn get_chain(&self, chain: NodeId) -> ChainProgress {
@@ -73,8 +87,8 @@ impl LogProgress {
 pub(crate) struct ProducerHash(u64);
 
 impl ProducerHash {
-    pub(crate) fn new(salt: &Salt, producer: &ProducerName) -> Self {
-        let hash = blake3::keyed_hash(salt, producer.as_str().as_bytes());
+    pub(crate) fn new(salt: &Salt, producer: ProducerKey) -> Self {
+        let hash = blake3::keyed_hash(salt, &producer.hash);
         Self(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
     }
 }
@@ -127,7 +141,8 @@ mod tests {
     use super::*;
 
     fn hash_producer(number: u64) -> ProducerHash {
-        ProducerHash::new(&[7; 32], &format!("producer-{number}").parse().unwrap())
+        let name: rivenhall_protocol::ProducerName = format!("producer-{number}").parse().unwrap();
+        ProducerHash::new(&[7; 32], name.to_key())
     }
 
     #[test]

@@ -17,11 +17,11 @@ use crate::{Certified, Failure, FailureReason, Outcome, PendingOutcome, Publicat
 const TARGET_REQUEST_BYTES: usize = 256 << 10;
 
 /// A generated name is replaced at this age, as soon as the window is empty.
-const NAME_RENEWAL_AGE: Duration = Duration::from_secs(3600);
+const NAME_RENEWAL_AGE: Duration = Duration::from_mins(2);
 
-/// A busy window is never empty, so at this age it is drained. Nodes refuse a name after 24 hours
-/// (D1); the other half is left for clock skew.
-const NAME_OVERDUE_AGE: Duration = Duration::from_secs(12 * 3600);
+/// A busy window is never empty, so at this age it is drained. Nodes accept a name for at least
+/// twice as long (D1); the rest is left for retries and clock skew.
+const NAME_OVERDUE_AGE: Duration = Duration::from_mins(5);
 
 pub(super) struct Window {
     committee: Arc<Committee>,

@@ -34,7 +34,7 @@ fn certify_first(window: &mut Window) {
 }
 
 #[test]
-fn generated_name_is_renewed_after_an_hour_once_nothing_is_unresolved() {
+fn generated_name_is_renewed_when_old_once_nothing_is_unresolved() {
     let mut window = create_window(&ProducerOptions::default());
     let old_name = window.name().clone();
     assert_eq!(push_payload(&mut window, vec![], Duration::ZERO).producer_sequence(), Some(1));

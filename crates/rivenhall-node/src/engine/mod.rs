@@ -191,11 +191,8 @@ impl Engine {
     }
 
     fn handle_client_inputs(&mut self, requests: &mut Vec<Request>) {
-        if !requests.is_empty() {
-            let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.replica
-                .handle_wall_clock(self.clock_origin.elapsed(), unix_time.as_millis() as u64);
-        }
+        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.replica.handle_wall_clock(self.clock_origin.elapsed(), unix_time.as_millis() as u64);
         requests.drain(..).for_each(|request| self.handle_request(request));
         for signal in self.client_inputs.signals.take_signals() {
             match signal {

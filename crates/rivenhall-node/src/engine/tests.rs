@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Committee, Cursor, Fetch, FetchKind, Height, Limits, Member, MessageId, NodeId, PeerMessage,
-    ProducerName, RecoveryMessage, Refusal, RefusalReason, Settings, SigningKey, Status,
-    SubmissionBuilder,
+    RecoveryMessage, Settings, SigningKey, Status, SubmissionBuilder,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, format_store, open_store};
 use tokio::sync::Semaphore;
@@ -14,7 +13,7 @@ use tokio::sync::Semaphore;
 use super::*;
 use crate::NodeError;
 use crate::supervisor::Supervisor;
-use crate::testing::{run_with_timeout, wait_until};
+use crate::testing::wait_until;
 
 const NODE: NodeId = NodeId(0);
 
@@ -151,28 +150,4 @@ async fn storage_failure_stops_the_engine_and_ends_its_sessions() {
     assert!(fixture.engine.get_status().await.is_err());
     assert_eq!(*fixture.engine.watch_ready().borrow(), Readiness::Stopped);
     assert!(matches!(fixture.supervisor.shutdown().await, Err(NodeError::Storage(_))));
-}
-
-#[tokio::test]
-async fn wall_clock_expires_unnamed_producers_after_an_hour_of_uptime() {
-    let fixture = Fixture::start();
-    fixture.engine.get_status().await.unwrap();
-    tokio::time::pause();
-    tokio::time::advance(Duration::from_hours(1)).await;
-    tokio::time::resume();
-    // Number 2 is refused in any case, and the reason shows whether the producer has expired.
-    for (age_hours, reason) in
-        [(25, RefusalReason::ProducerExpired), (23, RefusalReason::SequenceGap)]
-    {
-        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_hours(age_hours);
-        let producer = ProducerName::new_unnamed(unix_time.as_millis() as u64, [7; 16]);
-        let (after, timeout) = (Cursor::default(), Duration::ZERO);
-        let mut builder =
-            SubmissionBuilder::new(&fixture.committee, NODE, producer, 2, after, timeout).unwrap();
-        builder.push("order", Vec::new(), &[]).unwrap();
-        let mut session = fixture.engine.open_session();
-        session.submit(builder.finish().unwrap()).await.unwrap();
-        let expected = SessionEvent::Refused(Refusal { first_number: 2, next_number: 1, reason });
-        assert_eq!(run_with_timeout(session.next_event()).await, Some(expected));
-    }
 }

@@ -40,6 +40,8 @@ const NO_QUORUM_RETRY_DELAY_MS: u32 = 500;
 
 /// An operator has to act, so frequent retries are useless.
 const DISK_FULL_RETRY_DELAY_MS: u32 = 5000;
+/// An idle node of the firm releases digests after this long (D4).
+const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 
 /// A submitted request with messages whose receipts are not yet sent.
 struct UnresolvedRequest {
@@ -247,6 +249,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::MissingRequirement(_) => (Code::MissingRequirement, None),
         RefusalReason::Recovering(_) => (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS)),
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
+        RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
         RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),
         RefusalReason::ProducerExpired => (Code::ProducerExpired, None),

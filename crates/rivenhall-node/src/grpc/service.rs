@@ -115,6 +115,7 @@ impl BroadcastService for NodeService {
             committee_digest: self.committee.digest().0.to_vec().into(),
             committee_size: self.committee.size() as u32,
             quorum: self.committee.quorum() as u32,
+            warnings: status.warnings.iter().map(ToString::to_string).collect(),
             ready: readiness.is_ready(),
             not_ready_reason: if readiness.is_ready() {
                 String::new()

@@ -22,7 +22,9 @@ pub(super) struct LiveFrames {
 
 impl LiveFrames {
     fn push_message(&mut self, outgoing: Outgoing) {
-        if self.messages.len() < MAX_LIVE_COUNT {
+        // A chunk is as large as a batch, and an honest peer waits for one at a time.
+        let is_excess_chunk = has_chunk(&outgoing) && self.messages.iter().any(has_chunk);
+        if self.messages.len() < MAX_LIVE_COUNT && !is_excess_chunk {
             self.messages.push(outgoing);
         }
     }
@@ -36,6 +38,10 @@ impl LiveFrames {
         self.own_ack_index = Some(self.messages.len());
         self.messages.push(ack);
     }
+}
+
+fn has_chunk(outgoing: &Outgoing) -> bool {
+    matches!(outgoing, Outgoing::Message(PeerMessage::Snapshot(message)) if message.has_body())
 }
 
 #[derive(Default)]

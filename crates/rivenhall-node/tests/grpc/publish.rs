@@ -195,7 +195,7 @@ async fn message_waits_for_its_dependencies() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_unnamed_producer_is_refused() {
-    // A node sets its expiry time only after an hour of uptime, so write one to its log.
+    // A node sets its expiry time only after minutes of uptime, so write one to its log.
     let cluster = Cluster::generate();
     {
         let directory = cluster.load_config(0).storage.data_directory;

@@ -50,12 +50,15 @@ impl<'a> Draft<'a> {
         Self {
             state,
             outage,
-            fields: HeaderFields::new_child(
-                committee,
-                state.node(),
-                chain.stored_header(),
-                dependencies,
-            ),
+            fields: HeaderFields {
+                producer_expiry_unix_ms: state.producer_expiry_unix_ms(),
+                ..HeaderFields::new_child(
+                    committee,
+                    state.node(),
+                    chain.stored_header(),
+                    dependencies,
+                )
+            },
             builder: BatchBuilder::default(),
             numbers: BTreeMap::new(),
             // B2
@@ -101,6 +104,9 @@ impl<'a> Draft<'a> {
         if let Some(reason) = &self.outage {
             return Decision::Refuse(reason.clone());
         }
+        if let Some(usage) = self.state.find_reached_limit(producer) {
+            return Decision::Refuse(RefusalReason::LimitReached(usage));
+        }
         let is_missing =
             |id: &MessageId| self.state.get_chain(id.sender).delivered_sequence() < id.sequence;
         if let Some(id) = after.entries().find(is_missing) {
@@ -119,7 +125,7 @@ impl<'a> Draft<'a> {
     /// How many leading messages of `submission` have numbers that are already delivered.
     pub(super) fn count_delivered(&self, submission: &Submission) -> usize {
         let delivered =
-            self.state.get_delivered_number(self.state.own_firm(), &submission.producer);
+            self.state.get_delivered_number(self.state.node(), submission.producer.to_key());
         let count = (delivered + 1).saturating_sub(submission.first_number);
         submission.message_count().min(count as usize)
     }
@@ -176,7 +182,10 @@ impl<'a> Draft<'a> {
     fn get_reached_number(&self, firm: &str, producer: &ProducerName) -> u64 {
         match self.numbers.get(producer) {
             Some(&number) if firm == self.state.own_firm() => number,
-            _ => self.state.get_reached_number(self.state.node(), firm, producer),
+            _ => {
+                let node = self.state.committee().get_firm_nodes(firm)[0];
+                self.state.get_reached_number(self.state.node(), node, producer.to_key())
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::state::DurableState;
 use crate::submission::Submission;
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
-/// batch. At 50,000 messages a second that is under 2 MB on each node.
+/// batch. They are then released before their segment is deleted.
 const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
@@ -95,7 +95,7 @@ impl Batcher {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        let is_empty_batch_needed = outage.is_none() && state.is_holding_fingerprints();
+        let is_empty_batch_needed = outage.is_none() && state.is_holding_firm_state();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
         if self.get_timeout().is_none_or(|timeout| now < timeout) {

@@ -17,6 +17,7 @@ mod peers;
 mod recovery;
 mod repair;
 mod session;
+mod snapshots;
 mod tally;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::recovery::Recovery;
 use self::repair::{Repair, View};
+use self::snapshots::Snapshots;
 use self::tally::Tally;
 use crate::counters::Counters;
 use crate::crypto::SigningKey;
@@ -59,6 +61,7 @@ pub struct Replica {
     repair: Repair,
     recovery: Recovery,
     expiry_clock: ExpiryClock,
+    snapshots: Snapshots,
     is_disk_full: bool,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
@@ -73,6 +76,8 @@ impl Replica {
         let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
         let mut replica = Self {
             key,
+            expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
+            snapshots: Snapshots::new(settings.is_rejoining),
             outbox: Outbox::new(state.last_index()),
             peers: Peers::new(committee.size()),
             intake: Intake::new(committee),
@@ -82,7 +87,6 @@ impl Replica {
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
             recovery: Recovery::new(nonce),
-            expiry_clock: ExpiryClock::default(),
             is_disk_full: false,
             timeout: None,
             state,
@@ -102,6 +106,7 @@ impl Replica {
             return;
         }
         self.repair.activate();
+        self.snapshots.activate(now);
         match message {
             // B1: a complete log has every batch that this node has sent.
             PeerMessage::Batch(batch)
@@ -124,6 +129,7 @@ impl Replica {
                 intake::store_certificate(certificate, state, outbox);
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
+            PeerMessage::Snapshot(message) => self.handle_snapshot_message(now, peer, &message),
             PeerMessage::Fetch(request) => {
                 let max_batch_count = state.committee().max_pending_batches();
                 let chain = state.get_chain(request.chain);
@@ -163,8 +169,13 @@ impl Replica {
     }
 
     /// Takes the answer to an [`Output::Query`].
-    pub fn handle_answer(&mut self, _now: Duration, answer: Answer) {
-        match answer {}
+    pub fn handle_answer(&mut self, now: Duration, answer: Answer) {
+        match answer {
+            Answer::FindCopies(search, copies) => self.handle_copies(now, *search, copies),
+            Answer::Attest(attestation) => self.handle_attestation(now, attestation),
+            Answer::StoreOutlines { is_stored } => self.handle_outlines_stored(is_stored),
+            Answer::InstallSnapshot(skips) => self.handle_snapshot_installed(skips),
+        }
     }
 
     /// Reports that the records up to `index` are synced.
@@ -177,9 +188,10 @@ impl Replica {
         self.is_disk_full = is_disk_full;
     }
 
-    /// D1: moves the expiry time of unnamed producers forward, at most once an hour.
+    /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
-        if let Some(expiry_unix_ms) = self.expiry_clock.handle_reading(now, unix_ms)
+        if let Some(latest_unix_ms) = self.expiry_clock.handle_reading(now, unix_ms)
+            && let Some(expiry_unix_ms) = self.state.find_useful_expiry(latest_unix_ms)
             && expiry_unix_ms > self.state.producer_expiry_unix_ms()
         {
             self.outbox.append_record(&mut self.state, Record::ProducerExpiry(expiry_unix_ms));
@@ -218,12 +230,19 @@ impl Replica {
         while self.sign_batches_and_ack(now) {
             self.deliver_batches();
         }
+        self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
         let repair =
             self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
-        let timeouts =
-            [self.timeout, repair, acker, self.batcher.get_timeout(), self.recovery.get_timeout()];
+        let timeouts = [
+            self.timeout,
+            repair,
+            acker,
+            self.batcher.get_timeout(),
+            self.recovery.get_timeout(),
+            self.snapshots.get_timeout(),
+        ];
         self.timeout = timeouts.into_iter().flatten().min();
     }
 
@@ -315,13 +334,14 @@ impl Replica {
             has_quorum: self.has_quorum(),
             is_disk_full: self.is_disk_full,
             queued_bytes: self.batcher.queued_bytes(),
+            warnings: self.list_warnings(),
             members: self.state.committee().node_ids().map(get_member_status).collect(),
         }
     }
 
     /// Stores, certifies and delivers until no chain can move. A delivery can unblock any chain.
     fn deliver_batches(&mut self) {
-        let mut has_delivered = true;
+        let mut has_delivered = !self.snapshots.is_installing;
         while std::mem::take(&mut has_delivered) {
             for sender in self.state.committee().node_ids() {
                 self.store_batches(sender);

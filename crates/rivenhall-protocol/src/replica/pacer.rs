@@ -24,6 +24,10 @@ pub struct Settings {
     pub batch_interval: Option<Duration>,
     /// The least time between acks. `None` adapts it.
     pub ack_interval: Option<Duration>,
+    /// D1: how long after its creation an unnamed producer can publish and retry.
+    pub unnamed_producer_lifetime: Duration,
+    /// G5: lets the node skip messages that it has not released, if its peers have deleted them.
+    pub is_rejoining: bool,
     /// Publishes are refused while this many bytes wait for a batch.
     pub max_queued_bytes: usize,
     /// Nothing is released until all of these have committed it.
@@ -38,6 +42,9 @@ impl Default for Settings {
         Self {
             batch_interval: None,
             ack_interval: None,
+            // Clients use a name for 5 minutes, which leaves 15 for retries and for clock errors.
+            unnamed_producer_lifetime: Duration::from_mins(20),
+            is_rejoining: false,
             max_queued_bytes: 64 << 20,
             consumers: BTreeSet::new(),
             has_archive: false,

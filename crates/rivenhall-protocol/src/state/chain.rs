@@ -9,11 +9,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::siblings::Findings;
 use crate::batch::VerifiedBatch;
+use crate::copies::CopySearch;
 use crate::crypto::Digest;
 use crate::header::{Evidence, Header, SignedHeader, Slot, Tip};
 use crate::ids::{Height, Incarnation, LogIndex, Sequence};
-use crate::names::ProducerName;
+use crate::names::ProducerKey;
+use crate::producers::Producers;
+use crate::snapshot::Skip;
 use crate::summary::Summary;
 
 /// A batch that is in the log and not yet delivered. Its body is not in memory.
@@ -27,12 +31,12 @@ pub(crate) struct PendingBatch {
     pub(super) reported_tips: BTreeSet<Tip>,
     /// The weight of the whole chain without and with this batch.
     weight_offsets: Range<u64>,
-    /// With `is_reuse_found`, saves repeating checks while the batch waits. A sender could
+    /// Saves repeating checks while the batch waits. A sender could
     /// otherwise make every step of this node cost a batch's worth of look-ups.
     #[serde(skip)]
     pub(super) met_requirement_count: usize,
     #[serde(skip)]
-    pub(super) is_reuse_found: bool,
+    pub(super) findings: Findings,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,7 +47,7 @@ struct CertifiedBatch {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Chain {
-    delivered: Option<SignedHeader>,
+    pub(super) delivered: Option<SignedHeader>,
     delivered_bytes: u64,
     /// Both queues start one height above `delivered`, and agree where they overlap.
     pending: VecDeque<PendingBatch>,
@@ -52,7 +56,12 @@ pub(crate) struct Chain {
     /// B4: the lowest acked header that a certificate contradicts, until that height is delivered.
     contradicted: Option<SignedHeader>,
     /// Each producer's highest number among the acked batches in `pending`.
-    acked_numbers: BTreeMap<ProducerName, u64>,
+    acked_numbers: BTreeMap<ProducerKey, u64>,
+    pub(super) producers: Producers,
+    /// No delivered batch above this height has a message.
+    pub(super) last_message_height: Height,
+    #[serde(skip)]
+    pub(super) new_searches: Vec<CopySearch>,
     pub(crate) evidence: Option<Evidence>,
     pub(crate) conflict_count: u64,
 }
@@ -159,8 +168,21 @@ impl Chain {
         self.pending.iter().skip(self.certified.len())
     }
 
-    pub(super) fn get_acked_number(&self, producer: &ProducerName) -> u64 {
-        self.acked_numbers.get(producer).copied().unwrap_or(0)
+    /// The producer's highest number in this chain up to the acked tip.
+    pub(super) fn get_acked_number(&self, producer: ProducerKey) -> u64 {
+        let pending_number = self.acked_numbers.get(&producer).copied();
+        pending_number.unwrap_or_else(|| self.producers.get_highest_number(producer))
+    }
+
+    /// D4: the unexpired producers of this chain up to the acked tip.
+    pub(super) fn count_producers(&self) -> usize {
+        let is_new = |&&producer: &&ProducerKey| self.producers.get_highest_number(producer) == 0;
+        self.producers.producer_count() + self.acked_numbers.keys().filter(is_new).count()
+    }
+
+    /// At least [`Self::count_producers`], in constant time.
+    pub(super) fn estimate_producer_count(&self) -> usize {
+        self.producers.producer_count() + self.acked_numbers.len()
     }
 
     /// The stored child of the acked tip, unless B4 or B7 has stopped acks on this chain.
@@ -200,7 +222,7 @@ impl Chain {
             fingerprints: Arc::clone(&batch.fingerprints),
             weight_offsets: self.stored_bytes()..self.stored_bytes() + batch.weight_bytes() as u64,
             met_requirement_count: 0,
-            is_reuse_found: false,
+            findings: Findings::default(),
         });
     }
 
@@ -211,7 +233,7 @@ impl Chain {
         assert_eq!(batch.header.parent, self.acked.digest, "an ack extends the acked tip");
         self.acked = batch.header.tip();
         let runs = batch.summary.runs.iter();
-        self.acked_numbers.extend(runs.map(|run| (run.producer.clone(), run.last_number())));
+        self.acked_numbers.extend(runs.map(|run| (run.producer, run.last_number())));
     }
 
     /// Drops the stored batches above `height`, and with them the acked tip.
@@ -256,12 +278,37 @@ impl Chain {
         self.delivered = Some(batch.header.clone());
         self.delivered_bytes = batch.weight_offsets.end;
         for run in &batch.summary.runs {
-            if self.get_acked_number(&run.producer) <= run.last_number() {
+            if self.get_acked_number(run.producer) <= run.last_number() {
                 self.acked_numbers.remove(&run.producer);
             }
         }
         self.follow_delivered_tip(batch.header.tip());
         batch
+    }
+
+    /// G5: has the effect of delivering every batch up to the header of `skip`.
+    pub(super) fn apply_skip(&mut self, skip: &Skip) {
+        let tip = skip.header.tip();
+        let skipped_count = tip.height.count_above(self.delivered_height());
+        if let Some(batch) = self.get_pending(tip.height).filter(|it| it.header.tip() == tip) {
+            self.delivered_bytes = batch.weight_offsets.end;
+            self.pending.drain(..skipped_count);
+            self.acked_numbers.retain(|&producer, number| {
+                producer.created_unix_ms() >= skip.header.producer_expiry_unix_ms
+                    && *number > skip.producers.get_highest_number(producer)
+            });
+            self.follow_delivered_tip(tip);
+        } else {
+            // B4: the stored branch is shorter, or has differed at a height that is now delivered.
+            self.delivered_bytes = self.stored_bytes();
+            self.pending.clear();
+            self.acked_numbers.clear();
+            (self.acked, self.contradicted) = (tip, None);
+        }
+        self.certified.drain(..skipped_count.min(self.certified.len()));
+        self.delivered = Some(skip.header.clone());
+        self.producers.clone_from(&skip.producers);
+        self.last_message_height = tip.height;
     }
 
     /// B4: the acked tip leaves its branch only once the first batch that differs is delivered.

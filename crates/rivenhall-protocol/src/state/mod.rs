@@ -2,15 +2,14 @@
 //! the same function, [`DurableState::apply`]; a checkpoint is its encoding.
 
 mod chain;
-mod producers;
 mod recovery;
 mod release;
 mod rules;
+mod siblings;
 
 use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
-use self::producers::FirmProducers;
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
 use self::release::Release;
@@ -18,10 +17,11 @@ use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
-use crate::header::{Evidence, Tip};
+use crate::header::{Evidence, Tip, get_producer_expiry};
 use crate::ids::{Height, LogIndex, NodeId};
-use crate::names::ProducerName;
-use crate::record::Record;
+use crate::names::ProducerKey;
+use crate::record::{Delivery, Record};
+use crate::snapshot::{Snapshot, SnapshotHeaders};
 
 #[derive(Clone, Debug)]
 pub struct DurableState {
@@ -31,8 +31,6 @@ pub struct DurableState {
     ack_counter: u64,
     producer_expiry_unix_ms: u64,
     chains: Vec<Chain>,
-    /// Each firm's entry is at the index of its first node.
-    firms: Vec<FirmProducers>,
     release: Release,
     recovery: RecoveryState,
 }
@@ -49,7 +47,6 @@ impl DurableState {
             producer_expiry_unix_ms: 0,
             release: Release::new(&chains),
             chains,
-            firms: vec![FirmProducers::default(); committee.size()],
             recovery: RecoveryState::default(),
             committee,
         }
@@ -63,7 +60,6 @@ impl DurableState {
             ack_counter,
             producer_expiry_unix_ms,
             chains,
-            firms,
             release,
             recovery,
         } = self;
@@ -73,7 +69,6 @@ impl DurableState {
             ack_counter,
             producer_expiry_unix_ms,
             chains,
-            firms,
             release,
             recovery,
         ))
@@ -81,16 +76,8 @@ impl DurableState {
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
-        let (
-            node,
-            last_index,
-            ack_counter,
-            producer_expiry_unix_ms,
-            chains,
-            firms,
-            release,
-            recovery,
-        ) = codec::decode(bytes)?;
+        let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery) =
+            codec::decode(bytes)?;
         committee.check_member(node)?;
         let state = Self {
             committee,
@@ -99,11 +86,10 @@ impl DurableState {
             ack_counter,
             producer_expiry_unix_ms,
             chains,
-            firms,
             release,
             recovery,
         };
-        let is_complete = [state.chains.len(), state.firms.len()] == [state.committee.size(); 2];
+        let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         Ok(state)
     }
@@ -157,8 +143,10 @@ impl DurableState {
                     }
                 }
             }
-            Record::Delivery(delivery) => {
-                self.deliver_next(delivery.chain);
+            Record::Delivery(delivery) => self.deliver_next(delivery),
+            Record::Skip(skip) => {
+                self.chains[skip.header.sender.index()].apply_skip(skip);
+                self.apply_horizons(skip.header.sender);
                 self.release.handle_delivery(&self.chains);
             }
             Record::Evidence(evidence) => {
@@ -179,21 +167,29 @@ impl DurableState {
         }
     }
 
-    fn deliver_next(&mut self, sender: NodeId) {
-        let firm_nodes = self.committee.get_firm_nodes(self.committee.firm_name(sender));
-        let producers = &mut self.firms[firm_nodes[0].index()];
-        let chain = &mut self.chains[sender.index()];
-        let batch = chain.deliver_next();
-        chain.conflict_count += producers.find_copies(&batch).conflict_count;
-        producers.insert_batch(&batch, firm_nodes.len() > 1);
-        // D4: a fingerprint is needed until every other chain of the firm has a delivered batch
-        // that depends on it.
-        producers.release_fingerprints(|chain, height| {
-            firm_nodes.iter().filter(|&&other| other != chain).all(|other| {
-                let header = self.chains[other.index()].delivered_header();
-                header.is_some_and(|header| header.depends_on(chain, height))
-            })
-        });
+    fn deliver_next(&mut self, delivery: &Delivery) {
+        let chain = &mut self.chains[delivery.chain.index()];
+        chain.deliver_next();
+        chain.conflict_count += delivery.conflict_count;
+        chain.producers.insert_batch(&self.committee, delivery.height, &delivery.producers);
+        if delivery.message_count > 0 {
+            chain.last_message_height = delivery.height;
+        }
+        self.apply_horizons(delivery.chain);
+        self.release.handle_delivery(&self.chains);
+    }
+
+    /// The delivered heights.
+    pub fn get_position(&self) -> Vec<Height> {
+        self.delivered_heights().collect()
+    }
+
+    /// The snapshot at [`Self::get_position`].
+    pub fn to_snapshot(&self) -> Snapshot {
+        let parts =
+            self.chains.iter().map(|chain| (chain.delivered.clone(), chain.producers.clone()));
+        let (headers, producers) = parts.unzip();
+        Snapshot { headers: SnapshotHeaders(headers), producers }
     }
 
     pub(crate) fn get_chain(&self, sender: NodeId) -> &Chain {
@@ -233,7 +229,8 @@ impl DurableState {
     }
 
     pub(crate) fn producer_expiry_unix_ms(&self) -> u64 {
-        self.producer_expiry_unix_ms
+        // After a disk loss, only the chain remembers it.
+        self.producer_expiry_unix_ms.max(get_producer_expiry(self.own_chain().stored_header()))
     }
 
     pub(crate) fn acked_tips(&self) -> impl Iterator<Item = Tip> {
@@ -249,35 +246,23 @@ impl DurableState {
         self.chains.iter().map(Chain::delivered_height)
     }
 
-    pub(crate) fn get_delivered_number(&self, firm: &str, producer: &ProducerName) -> u64 {
-        self.get_producers(firm).get_highest_number(producer)
+    /// The highest delivered number of `producer` in the firm of `node`.
+    pub(crate) fn get_delivered_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
+        let chains = self.committee.get_firm_of(node).iter().map(|&node| self.get_chain(node));
+        chains.map(|chain| chain.producers.get_highest_number(producer)).fold(0, u64::max)
     }
 
-    /// The producer's highest number that is delivered, or acked in the chain of `sender`.
+    /// Like [`Self::get_delivered_number`], but includes what is acked in the chain of `sender`.
     pub(crate) fn get_reached_number(
         &self,
         sender: NodeId,
-        firm: &str,
-        producer: &ProducerName,
+        node: NodeId,
+        producer: ProducerKey,
     ) -> u64 {
-        let delivered_number = self.get_delivered_number(firm, producer);
-        if firm == self.committee.firm_name(sender) {
-            delivered_number.max(self.get_chain(sender).get_acked_number(producer))
-        } else {
-            delivered_number
-        }
-    }
-
-    /// D4: whether fingerprints of this node's firm stay needed until this node sends a batch.
-    pub(crate) fn is_holding_fingerprints(&self) -> bool {
-        let own_header = self.own_chain().stored_header();
-        self.get_producers(self.own_firm()).needed_heights().any(|(chain, height)| {
-            chain != self.node && own_header.is_none_or(|header| !header.depends_on(chain, height))
-        })
-    }
-
-    /// Panics if the committee has no such firm, which message validation rules out.
-    fn get_producers(&self, firm: &str) -> &FirmProducers {
-        &self.firms[self.committee.get_firm_nodes(firm)[0].index()]
+        let get_number = |&node: &NodeId| match self.get_chain(node) {
+            chain if node == sender => chain.get_acked_number(producer),
+            chain => chain.producers.get_highest_number(producer),
+        };
+        self.committee.get_firm_of(node).iter().map(get_number).fold(0, u64::max)
     }
 }

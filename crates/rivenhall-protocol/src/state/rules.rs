@@ -4,6 +4,7 @@ use super::DurableState;
 use super::chain::PendingBatch;
 use crate::ids::{Height, NodeId};
 use crate::record::Delivery;
+use crate::summary::{ProducerRun, RequiredNumber};
 
 impl DurableState {
     /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next
@@ -30,6 +31,7 @@ impl DurableState {
             && (batch.header.is_opening() || self.is_within_window(batch))
             && self.has_delivered_dependencies(batch)
             && self.check_requirements(sender, height)
+            && self.check_limits(sender, height)
             && self.check_producer_numbers(sender, height)
     }
 
@@ -38,25 +40,26 @@ impl DurableState {
     pub(crate) fn prepare_delivery(&mut self, sender: NodeId) -> Option<Delivery> {
         let (batch, _) = self.get_chain(sender).get_next_certified()?;
         let height = batch.header.height;
-        if !(self.has_delivered_dependencies(batch) && self.check_requirements(sender, height)) {
+        if !(self.has_delivered_dependencies(batch)
+            && self.check_requirements(sender, height)
+            && self.check_copies(sender, height))
+        {
             return None;
         }
-        let (batch, proof) = self.get_chain(sender).get_next_certified()?;
-        let firm = self.committee.firm_name(sender);
+        let chain = self.get_chain(sender);
+        let (batch, proof) = chain.get_next_certified()?;
+        let complete_run = |run: &ProducerRun| ProducerRun {
+            previous_number: run
+                .previous_number
+                .max(chain.producers.get_highest_number(run.producer)),
+            ..*run
+        };
         Some(Delivery {
-            chain: sender,
-            height,
-            first_sequence: batch.header.first_sequence,
-            message_count: batch.header.message_count,
-            range: batch.header.range,
-            batch: batch.index,
-            proof,
-            duplicates: self.get_producers(firm).find_copies(batch).duplicates,
-            producers: if firm == self.own_firm() {
-                batch.summary.runs.clone()
-            } else {
-                Vec::new()
-            },
+            duplicates: batch.findings.copies.duplicates.clone(),
+            conflict_count: batch.findings.copies.conflict_count,
+            producers: batch.summary.runs.iter().map(complete_run).collect(),
+            is_own_firm: self.committee.get_firm_of(sender).contains(&self.node),
+            ..Delivery::new(&batch.header, batch.index, proof)
         })
     }
 
@@ -80,15 +83,14 @@ impl DurableState {
         let is_parent_delivered = height == self.get_chain(sender).delivered_height().next();
         let unchecked = &batch.summary.requirements[batch.met_requirement_count..];
         let met_count = (unchecked.iter())
-            .take_while(|requirement| {
-                let (firm, producer) = (&requirement.firm, &requirement.producer);
+            .take_while(|&&RequiredNumber { node, producer, number }| {
                 // The acked numbers may by now include this batch and later ones.
                 let reached_number = if is_parent_delivered {
-                    self.get_delivered_number(firm, producer)
+                    self.get_delivered_number(node, producer)
                 } else {
-                    self.get_reached_number(sender, firm, producer)
+                    self.get_reached_number(sender, node, producer)
                 };
-                reached_number >= requirement.producer_sequence
+                reached_number >= number
             })
             .count();
         let is_met = met_count == unchecked.len();
@@ -96,25 +98,11 @@ impl DurableState {
         is_met
     }
 
-    /// D2: whether every message's number is above its producer's highest in its causal past.
-    /// The batch is the child of the acked tip, and its dependencies are delivered.
-    fn check_producer_numbers(&mut self, sender: NodeId, height: Height) -> bool {
-        let (chain, batch) = (self.get_chain(sender), self.get_pending(sender, height));
-        let producers = self.get_producers(self.committee.firm_name(sender));
-        let is_reuse_found = batch.is_reuse_found
-            || batch.summary.runs.iter().any(|run| {
-                let delivered = producers.find_highest_number_before(&run.producer, &batch.header);
-                run.first_number <= delivered.max(chain.get_acked_number(&run.producer))
-            });
-        self.get_pending_mut(sender, height).is_reuse_found = is_reuse_found;
-        !is_reuse_found
-    }
-
-    fn get_pending(&self, sender: NodeId, height: Height) -> &PendingBatch {
+    pub(super) fn get_pending(&self, sender: NodeId, height: Height) -> &PendingBatch {
         self.get_chain(sender).get_pending(height).expect("the batch is stored")
     }
 
-    fn get_pending_mut(&mut self, sender: NodeId, height: Height) -> &mut PendingBatch {
+    pub(super) fn get_pending_mut(&mut self, sender: NodeId, height: Height) -> &mut PendingBatch {
         self.chains[sender.index()].get_pending_mut(height).expect("the batch is stored")
     }
 }

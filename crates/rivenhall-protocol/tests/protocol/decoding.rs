@@ -107,7 +107,10 @@ fn arbitrary_frames_are_rejected_or_harmless() {
         let frame: Bytes = (0..length).map(|_| random.random_range(0..=max_value)).collect();
         assert!(MessageCertificate::decode(&frame).is_err());
         if let Ok(message) = PeerMessage::decode(frame, &fixture.committee) {
-            assert!(matches!(message, PeerMessage::Fetch(_) | PeerMessage::FetchDone(_)));
+            assert!(matches!(
+                message,
+                PeerMessage::Fetch(_) | PeerMessage::FetchDone(_) | PeerMessage::Snapshot(_)
+            ));
             node.handle_frame(2, &message);
             accepted_count += 1;
         }

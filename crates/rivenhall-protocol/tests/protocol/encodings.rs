@@ -58,8 +58,12 @@ pub(crate) fn create_records(fixture: &Fixture) -> Vec<(&'static str, Record)> {
             original: "0:5".parse().unwrap(),
             count: 6,
         }],
+        conflict_count: 12,
+        is_own_firm: true,
+        snapshot_cursor: None,
         producers: vec![ProducerRun {
-            producer: "p".parse().unwrap(),
+            producer: "p".parse::<ProducerName>().unwrap().to_key(),
+            previous_number: 5,
             first_number: 7,
             first_sequence,
             count: 8,

@@ -8,6 +8,7 @@ mod delivery;
 mod encodings;
 mod equivocation;
 mod harness;
+mod limits;
 mod openings;
 mod producers;
 mod random;

@@ -32,7 +32,7 @@ fn list_duplicates(node: &Node) -> Vec<(u64, String, u32)> {
     runs.map(|run| (run.first_sequence.0, run.original.to_string(), run.count)).collect()
 }
 
-fn is_acked(node: &Node, batch: &Batch) -> bool {
+pub(crate) fn is_acked(node: &Node, batch: &Batch) -> bool {
     let mut node = node.clone();
     node.receive_batches([batch]);
     node.get_acked_tip(batch.header.sender.index()) == batch.header.tip()
@@ -56,7 +56,7 @@ fn d2_number_reused_within_a_batch_is_malformed() {
 
 #[test]
 fn d2_number_reused_within_a_chain_is_not_acked() {
-    // Node 6 is the only node of its firm, so its fingerprints are released at delivery.
+    // Node 6 is the only node of its firm.
     for (sender, is_delivered) in [(3, false), (3, true), (6, false), (6, true)] {
         let (fixture, mut node) = create_observer();
         let first = create_first_batch(&fixture, sender, 1..=2);
@@ -165,24 +165,25 @@ fn d3_message_of_another_firm_or_in_the_causal_future_is_no_duplicate() {
 }
 
 #[test]
-fn d4_fingerprints_are_released_once_every_other_chain_of_the_firm_depends_on_them() {
-    const FINGERPRINT_BYTES: usize = 200 * size_of::<Digest>();
+fn d3_copy_that_is_delivered_after_the_ack_is_linked_too() {
+    let (fixture, mut node) = create_observer();
+    let (originals, copy) =
+        (fixture.create_chain(3, 3, "a"), create_first_batch(&fixture, 4, 1..=3));
+    node.receive_certified_batches(&originals[..1]);
+    node.receive_batches([&copy]);
+    assert_eq!(node.get_acked_tip(4), copy.header.tip());
+    node.receive_certified_batches(&originals[1..]);
+    node.receive_certificate(from_ref(&copy));
+    assert_eq!(list_duplicates(&node), [(1, "3:1".into(), 1), (2, "3:2".into(), 2)]);
+}
+
+#[test]
+fn d4_needed_fingerprints_are_not_in_the_state() {
     let (fixture, mut node) = create_observer();
     node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
-    node.receive_certified_batches(&[fixture.draft_first(4).set_dependency(3, 1).sign()]);
-    let late_copy = create_first_batch(&fixture, 5, 1..=1);
-    node.receive_certified_batches(from_ref(&late_copy));
-    assert_eq!(list_duplicates(&node), [(1, "3:1".into(), 1)]);
-
-    let releasing = fixture.draft_child(&late_copy).set_dependency(3, 1).sign();
-    node.receive_batches([&releasing]);
-    assert!(node.replica.durable_state().encode().len() > FINGERPRINT_BYTES);
-    node.receive_certificate(from_ref(&releasing));
-    assert!(node.replica.durable_state().encode().len() < FINGERPRINT_BYTES);
-
-    // D2 still has the highest released number.
-    let reusing = fixture.draft_child(&releasing).add_message(create_message("p", 200, "a")).sign();
-    assert!(node.list_restart_variants().iter().all(|node| !is_acked(node, &reusing)));
+    assert!(node.replica.durable_state().encode().len() < 200 * size_of::<Digest>());
+    node.receive_certified_batches(&[create_first_batch(&fixture, 5, 1..=200)]);
+    assert_eq!(list_duplicates(&node), [(1, "3:1".into(), 200)]);
 }
 
 #[test]
@@ -195,7 +196,6 @@ fn d4_idle_nodes_of_the_firm_answer_a_non_empty_batch_with_one_empty_batch() {
             [0, 1, 2, 3].map(|chain| node.get_member(chain).delivered_height.0),
             [1, 1, 1, 0]
         );
-        assert!(node.replica.durable_state().encode().len() < 200 * size_of::<Digest>());
     }
 }
 

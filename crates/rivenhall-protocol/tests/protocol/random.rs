@@ -46,7 +46,8 @@ impl Run {
             if self.random.random_bool(0.6) {
                 continue;
             }
-            let runs = node.log.list_deliveries().flat_map(|delivery| &delivery.producers);
+            let deliveries = node.log.list_deliveries().filter(|delivery| delivery.is_own_firm);
+            let runs = deliveries.flat_map(|delivery| &delivery.producers);
             let delivered_number = runs.map(ProducerRun::last_number).max().unwrap_or(0);
             let payload = if index > self.honest_count { "twin" } else { "a" };
             let numbers = (delivered_number + 1..).take(self.random.random_range(1..=6));

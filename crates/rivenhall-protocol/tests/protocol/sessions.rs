@@ -1,10 +1,6 @@
 //! Publish sessions: receipts, retries (D1), waiting for dependencies (D5) and refusals.
 
-use std::time::Duration;
-
 use crate::harness::*;
-
-const DAY_MS: u64 = 86_400_000;
 
 /// Node 0, which shares `firm-0` with node 1.
 fn create_sender() -> (Fixture, Node) {
@@ -113,34 +109,6 @@ fn d1_number_is_checked_again_when_its_batch_is_built() {
     certify_own_batches(&mut node);
     assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)]), create_comparison(&[2], "a", 3)]);
     assert_eq!(count_sent_messages(&node), 1);
-}
-
-/// Reports each Unix day twice, an hour after the previous one.
-fn report_hourly_clock(node: &mut Node, unix_days: [u64; 4]) {
-    for day in unix_days {
-        node.now += Duration::from_hours(1);
-        node.replica.handle_wall_clock(node.now, day * DAY_MS);
-        node.replica.handle_wall_clock(node.now, day * DAY_MS);
-        node.advance_replica();
-    }
-    // Lets the intervals relax after those late timeouts.
-    node.run_for(Duration::from_secs(60));
-}
-
-#[test]
-fn d1_expiry_of_unnamed_producers_is_durable_and_never_decreases() {
-    let (_, mut node) = create_sender();
-    // The jump to day 500 is not confirmed an hour later.
-    report_hourly_clock(&mut node, [100, 100, 500, 100]);
-    let [expired, current] =
-        [99 * DAY_MS - 1, 99 * DAY_MS].map(|unix_ms| ProducerName::new_unnamed(unix_ms, [7; 16]));
-    for mut node in node.list_restart_variants() {
-        report_hourly_clock(&mut node, [50; 4]);
-        node.submit_messages(1, &[create_message(expired.as_str(), 1, "a")], Cursor::default());
-        node.submit_messages(2, &[create_message(current.as_str(), 1, "a")], Cursor::default());
-        assert_eq!(node.take_events(1), create_refusal(1, 1, RefusalReason::ProducerExpired));
-        assert_eq!(count_sent_messages(&node), 1);
-    }
 }
 
 #[test]

@@ -8,7 +8,9 @@ mod subscription;
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Cursor, Delivery, Header, LogIndex, NodeId, Record, VerifiedBatch};
+use rivenhall_protocol::{
+    Cursor, Delivery, Header, LogIndex, NodeId, Record, SignedHeader, VerifiedBatch,
+};
 
 pub use self::subscription::{DeliveredBatch, Subscription};
 use crate::directory::FileName;
@@ -41,7 +43,7 @@ impl StoreReader {
         self.store.recent_batches.get(index).or_else(|| self.store.loaded_batches.get(index))
     }
 
-    fn load_batch(&self, index: LogIndex) -> Result<Arc<VerifiedBatch>> {
+    pub(crate) fn load_batch(&self, index: LogIndex) -> Result<Arc<VerifiedBatch>> {
         if let Some(batch) = self.get_cached_batch(index) {
             return Ok(batch);
         }
@@ -54,12 +56,17 @@ impl StoreReader {
 
     /// Loads the header of the batch at `index` without its payload.
     fn load_header(&self, index: LogIndex) -> Result<Header> {
+        Ok(self.read_signed_header(index)?.content)
+    }
+
+    pub(crate) fn read_signed_header(&self, index: LogIndex) -> Result<SignedHeader> {
         if let Some(batch) = self.get_cached_batch(index) {
-            return Ok(batch.header().clone());
+            return Ok(batch.signed_header().clone());
         }
         let (mut reader, position) = self.open_record(index)?;
         let (_, metadata) = reader.read_metadata(position)?;
-        Record::decode_header(&metadata).map_err(|fault| StorageError::from_record(index, fault))
+        Record::decode_signed_header(&metadata)
+            .map_err(|fault| StorageError::from_record(index, fault))
     }
 
     fn load_record(&self, index: LogIndex) -> Result<Record> {
@@ -78,7 +85,7 @@ impl StoreReader {
     }
 
     /// The first delivery of `chain` that satisfies the monotonic predicate `is_reached`.
-    fn find_delivery(
+    pub(crate) fn find_delivery(
         &self,
         chain: NodeId,
         is_reached: impl Fn(ChainProgress) -> bool,
@@ -108,7 +115,7 @@ impl StoreReader {
     /// Runs `query` on the first sealed segment at whose end the monotonic predicate `is_reached`
     /// holds, or else on the active one. `query` may run under the catalog's lock, so it only
     /// copies entries out.
-    fn query_index<T>(
+    pub(crate) fn query_index<T>(
         &self,
         is_reached: impl Fn(&LogProgress) -> bool,
         query: impl FnOnce(&SegmentIndex) -> T,

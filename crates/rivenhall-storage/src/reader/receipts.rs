@@ -1,7 +1,7 @@
 //! D1: the receipts of messages that a producer publishes again.
 
 use rivenhall_protocol::{
-    Comparison, LogIndex, MessageId, ProducerRun, Receipt, Refusal, RefusalReason, Sequence,
+    Comparison, LogIndex, MessageId, ProducerRun, Receipt, Refusal, RefusalReason,
 };
 
 use super::StoreReader;
@@ -35,7 +35,7 @@ impl StoreReader {
             return Ok(Vec::new());
         };
         let numbers = comparison.first_number..=comparison.first_number.saturating_add(last_offset);
-        let producer = ProducerHash::new(&self.store.identity.salt, &comparison.producer);
+        let producer = ProducerHash::new(&self.store.identity.salt, comparison.producer.to_key());
         let segments =
             self.list_segments(|summary| summary.producers.may_contain(producer, &numbers));
         let mut receipts = vec![None; comparison.fingerprints.len()];
@@ -67,7 +67,7 @@ impl StoreReader {
         let skipped_count = (first_number - comparison.first_number) as usize;
         let slots = receipts.iter_mut().zip(&comparison.fingerprints).skip(skipped_count);
         for (number, (receipt, &fingerprint)) in (first_number..=run.last_number()).zip(slots) {
-            let sequence = Sequence(run.first_sequence.0 + (number - run.first_number));
+            let sequence = run.get_sequence(number);
             let stored =
                 header.find_message_index(sequence).map(|index| batch.fingerprints()[index]);
             if stored == Some(fingerprint) {

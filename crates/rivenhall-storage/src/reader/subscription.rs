@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence, VerifiedBatch};
 
 use super::StoreReader;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
 
@@ -50,6 +50,10 @@ impl StoreReader {
     /// Returns `None` until everything that `cursor` covers is delivered, since only then are the
     /// duplicates of those messages known (D3).
     pub fn subscribe(&self, cursor: Cursor) -> Result<Option<Subscription>> {
+        // G5: duplicates within a snapshot are not linked.
+        if !cursor.includes(&self.store.catalog.read().progress.get_snapshot_cursor()) {
+            return Err(StorageError::Deleted);
+        }
         if !self.get_delivered_cursor().includes(&cursor) {
             return Ok(None);
         }
@@ -135,6 +139,9 @@ impl Subscription {
                 // This also skips empty batches.
                 if self.cursor.covers(last_id) {
                     continue;
+                }
+                if delivery.is_skip() {
+                    return Err(StorageError::Deleted);
                 }
                 let batch = self.reader.load_batch(delivery.batch)?;
                 body_bytes += batch.body().len();

@@ -160,6 +160,10 @@ impl Cluster {
                 let (receivers, outgoing) = match output {
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => (list_peers(sender).collect(), outgoing),
+                    Output::Query(query) => {
+                        node.replica.handle_answer(self.now, node.reader.answer_query(query));
+                        continue;
+                    }
                     Output::Session(..) | Output::Committed(_) => continue,
                 };
                 for encoded in node.reader.load_outgoing(outgoing).unwrap() {

@@ -29,6 +29,9 @@ pub(crate) enum Command {
         /// The data directory is a backup or snapshot: recover from peers before signing anything
         #[arg(long)]
         restored: bool,
+        /// The peers have abandoned this node: skip the messages that they no longer hold
+        #[arg(long)]
+        rejoin: bool,
         /// Also stop at the end of standard input, so that a pipe ties the node to its parent
         #[arg(long)]
         stop_on_stdin_close: bool,
@@ -38,9 +41,10 @@ pub(crate) enum Command {
 pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
-        Command::Run { config: config_path, restored, stop_on_stdin_close } => {
+        Command::Run { config: config_path, restored, rejoin, stop_on_stdin_close } => {
             let mut config = NodeConfig::load(&config_path)?;
             config.storage.is_restored = restored;
+            config.protocol.is_rejoining = rejoin;
             Ok(run_until_stopped(Node::start(config), &config_path, stop_on_stdin_close).await?)
         }
     }

@@ -32,6 +32,7 @@ struct StatusReport {
     version: String,
     ready: bool,
     not_ready_reason: Option<String>,
+    warnings: Vec<String>,
     committee_digest: Digest,
     committee_size: u32,
     quorum: u32,
@@ -94,6 +95,7 @@ impl StatusReport {
             version: status.version,
             ready: status.ready,
             not_ready_reason: (!status.ready).then_some(status.not_ready_reason),
+            warnings: status.warnings,
             committee_digest: decode_digest(&status.committee_digest)?,
             committee_size: status.committee_size,
             quorum: status.quorum,
@@ -117,6 +119,10 @@ impl StatusReport {
             match &self.not_ready_reason {
                 None => "State:\tready".to_owned(),
                 Some(reason) => format!("State:\tnot ready: {reason}"),
+            },
+            match &self.warnings[..] {
+                [] => "Warnings:\tnone".to_owned(),
+                warnings => format!("Warnings:\t{}", warnings.join("\n\t")),
             },
             format!("Reachable:\t{reachable_count} of {committee_size} nodes (quorum: {quorum})"),
             format!("Committee:\t{}", self.committee_digest),

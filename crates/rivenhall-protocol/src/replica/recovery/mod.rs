@@ -214,7 +214,7 @@ fn is_lost_ack(statement: &AckStatement, state: &DurableState) -> bool {
         && statement.version() > (state.get_incarnation(state.node()), state.ack_counter())
 }
 
-fn is_lost_header(header: &Header, state: &DurableState) -> bool {
+pub(super) fn is_lost_header(header: &Header, state: &DurableState) -> bool {
     header.sender == state.node()
         && header.tip().slot() > Tip::from_header(state.own_chain().stored_header()).slot()
 }

@@ -1,6 +1,8 @@
 //! A node's durable records, and the reads that a driver performs on them.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::*;
@@ -44,6 +46,21 @@ impl Log {
             );
         }
         shown
+    }
+
+    fn get_delivery(&self, chain: NodeId, height: Height) -> &Delivery {
+        self.list_deliveries().find(|it| (it.chain, it.height) == (chain, height)).unwrap()
+    }
+
+    /// This log deletes nothing, so snapshots are tested with real stores.
+    pub(super) fn answer_query(&self, query: Query) -> Answer {
+        match query {
+            Query::FindCopies(search) => {
+                let Ok(copies) = search.find_copies(self);
+                Answer::FindCopies(search, Some(copies))
+            }
+            query => panic!("unexpected {query:?}"),
+        }
     }
 
     pub(crate) fn load_proof(&self, delivery: &Delivery) -> Certificate {
@@ -96,5 +113,37 @@ impl Log {
         };
         messages.push(PeerMessage::FetchDone(request));
         messages
+    }
+}
+
+impl History for Log {
+    type Error = Infallible;
+
+    fn visit_runs(
+        &self,
+        after: &[Height],
+        until: &[Height],
+        mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>, Infallible>,
+    ) -> Result<(), Infallible> {
+        for &Delivery { chain, height, ref producers, .. } in self.list_deliveries() {
+            let is_in_range = after[chain.index()] < height && height <= until[chain.index()];
+            if is_in_range && visit(chain, height, producers)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline, Infallible> {
+        let delivery = self.get_delivery(chain, height);
+        Ok(Outline::new(delivery).with_fingerprints(&self.get_batch(delivery.batch)))
+    }
+
+    fn load_signed_header(
+        &self,
+        chain: NodeId,
+        height: Height,
+    ) -> Result<SignedHeader, Infallible> {
+        Ok(self.get_batch(self.get_delivery(chain, height).batch).signed_header().clone())
     }
 }

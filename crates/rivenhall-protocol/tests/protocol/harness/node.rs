@@ -109,6 +109,10 @@ impl Node {
                     self.commits.push(id);
                     continue;
                 }
+                Output::Query(query) => {
+                    self.replica.handle_answer(self.now, self.log.answer_query(query));
+                    return self.advance_replica();
+                }
                 Output::Session(session, event) => {
                     self.events.push((session, event));
                     continue;

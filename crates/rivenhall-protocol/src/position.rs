@@ -1,0 +1,16 @@
+//! Positions: one height per chain.
+
+use crate::ids::Height;
+
+/// Whether `position` is at most `bound` on every chain.
+pub fn is_within(position: &[Height], bound: &[Height]) -> bool {
+    position.iter().zip(bound).all(|(height, bound)| height <= bound)
+}
+
+pub fn compute_union(first: &[Height], second: &[Height]) -> Vec<Height> {
+    first.iter().zip(second).map(|(first, second)| *first.max(second)).collect()
+}
+
+pub fn compute_intersection(first: &[Height], second: &[Height]) -> Vec<Height> {
+    first.iter().zip(second).map(|(first, second)| *first.min(second)).collect()
+}

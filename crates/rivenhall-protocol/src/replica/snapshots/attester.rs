@@ -1,0 +1,66 @@
+//! Serves peers' requests for chunks, at a bounded cost whatever they ask for.
+//!
+//! Each peer has one entry in the queue, one query runs at a time, and a pause as long as the query
+//! follows it. So liars take at most half a core, and delay an honest peer by one query each.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::send_message;
+use crate::ids::NodeId;
+use crate::output::Output;
+use crate::query::Query;
+use crate::replica::outbox::Outbox;
+use crate::snapshot_message::{Attestation, ChunkId, SnapshotMessage};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Request {
+    pub(super) peer: NodeId,
+    pub(super) chunk: ChunkId,
+    pub(super) is_body_needed: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Attester {
+    queue: VecDeque<Request>,
+    /// With its start time.
+    running: Option<(Request, Duration)>,
+    resume_at: Duration,
+}
+
+impl Attester {
+    pub(super) fn handle_request(&mut self, request: Request) {
+        if let Some(queued) = self.queue.iter_mut().find(|queued| queued.peer == request.peer) {
+            *queued = request;
+        } else if self.running.as_ref().is_none_or(|(running, _)| *running != request) {
+            self.queue.push_back(request);
+        }
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Duration,
+        attestation: Option<Attestation>,
+        outbox: &mut Outbox,
+    ) {
+        let Some((request, started_at)) = self.running.take() else { return };
+        self.resume_at = now + (now - started_at);
+        if let Some(mut attestation) = attestation {
+            attestation.body.take_if(|_| !request.is_body_needed);
+            send_message(request.peer, SnapshotMessage::Attestation(attestation), outbox);
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> Option<Duration> {
+        (self.running.is_none() && !self.queue.is_empty()).then_some(self.resume_at)
+    }
+
+    pub(super) fn advance(&mut self, now: Duration, outbox: &mut Outbox) {
+        if self.get_timeout().is_some_and(|timeout| timeout <= now)
+            && let Some(request) = self.queue.pop_front()
+        {
+            outbox.push_output(Output::Query(Query::Attest(request.chunk.clone())));
+            self.running = Some((request, now));
+        }
+    }
+}

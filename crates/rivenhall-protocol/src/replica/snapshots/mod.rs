@@ -1,0 +1,261 @@
+//! G5: a node that is behind what its peers retain continues from a snapshot that they attest.
+//!
+//! It needs no trigger. Any node that lags polls for offers, and skips only what it has released
+//! before. Unless it has lost a disk, it has delivered all of that, and nothing happens.
+
+mod attester;
+mod selection;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::attester::{Attester, Request};
+use self::selection::{find_proven_height, find_proven_release, select_position};
+use self::transfer::Transfer;
+use super::Replica;
+use super::intake::Intake;
+use super::outbox::Outbox;
+use super::recovery::is_lost_header;
+use crate::copies::{Copies, CopySearch};
+use crate::ids::{Height, NodeId};
+use crate::output::{Outgoing, Output};
+use crate::position::{compute_intersection, compute_union, is_within};
+use crate::query::Query;
+use crate::record::Record;
+use crate::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer, SnapshotPart};
+use crate::warning::Warning;
+use crate::wire::PeerMessage;
+
+/// Polls and requests are repeated at this interval, which is above the longest round trip.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// A transfer without progress for this long gives way to one of a later position. The timeout
+/// doubles each time, so liars that change their offers cannot keep a slow transfer from ending.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// D4: the use of a limit from which `status` warns.
+const WARNING_PERCENT: u64 = 25;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Snapshots {
+    /// The earliest position that storage can attest, once it has reported one.
+    pub(super) floor: Option<Vec<Height>>,
+    /// The operator allows this node to skip what it has not released, until it has caught up.
+    is_rejoining: bool,
+    is_rejoin_needed: bool,
+    /// Deliveries pause while storage links the snapshot to the delivered batches (D3).
+    pub(super) is_installing: bool,
+    /// What an honest peer had delivered at the last tick.
+    target: Vec<Height>,
+    tick_at: Option<Duration>,
+    offers: BTreeMap<NodeId, SnapshotOffer>,
+    transfer: Option<Transfer>,
+    progressed_at: Duration,
+    stall_timeout: Duration,
+    failed_searches: Vec<CopySearch>,
+    attester: Attester,
+}
+
+impl Snapshots {
+    pub(super) fn new(is_rejoining: bool) -> Self {
+        Self { is_rejoining, ..Self::default() }
+    }
+
+    /// Notes that claims may have changed. An idle node has no tick.
+    pub(super) fn activate(&mut self, now: Duration) {
+        self.tick_at.get_or_insert(now + TICK_INTERVAL);
+    }
+
+    pub(super) fn get_timeout(&self) -> Option<Duration> {
+        self.tick_at.into_iter().chain(self.attester.get_timeout()).min()
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_snapshot_message(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        message: &SnapshotMessage,
+    ) {
+        let Self { snapshots, state, peers, outbox, .. } = self;
+        match message {
+            SnapshotMessage::Poll => {
+                if let Some(offer) = self.create_offer(peer) {
+                    send_message(peer, SnapshotMessage::Offer(offer), &mut self.outbox);
+                }
+            }
+            SnapshotMessage::Offer(offer) => drop(snapshots.offers.insert(peer, offer.clone())),
+            &SnapshotMessage::Request { ref chunk, is_body_needed } => {
+                if is_within(&chunk.position, &state.get_position()) {
+                    let request = Request { peer, chunk: chunk.clone(), is_body_needed };
+                    snapshots.attester.handle_request(request);
+                }
+            }
+            SnapshotMessage::Attestation(attestation) => {
+                if let Some(transfer) = &mut snapshots.transfer
+                    && transfer.handle_attestation(peer, attestation, state, peers, outbox)
+                {
+                    snapshots.progressed_at = now;
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_copies(
+        &mut self,
+        now: Duration,
+        search: CopySearch,
+        copies: Option<Copies>,
+    ) {
+        match copies {
+            Some(copies) => self.state.insert_copies(search, copies),
+            None => {
+                self.snapshots.failed_searches.push(search);
+                self.snapshots.activate(now);
+            }
+        }
+    }
+
+    pub(super) fn handle_attestation(&mut self, now: Duration, attestation: Option<Attestation>) {
+        self.snapshots.attester.handle_answer(now, attestation, &mut self.outbox);
+    }
+
+    pub(super) fn handle_outlines_stored(&mut self, is_stored: bool) {
+        self.snapshots.transfer.take_if(|_| !is_stored);
+        if let Some(transfer) = &mut self.snapshots.transfer {
+            transfer.is_storing = false;
+            transfer.send_requests(self.state.committee(), &self.peers, &mut self.outbox);
+        }
+    }
+
+    pub(super) fn handle_snapshot_installed(&mut self, skips: Vec<Record>) {
+        self.snapshots.is_installing = false;
+        for record in skips {
+            self.outbox.append_record(&mut self.state, record);
+        }
+        // Its buffers may hold skipped heights, which nothing would remove.
+        self.intake = Intake::new(self.state.committee());
+        self.repair.activate();
+    }
+
+    pub(super) fn advance_snapshots(&mut self, now: Duration) {
+        if self.snapshots.tick_at.take_if(|time| *time <= now).is_some() {
+            self.run_snapshot_tick(now);
+        }
+        let Self { snapshots, recovery, state, outbox, .. } = self;
+        let complete = snapshots.transfer.take_if(|transfer| transfer.is_complete());
+        if let Some(snapshot) = complete.and_then(Transfer::into_snapshot) {
+            // S2: after the skip, nothing would show that the log lacked this header.
+            if snapshot.headers.iter().any(|header| is_lost_header(header, state)) {
+                recovery.handle_lost_statement(state, outbox);
+            }
+            snapshots.is_installing = true;
+            outbox.push_output(Output::Query(Query::InstallSnapshot(snapshot)));
+        }
+        snapshots.attester.advance(now, outbox);
+        for search in state.take_searches() {
+            outbox.push_output(Output::Query(Query::FindCopies(Box::new(search))));
+        }
+    }
+
+    pub(super) fn list_warnings(&self) -> Vec<Warning> {
+        let chains = self.state.committee().node_ids();
+        let limits = chains.flat_map(|chain| self.state.list_limit_usage(chain, WARNING_PERCENT));
+        let rejoin = self.snapshots.is_rejoin_needed.then_some(Warning::RejoinNeeded);
+        rejoin.into_iter().chain(limits.map(Warning::Limit)).collect()
+    }
+
+    fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
+        let released = self.tally.get_newest_ack(peer)?.progress.released.clone();
+        Some(SnapshotOffer { floor: self.snapshots.floor.clone()?, released })
+    }
+
+    fn run_snapshot_tick(&mut self, now: Duration) {
+        let (committee, delivered) =
+            (Arc::clone(self.state.committee()), self.state.get_position());
+        let is_lagging = !is_within(&self.snapshots.target, &delivered);
+        let has_target = self.snapshots.target.iter().any(|&height| height > Height(0));
+        self.snapshots.is_rejoining &= is_lagging || !has_target;
+        let list_claims = |chain| self.tally.get_claims(chain).delivered.iter().copied();
+        self.snapshots.target = committee
+            .node_ids()
+            .map(|chain| find_proven_height(list_claims(chain), &committee))
+            .collect();
+        if is_lagging {
+            let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
+            self.outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
+        } else {
+            self.snapshots.offers.clear();
+        }
+        let position = self.evaluate_offers(&delivered);
+        self.update_transfer(now, position, &delivered);
+
+        let Self { snapshots, peers, outbox, .. } = self;
+        for search in snapshots.failed_searches.drain(..) {
+            outbox.push_output(Output::Query(Query::FindCopies(Box::new(search))));
+        }
+        if let Some(transfer) = &mut snapshots.transfer {
+            transfer.send_requests(&committee, peers, outbox);
+        }
+        if snapshots.transfer.is_some() || !is_within(&snapshots.target, &delivered) {
+            snapshots.activate(now);
+        }
+    }
+
+    /// Returns the position of the snapshot that this node needs, if it needs one and may take it.
+    fn evaluate_offers(&mut self, delivered: &[Height]) -> Option<Vec<Height>> {
+        let (snapshots, committee) = (&mut self.snapshots, self.state.committee());
+        let offers: Vec<_> = snapshots.offers.values().collect();
+        // Beyond the target, a liar could name a height that nobody will ever deliver.
+        let mut limit = snapshots.target.clone();
+        snapshots.is_rejoin_needed = false;
+        if !snapshots.is_rejoining {
+            let released = find_proven_release(&offers, committee);
+            let reachable = compute_union(&released, delivered);
+            let beyond_count = offers.iter().filter(|it| !is_within(&it.floor, &reachable)).count();
+            snapshots.is_rejoin_needed = beyond_count > committee.max_faulty();
+            limit = compute_intersection(&limit, &released);
+        }
+        select_position(&offers, &limit, committee).filter(|it| !is_within(it, delivered))
+    }
+
+    fn update_transfer(
+        &mut self,
+        now: Duration,
+        position: Option<Vec<Height>>,
+        delivered: &[Height],
+    ) {
+        let Self { snapshots, state, .. } = self;
+        snapshots.failed_searches.retain(|search| state.is_awaiting(search));
+        match &snapshots.transfer {
+            None if snapshots.is_installing => return,
+            None => snapshots.stall_timeout = MIN_STALL_TIMEOUT,
+            Some(transfer) => {
+                let is_superseded = is_within(transfer.position(), delivered)
+                    || position.as_ref().is_some_and(|it| !is_within(it, transfer.position()));
+                let is_stalled = now >= snapshots.progressed_at + snapshots.stall_timeout;
+                if transfer.is_storing || !(is_superseded && is_stalled) {
+                    return;
+                }
+                snapshots.stall_timeout *= 2;
+            }
+        }
+        // A search fails if outlines are lost. Peers attest them like those of a snapshot.
+        let create_repair = |search: &CopySearch| {
+            Transfer::new(
+                search.until.clone(),
+                SnapshotPart::Outlines { after: search.after.clone() },
+            )
+        };
+        snapshots.transfer = (position
+            .map(|position| Transfer::new(position, SnapshotPart::Headers)))
+        .or_else(|| snapshots.failed_searches.first().map(create_repair));
+        snapshots.progressed_at = now;
+    }
+}
+
+fn send_message(peer: NodeId, message: SnapshotMessage, outbox: &mut Outbox) {
+    let message = PeerMessage::Snapshot(Arc::new(message));
+    outbox.push_output(Output::Send(peer, Outgoing::Message(message)));
+}

@@ -1,0 +1,171 @@
+//! Fetches the chunks of one position in turn: each one's digest from every peer, and then its body
+//! from one of the `f + 1` that agree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::send_message;
+use crate::codec;
+use crate::committee::Committee;
+use crate::crypto::Digest;
+use crate::error::PeerFault;
+use crate::ids::{Height, NodeId};
+use crate::outline::OutlineSet;
+use crate::output::Output;
+use crate::position::{compute_union, is_within};
+use crate::query::Query;
+use crate::replica::outbox::Outbox;
+use crate::replica::peers::Peers;
+use crate::snapshot::Snapshot;
+use crate::snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotPart};
+use crate::state::DurableState;
+
+#[derive(Clone, Debug)]
+pub(super) struct Transfer {
+    chunk: ChunkId,
+    /// Each peer's attestation of `chunk`.
+    digests: BTreeMap<NodeId, Digest>,
+    /// The peers that were asked for the body of `chunk` and have not sent it.
+    sources: BTreeSet<NodeId>,
+    /// By peer, the requests for a body that brought no valid one.
+    failure_counts: BTreeMap<NodeId, u32>,
+    /// `None` before the headers, and throughout a transfer of outlines alone.
+    snapshot: Option<Snapshot>,
+    producer_bytes: Vec<u8>,
+    /// Set while storage writes the last chunk of outlines.
+    pub(super) is_storing: bool,
+}
+
+impl Transfer {
+    pub(super) fn new(position: Vec<Height>, part: SnapshotPart) -> Self {
+        Self {
+            chunk: ChunkId { position, part },
+            digests: BTreeMap::new(),
+            sources: BTreeSet::new(),
+            failure_counts: BTreeMap::new(),
+            snapshot: None,
+            producer_bytes: Vec::new(),
+            is_storing: false,
+        }
+    }
+
+    pub(super) fn position(&self) -> &[Height] {
+        &self.chunk.position
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        let SnapshotPart::Outlines { after } = &self.chunk.part else { return false };
+        !self.is_storing && is_within(&self.chunk.position, after)
+    }
+
+    pub(super) fn into_snapshot(self) -> Option<Snapshot> {
+        self.snapshot
+    }
+
+    /// Asks for what is missing of the current chunk. A repeated call tries another source.
+    pub(super) fn send_requests(
+        &mut self,
+        committee: &Committee,
+        peers: &Peers,
+        outbox: &mut Outbox,
+    ) {
+        if self.is_storing || self.is_complete() {
+            return;
+        }
+        let create_request =
+            |is_body_needed| SnapshotMessage::Request { chunk: self.chunk.clone(), is_body_needed };
+        let attested = self.find_attested_digest(committee);
+        // Liars may be all but one of those that agree, and that one may have disconnected.
+        for peer in peers.connected_ids().filter(|peer| !self.digests.contains_key(peer)) {
+            if attested.is_none() || !self.sources.is_empty() {
+                send_message(peer, create_request(false), outbox);
+            }
+        }
+        let attesters = self.digests.iter().filter(|(_, digest)| Some(**digest) == attested);
+        let get_cost =
+            |peer: &NodeId| (self.failure_counts.get(peer).copied(), peers[*peer].round_trip);
+        if let Some(source) = attesters.map(|(peer, _)| *peer).min_by_key(get_cost) {
+            *self.failure_counts.entry(source).or_default() += 1;
+            self.sources.insert(source);
+            send_message(source, create_request(true), outbox);
+        }
+    }
+
+    /// Returns whether the current chunk has arrived.
+    pub(super) fn handle_attestation(
+        &mut self,
+        peer: NodeId,
+        attestation: &Attestation,
+        state: &DurableState,
+        peers: &Peers,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if attestation.chunk != self.chunk || self.is_storing {
+            return false;
+        }
+        let committee = state.committee();
+        let attested = self.find_attested_digest(committee);
+        self.digests.entry(peer).or_insert(attestation.digest);
+        let has_arrived = attestation.body.as_ref().is_some_and(|body| {
+            attested == Some(attestation.digest)
+                && self.sources.remove(&peer)
+                && self.accept_body(attestation, body, state, outbox).is_ok()
+        });
+        if has_arrived {
+            self.failure_counts.remove(&peer);
+            self.digests.clear();
+            self.sources.clear();
+        }
+        if self.find_attested_digest(committee) != attested {
+            self.send_requests(committee, peers, outbox);
+        }
+        has_arrived
+    }
+
+    fn find_attested_digest(&self, committee: &Committee) -> Option<Digest> {
+        let mut digests = Vec::from_iter(self.digests.values());
+        digests.sort_unstable();
+        let mut groups = digests.chunk_by(PartialEq::eq);
+        groups.find(|group| group.len() > committee.max_faulty()).map(|group| *group[0])
+    }
+
+    /// An honest peer has built `body`, so only the signatures beside it can be wrong.
+    fn accept_body(
+        &mut self,
+        attestation: &Attestation,
+        body: &[u8],
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) -> Result<(), PeerFault> {
+        let committee = state.committee();
+        match &mut self.chunk.part {
+            SnapshotPart::Headers => {
+                let headers = attestation.verify_headers(body, committee)?;
+                self.snapshot = Some(Snapshot { headers, producers: Vec::new() });
+                self.chunk.part = SnapshotPart::Producers { offset: 0 };
+            }
+            SnapshotPart::Producers { offset } => {
+                self.producer_bytes.extend_from_slice(body);
+                *offset = self.producer_bytes.len();
+                if body.len() < committee.limits().max_batch_bytes
+                    && let Some(snapshot) = &mut self.snapshot
+                {
+                    snapshot.producers = codec::decode(&std::mem::take(&mut self.producer_bytes))?;
+                    let after = compute_union(
+                        &snapshot.headers.get_horizon(committee),
+                        &state.get_position(),
+                    );
+                    self.chunk.part = SnapshotPart::Outlines { after };
+                }
+            }
+            SnapshotPart::Outlines { after } => {
+                let set: OutlineSet = codec::decode(body)?;
+                set.ranges
+                    .iter()
+                    .for_each(|(chain, heights)| after[chain.index()] = *heights.end());
+                outbox.push_output(Output::Query(Query::StoreOutlines(set)));
+                self.is_storing = true;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! Conditions that need an operator.
+
+use std::fmt;
+
+use crate::ids::NodeId;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    #[error(
+        "the peers have abandoned this node and deleted messages that it lacks; restart it with \
+         `rivenhall node run --rejoin` to skip those messages"
+    )]
+    RejoinNeeded,
+    #[error("{0}")]
+    Limit(LimitUsage),
+}
+
+/// D4: what every node keeps for one chain, against the committee's limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitUsage {
+    pub chain: NodeId,
+    pub kind: LimitKind,
+    pub count: u64,
+    pub limit: u64,
+    /// The node of the same firm whose next batch would lower `count`.
+    pub holder: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LimitKind {
+    NeededDigests,
+    Producers,
+}
+
+impl fmt::Display for LimitUsage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { chain, kind, count, limit, holder } = self;
+        let unit = match kind {
+            LimitKind::NeededDigests => "duplicate digests (limits.max_needed_digests)",
+            LimitKind::Producers => "producers (limits.max_producers)",
+        };
+        write!(formatter, "node {chain} uses {count} of its {limit} {unit}; ")?;
+        match holder {
+            Some(node) => write!(
+                formatter,
+                "node {node} of its firm is behind: start it, if necessary with an empty disk"
+            ),
+            None => write!(
+                formatter,
+                "the count falls as messages are delivered and unnamed producers expire"
+            ),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! D1, D2 and D4: the expiry of unnamed producers, and the limits on digests and producers.
+
+use std::time::Duration;
+
+use crate::harness::*;
+use crate::producers::is_acked;
+
+const MINUTE_MS: u64 = 60_000;
+
+fn create_unnamed(created_minute: u64, index: u8) -> ProducerName {
+    ProducerName::new_unnamed(created_minute * MINUTE_MS, [index; 16])
+}
+
+/// Submits number 1 of `producer`, and returns the reason if the node refuses it.
+fn submit_first(node: &mut Node, producer: &ProducerName) -> Option<RefusalReason> {
+    let session = node.now.as_micros() as u64;
+    node.submit_messages(session, &[create_message(producer.as_str(), 1, "a")], Cursor::default());
+    find_refusal(node, session)
+}
+
+fn find_refusal(node: &mut Node, session: u64) -> Option<RefusalReason> {
+    node.take_events(session).into_iter().find_map(|event| match event {
+        SessionEvent::Refused(refusal) => Some(refusal.reason),
+        _ => None,
+    })
+}
+
+/// Shows `nodes` each Unix time, two minutes after the previous one.
+fn report_clock(cluster: &mut Cluster, nodes: &[usize], unix_minutes: &[u64]) {
+    for minute in unix_minutes {
+        for &index in nodes {
+            let node = &mut cluster.nodes[index];
+            node.replica.handle_wall_clock(node.now, minute * MINUTE_MS);
+            node.advance_replica();
+        }
+        cluster.run_for(Duration::from_mins(2));
+    }
+}
+
+fn measure_state_bytes(node: &Node) -> usize {
+    node.replica.durable_state().encode().len()
+}
+
+#[test]
+fn d1_expiry_is_durable_and_ignores_one_wrong_clock_reading() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    for minute in [79, 80] {
+        assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(minute, 0)), None);
+    }
+    report_clock(&mut cluster, &[0], &[100, 100, 5000, 100, 50, 50]);
+    for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
+        let refusal = submit_first(&mut node, &create_unnamed(79, 0));
+        assert_eq!(refusal, Some(RefusalReason::ProducerExpired));
+        assert_eq!(submit_first(&mut node, &create_unnamed(80, 1)), None);
+    }
+}
+
+#[test]
+fn d1_clock_that_stays_far_ahead_expires_no_future_producer() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    submit_first(&mut cluster.nodes[0], &create_unnamed(100, 0));
+    report_clock(&mut cluster, &[0], &[5000; 3]);
+    assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(106, 0)), None);
+}
+
+#[test]
+fn d2_producers_are_dropped_once_every_chain_of_their_firm_has_expired_them() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    for index in 0..100 {
+        submit_first(&mut cluster.nodes[0], &create_unnamed(1, index));
+    }
+    cluster.run_for(3 * SECOND);
+    let full_bytes = measure_state_bytes(&cluster.nodes[3]);
+    // The clocks of other firms have no effect.
+    report_clock(&mut cluster, &[0, 2, 3], &[100; 2]);
+    assert!(measure_state_bytes(&cluster.nodes[3]) >= full_bytes);
+    report_clock(&mut cluster, &[1], &[100; 2]);
+    assert!(measure_state_bytes(&cluster.nodes[3]) < full_bytes - 100 * 24);
+}
+
+#[test]
+fn d2_batch_cannot_use_a_producer_that_its_chain_has_expired() {
+    let fixture = Fixture::new();
+    let producer = create_unnamed(1, 0);
+    let parent =
+        fixture.draft_first(1).edit_header(|it| it.producer_expiry_unix_ms = MINUTE_MS + 1).sign();
+    let draft_child =
+        || fixture.draft_child(&parent).add_message(create_message(producer.as_str(), 1, "a"));
+    let fault = draft_child().sign().decode_frame(&fixture).unwrap_err();
+    assert_eq!(fault, PeerFault::Body("a producer has expired"));
+
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches([&parent]);
+    assert!(!is_acked(
+        &node,
+        &draft_child().edit_header(|it| it.producer_expiry_unix_ms = 0).sign()
+    ));
+}
+
+#[test]
+fn d4_sender_warns_and_then_refuses_until_its_silent_sibling_returns() {
+    let limits = Limits { max_needed_digests: 64, ..Limits::default() };
+    let mut cluster = Cluster::new(&Fixture::with_limits(4, 2, limits));
+    let (kind, holder) = (LimitKind::NeededDigests, Some(NodeId(1)));
+    let create_usage = |count| LimitUsage { chain: NodeId(0), kind, count, limit: 64, holder };
+    for (session, numbers) in [(1, 1..=16), (2, 17..=64)] {
+        let count = *numbers.end();
+        cluster.nodes[0].submit_numbers(session, numbers, "a");
+        cluster.run_with_links(3 * SECOND, |source, destination| source != 1 && destination != 1);
+        assert_eq!(cluster.list_sequences(0), [count, 0, count, count]);
+        assert_eq!(
+            cluster.nodes[3].replica.get_status().warnings,
+            [Warning::Limit(create_usage(count))]
+        );
+    }
+    cluster.nodes[0].submit_numbers(3, 65..=65, "a");
+    let refusal = find_refusal(&mut cluster.nodes[0], 3);
+    assert_eq!(refusal, Some(RefusalReason::LimitReached(create_usage(64))));
+
+    cluster.run_for(10 * SECOND);
+    cluster.nodes[0].submit_numbers(4, 65..=65, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [65; 4]);
+    assert_eq!(cluster.nodes[3].replica.get_status().warnings, []);
+}
+
+#[test]
+fn d4_batch_above_the_digest_limit_is_acked_once_digests_are_released() {
+    let fixture = Fixture::with_limits(4, 2, Limits { max_needed_digests: 3, ..Limits::default() });
+    let (mut node, chain) = (Node::new(&fixture, 0), fixture.create_chain(2, 6, "a"));
+    node.receive_batches(&chain);
+    node.receive_certificate(&chain[..3]);
+    for mut node in node.list_restart_variants() {
+        assert_eq!(node.get_member(2).acked_height, Height(3));
+        node.receive_certified_batches(&[fixture.draft_first(3).set_dependency(2, 2).sign()]);
+        assert_eq!(node.get_member(2).acked_height, Height(5));
+    }
+}
+
+#[test]
+fn d4_new_producer_above_the_limit_is_acked_once_others_are_dropped() {
+    let fixture = Fixture::with_limits(4, 2, Limits { max_producers: 8, ..Limits::default() });
+    let (mut node, unnamed) = (Node::new(&fixture, 0), create_unnamed(1, 0));
+    let set_expiry = |fields: &mut HeaderFields| fields.producer_expiry_unix_ms = MINUTE_MS + 1;
+    let first = (fixture.draft_first(2).add_message(create_message("p", 1, "a")))
+        .add_message(create_message(unnamed.as_str(), 1, "a"))
+        .sign();
+    let known = fixture
+        .draft_child(&first)
+        .edit_header(set_expiry)
+        .add_message(create_message("p", 2, "a"))
+        .sign();
+    let new = fixture.draft_child(&known).add_message(create_message("q", 1, "a")).sign();
+    node.receive_batches([&first, &known, &new]);
+    assert_eq!(node.get_acked_tip(2), known.header.tip());
+    node.receive_certificate(&[first, known]);
+    for mut node in node.list_restart_variants() {
+        assert_eq!(node.get_member(2).acked_height, Height(2));
+        node.receive_certified_batches(&[fixture.draft_first(3).edit_header(set_expiry).sign()]);
+        assert_eq!(node.get_acked_tip(2), new.header.tip());
+    }
+}
+
+#[test]
+fn d4_sender_at_the_producer_limit_refuses_only_new_producers() {
+    let fixture = Fixture::with_limits(4, 1, Limits { max_producers: 4, ..Limits::default() });
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    let refusal = submit_first(&mut cluster.nodes[0], &create_unnamed(1, 0));
+    let usage = LimitUsage {
+        chain: NodeId(0),
+        kind: LimitKind::Producers,
+        count: 1,
+        limit: 1,
+        holder: None,
+    };
+    assert_eq!(refusal, Some(RefusalReason::LimitReached(usage)));
+    cluster.nodes[0].submit_numbers(1, 2..=2, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [2; 4]);
+}

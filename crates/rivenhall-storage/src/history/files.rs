@@ -1,0 +1,159 @@
+//! Outline files. Each has two envelopes, so that start-up can read its ranges alone.
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{
+    Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::FileName;
+use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
+use crate::error::Result;
+use crate::store::Store;
+
+const RANGES_MAGIC: &[u8; 8] = b"RVNHRNGS";
+const OUTLINES_MAGIC: &[u8; 8] = b"RVNHOUTL";
+
+/// The newest file is merged into the next while it is below this fraction of a segment. A chain of
+/// empty batches could otherwise add a file per segment forever.
+const MIN_SEGMENT_DIVISOR: u64 = 16;
+
+/// Both lists are sorted by chain and height.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct OutlineFile {
+    pub(super) set: OutlineSet,
+    /// Only those above the base, at which a snapshot may end.
+    pub(super) headers: Vec<SignedHeader>,
+}
+
+impl OutlineFile {
+    /// The outlines of `chain` from `first` on.
+    pub(super) fn list_outlines(
+        &self,
+        chain: NodeId,
+        first: Height,
+    ) -> impl Iterator<Item = &Outline> {
+        let start = self.set.outlines.partition_point(|it| (it.chain, it.height) < (chain, first));
+        self.set.outlines[start..].iter().take_while(move |outline| outline.chain == chain)
+    }
+
+    pub(super) fn find_header(&self, chain: NodeId, height: Height) -> Option<&SignedHeader> {
+        let index =
+            self.headers.binary_search_by_key(&(chain, height), |it| (it.sender, it.height));
+        Some(&self.headers[index.ok()?])
+    }
+
+    pub(super) fn estimate_memory_bytes(&self) -> usize {
+        /// A signature, a digest, and the fixed fields both decoded and encoded.
+        const HEADER_BYTES: usize = 400;
+        let header_sizes = self.headers.iter().map(|it| HEADER_BYTES + 12 * it.dependencies.len());
+        self.set.outlines.iter().map(Outline::estimate_size_bytes).chain(header_sizes).sum()
+    }
+
+    fn extend(&mut self, other: &Self) {
+        other.set.ranges.iter().for_each(|(chain, heights)| self.set.ranges.insert(chain, heights));
+        self.set.outlines.extend_from_slice(&other.set.outlines);
+        self.set.outlines.sort_by_key(|outline| (outline.chain, outline.height));
+        self.set.outlines.dedup_by_key(|outline| (outline.chain, outline.height));
+        self.headers.extend_from_slice(&other.headers);
+        self.headers.sort_by_key(|header| (header.sender, header.height));
+    }
+}
+
+impl Store {
+    pub(super) fn recover_outline_files(&self) -> Result<()> {
+        for name in self.directory.list_files()? {
+            let FileName::Outlines(number) = name else { continue };
+            match self.read_value(name, &[RANGES_MAGIC])? {
+                Some(ranges) => self.publish_outline_file(number, ranges),
+                None => self.remove_outline_file(number)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The number of each file that covers the batch, with the last height of that range.
+    pub(super) fn find_files(&self, chain: NodeId, height: Height) -> Vec<(u64, Height)> {
+        let files = &self.history.catalog.read().files;
+        files
+            .iter()
+            .filter_map(|(&number, it)| Some((number, it.find_end(chain, height)?)))
+            .collect()
+    }
+
+    pub(super) fn list_files_within(&self, position: &[Height]) -> Vec<u64> {
+        let files = &self.history.catalog.read().files;
+        files.iter().filter(|(_, it)| it.is_within(position)).map(|(&number, _)| number).collect()
+    }
+
+    /// Deletes a damaged file and returns `None`. A search that needs it fetches it from peers.
+    pub(super) fn load_outline_file(&self, number: u64) -> Result<Option<Arc<OutlineFile>>> {
+        let (name, key) = (FileName::Outlines(number), LogIndex(number));
+        if let Some(file) = self.history.cache.get(key) {
+            return Ok(Some(file));
+        }
+        let file = self.read_value(name, &[RANGES_MAGIC, OUTLINES_MAGIC])?.map(Arc::new);
+        match &file {
+            Some(file) => self.history.cache.insert(key, Arc::clone(file)),
+            None => self.remove_outline_file(number)?,
+        }
+        Ok(file)
+    }
+
+    /// The caller holds the write lock.
+    pub(super) fn write_outline_file(&self, addition: OutlineFile) -> Result<()> {
+        let last_number = self.history.catalog.read().last_file_number;
+        let is_present = self.history.catalog.read().files.contains_key(&last_number);
+        let last = if is_present { self.load_outline_file(last_number)? } else { None };
+        let min_bytes =
+            (crate::StoreOptions::default().segment_bytes / MIN_SEGMENT_DIVISOR) as usize;
+        let merged = last.filter(|file| file.estimate_memory_bytes() < min_bytes);
+        let mut file = OutlineFile::default();
+        merged.as_deref().into_iter().chain([&addition]).for_each(|part| file.extend(part));
+
+        let ranges = self.encode_value(RANGES_MAGIC, &file.set.ranges);
+        let content = self.encode_value(OUTLINES_MAGIC, &file);
+        self.directory.replace_file(FileName::Outlines(last_number + 1), &[&ranges, &content])?;
+        self.publish_outline_file(last_number + 1, file.set.ranges);
+        merged.map_or(Ok(()), |_| self.remove_outline_file(last_number))
+    }
+
+    pub(super) fn remove_outline_file(&self, number: u64) -> Result<()> {
+        self.history.catalog.write().files.remove(&number);
+        self.directory.remove_file(FileName::Outlines(number))
+    }
+
+    pub(super) fn encode_value(&self, magic: &'static [u8; 8], value: &impl Serialize) -> Vec<u8> {
+        let body = encode_body(value);
+        [Envelope { magic, salt: &self.identity.salt }.encode_prefix(&body), body].concat()
+    }
+
+    /// Decodes the last of consecutive envelopes. Returns `None` if the file is missing or damaged.
+    pub(super) fn read_value<T: DeserializeOwned>(
+        &self,
+        name: FileName,
+        magics: &[&'static [u8; 8]],
+    ) -> Result<Option<T>> {
+        let Some(file) = self.directory.open_file(name)? else { return Ok(None) };
+        let (mut offset, mut last_body) = (0, None);
+        for &magic in magics {
+            let Some(body) =
+                (Envelope { magic, salt: &self.identity.salt }).read_body(&file, offset)?
+            else {
+                tracing::warn!(path = ?file.path, "ignoring a damaged file");
+                return Ok(None);
+            };
+            offset += PREFIX_BYTES + body.len() as u64;
+            last_body = Some(body);
+        }
+        Ok(last_body.and_then(|body| postcard::from_bytes(&body).ok()))
+    }
+
+    fn publish_outline_file(&self, number: u64, ranges: HeightRanges) {
+        let mut catalog = self.history.catalog.write();
+        catalog.files.insert(number, ranges);
+        catalog.last_file_number = number;
+    }
+}

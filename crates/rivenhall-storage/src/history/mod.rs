@@ -1,0 +1,143 @@
+//! What outlives deleted payloads (D4, G5): the base snapshot, and the outlines above its horizon.
+//!
+//! The base is the earliest position that this node attests. It stays a little ahead of the log's
+//! floor and at most at the stable heights. So while every node keeps up, all outlines are in the
+//! log, and no outline file exists.
+
+mod files;
+mod reader;
+
+use std::collections::BTreeMap;
+
+use parking_lot::{Mutex, RwLock};
+use rivenhall_protocol::{
+    Attestation, ChunkId, Delivery, DurableState, Height, HeightRanges, OutlineSet, Record,
+    Snapshot, SnapshotHeaders,
+};
+use serde::{Deserialize, Serialize};
+
+use self::files::OutlineFile;
+use crate::cache::Cache;
+use crate::directory::FileName;
+use crate::error::Result;
+use crate::reader::StoreReader;
+use crate::store::Store;
+use crate::writer::StoreWriter;
+
+const BASE_MAGIC: &[u8; 8] = b"RVNHBASE";
+
+#[derive(Serialize, Deserialize)]
+struct Base {
+    snapshot: Snapshot,
+    /// The deliveries that install `snapshot`, if it came from peers. The file is durable before
+    /// they are, and a restart appends those that the log lacks. So an installation is atomic.
+    skips: Vec<Delivery>,
+}
+
+pub(crate) struct HistoryStore {
+    /// Never held during I/O.
+    catalog: RwLock<HistoryCatalog>,
+    /// Held throughout a change to the files, which both maintenance and queries make.
+    write_lock: Mutex<()>,
+    cache: Cache<OutlineFile>,
+}
+
+#[derive(Default)]
+struct HistoryCatalog {
+    /// Both are those of the base.
+    headers: SnapshotHeaders,
+    horizon: Vec<Height>,
+    /// By file number.
+    files: BTreeMap<u64, HeightRanges>,
+    last_file_number: u64,
+}
+
+impl HistoryStore {
+    pub(crate) fn new(cache_bytes: usize) -> Self {
+        let cache = Cache::new(cache_bytes, OutlineFile::estimate_memory_bytes);
+        Self { catalog: RwLock::default(), write_lock: Mutex::default(), cache }
+    }
+}
+
+/// Reads the base and the outline files' ranges at start-up, and completes an installation.
+pub(crate) fn recover_history(
+    store: &Store,
+    state: &mut DurableState,
+    writer: &mut StoreWriter,
+) -> Result<()> {
+    store.recover_outline_files()?;
+    let base = store.read_base()?;
+    match base.snapshot.create_skip_records(&base.skips, &state.get_position()) {
+        Some(records) => {
+            let apply_record = |record| {
+                state.apply(&record);
+                (state.last_index(), record)
+            };
+            writer.commit(records.into_iter().map(apply_record).collect())?;
+            store.publish_base(&base.snapshot)
+        }
+        // The log has lost deliveries that the base covers.
+        None => store.write_base(state.to_snapshot(), Vec::new()),
+    }
+}
+
+impl Store {
+    /// A lost base reads as the empty snapshot. Deriving a position from that fails at the first
+    /// deleted batch, and maintenance then replaces it.
+    fn read_base(&self) -> Result<Base> {
+        let base = self.read_value(FileName::Base, &[BASE_MAGIC])?;
+        Ok(base.unwrap_or_else(|| Base {
+            snapshot: Snapshot::new(&self.committee),
+            skips: Vec::new(),
+        }))
+    }
+
+    fn write_base(&self, snapshot: Snapshot, skips: Vec<Delivery>) -> Result<()> {
+        let base = Base { snapshot, skips };
+        self.directory.replace_file(FileName::Base, &[&self.encode_value(BASE_MAGIC, &base)])?;
+        self.publish_base(&base.snapshot)
+    }
+
+    /// Also deletes the outline files that the durable `snapshot` does not need.
+    fn publish_base(&self, snapshot: &Snapshot) -> Result<()> {
+        let horizon = snapshot.headers.get_horizon(&self.committee);
+        let obsolete_files = self.list_files_within(&horizon);
+        let mut catalog = self.history.catalog.write();
+        (catalog.headers, catalog.horizon) = (snapshot.headers.clone(), horizon);
+        drop(catalog);
+        obsolete_files.into_iter().try_for_each(|number| self.remove_outline_file(number))
+    }
+}
+
+impl StoreReader {
+    pub(crate) fn attest_chunk(&self, chunk: ChunkId) -> Result<Option<Attestation>> {
+        chunk.attest(&self.store.read_base()?.snapshot, &self.store.committee, self)
+    }
+
+    pub(crate) fn store_outlines(&self, set: OutlineSet) -> Result<()> {
+        let _guard = self.store.history.write_lock.lock();
+        let is_stored = set.ranges.iter().all(|(chain, heights)| {
+            self.store
+                .find_files(chain, *heights.start())
+                .iter()
+                .any(|(_, end)| end >= heights.end())
+        });
+        if is_stored {
+            return Ok(());
+        }
+        self.store.write_outline_file(OutlineFile { set, headers: Vec::new() })
+    }
+
+    /// Returns the records that the log must continue with, before any other delivery.
+    pub(crate) fn install_snapshot(&self, snapshot: &Snapshot) -> Result<Vec<Record>> {
+        let (store, committee) = (&self.store, &self.store.committee);
+        let _guard = store.history.write_lock.lock();
+        let delivered = store.catalog.read().progress.to_position(committee);
+        let horizon = store.history.catalog.read().horizon.clone();
+        let skips = snapshot.plan_skips(&horizon, &delivered, committee, self)?;
+        let records = snapshot.create_skip_records(&skips, &delivered);
+        store.write_base(store.read_base()?.snapshot.merge(snapshot, committee), skips)?;
+        tracing::warn!(position = ?snapshot.headers.get_position(), "continuing from a snapshot that peers attest");
+        Ok(records.expect("the plan has every skipped chain"))
+    }
+}

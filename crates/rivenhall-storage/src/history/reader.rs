@@ -1,0 +1,113 @@
+//! Reads outlines by chain and height: from an outline file if one has them, else from the log.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use rivenhall_protocol::{Delivery, Height, History, NodeId, Outline, ProducerRun, SignedHeader};
+
+use super::files::OutlineFile;
+use crate::error::{Result, StorageError};
+use crate::reader::StoreReader;
+
+impl History for StoreReader {
+    type Error = StorageError;
+
+    /// Takes every chain's part from a file or an index while it is loaded.
+    fn visit_runs(
+        &self,
+        after: &[Height],
+        until: &[Height],
+        mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let (chains, mut visited) = (self.store.committee.node_ids(), after.to_vec());
+        while let Some(chain) = chains.clone().find(|it| visited[it.index()] < until[it.index()]) {
+            let height = visited[chain.index()].next();
+            if let Some(file) = self.find_in_files(chain, height, |file| Some(Arc::clone(file)))? {
+                for (chain, visited) in chains.clone().zip(&mut visited) {
+                    let Some(end) = file.set.ranges.find_end(chain, visited.next()) else {
+                        continue;
+                    };
+                    let last = end.min(until[chain.index()]);
+                    let outlines = file.list_outlines(chain, visited.next());
+                    for outline in outlines.take_while(|outline| outline.height <= last) {
+                        if visit(chain, outline.height, &outline.runs)?.is_break() {
+                            return Ok(());
+                        }
+                    }
+                    *visited = last.max(*visited);
+                }
+                continue;
+            }
+            for delivery in self.list_deliveries_from(chain, height, until)? {
+                let visited = &mut visited[delivery.chain.index()];
+                if delivery.height == visited.next() && !delivery.is_skip() {
+                    *visited = delivery.height;
+                    if visit(delivery.chain, delivery.height, &delivery.producers)?.is_break() {
+                        return Ok(());
+                    }
+                }
+            }
+            if visited[chain.index()] < height {
+                return Err(StorageError::Deleted);
+            }
+        }
+        Ok(())
+    }
+
+    fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline> {
+        let find_outline =
+            |file: &Arc<OutlineFile>| file.list_outlines(chain, height).next().cloned();
+        if let Some(outline) = self.find_in_files(chain, height, find_outline)? {
+            return Ok(outline);
+        }
+        let delivery = self.load_delivery(chain, height)?;
+        Ok(Outline::new(&delivery).with_fingerprints(&*self.load_batch(delivery.batch)?))
+    }
+
+    fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {
+        match self.find_in_files(chain, height, |file| file.find_header(chain, height).cloned())? {
+            Some(header) => Ok(header),
+            None => self.read_signed_header(self.load_delivery(chain, height)?.batch),
+        }
+    }
+}
+
+impl StoreReader {
+    fn find_in_files<T>(
+        &self,
+        chain: NodeId,
+        height: Height,
+        find: impl Fn(&Arc<OutlineFile>) -> Option<T>,
+    ) -> Result<Option<T>> {
+        for (number, _) in self.store.find_files(chain, height) {
+            if let Some(value) = self.store.load_outline_file(number)?.as_ref().and_then(&find) {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    fn load_delivery(&self, chain: NodeId, height: Height) -> Result<Arc<Delivery>> {
+        let delivery = self.find_delivery(chain, |progress| progress.height >= height)?;
+        delivery.filter(|it| it.height == height && !it.is_skip()).ok_or(StorageError::Deleted)
+    }
+
+    /// The deliveries within `until`, from that of the given batch to the end of its segment.
+    fn list_deliveries_from(
+        &self,
+        chain: NodeId,
+        height: Height,
+        until: &[Height],
+    ) -> Result<Vec<Arc<Delivery>>> {
+        self.query_index(
+            |progress| progress.get_chain(chain).height >= height,
+            |segment| {
+                let first = segment.find_delivery(chain, |progress| progress.height >= height);
+                let entries =
+                    first.into_iter().flat_map(|first| segment.list_deliveries(first.index));
+                let deliveries = entries.map(|entry| &entry.delivery);
+                deliveries.filter(|it| it.height <= until[it.chain.index()]).cloned().collect()
+            },
+        )
+    }
+}
