@@ -10,8 +10,7 @@ use crate::ids::NodeId;
 
 const FORMAT_VERSION: u32 = 1;
 
-/// Proves that the key of `node` signed two batches for one incarnation and height. It discloses
-/// no message.
+/// Proves that the key of `node` signed two conflicting batches. It discloses no message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EquivocationProof {

@@ -1,6 +1,6 @@
 //! Lies in acks. Each peer gets its own variant of the replica's newest ack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -18,6 +18,7 @@ struct Claims {
     tips: Vec<Tip>,
     progress: Progress,
     incarnations: BTreeMap<NodeId, Incarnation>,
+    forked_chains: BTreeSet<NodeId>,
 }
 
 impl Claims {
@@ -26,10 +27,22 @@ impl Claims {
             tips: ack.tips.clone(),
             progress: Progress::clone(&ack.progress),
             incarnations: ack.statement.knowledge.incarnations.iter().copied().collect(),
+            forked_chains: ack.statement.knowledge.forked_chains.iter().copied().collect(),
         }
     }
 
-    fn falsify(&mut self, context: &mut Context) {
+    fn falsify(&mut self, peer: NodeId, context: &mut Context) {
+        if context.incarnation > Incarnation(0) {
+            self.incarnations.insert(context.node, context.incarnation);
+        }
+        let is_recovering =
+            self.incarnations.get(&peer) > Some(&self.tips[peer.index()].incarnation);
+        if is_recovering && context.should_lie(Behavior::FalseReplies) {
+            self.tips.fill(Tip::default());
+            if context.rng.random_bool(0.25) {
+                self.forked_chains.insert(context.draw_node());
+            }
+        }
         if context.should_lie(Behavior::WithholdAcks) {
             for chain in context.peer_ids().filter(|&chain| context.is_honest(chain)) {
                 self.tips[chain.index()] = Tip::default();
@@ -47,9 +60,12 @@ impl Claims {
             self.progress.released[index] = height;
         }
         if context.draw_lie(Behavior::FalseIncarnations, 0.5) {
-            let incarnation = self.incarnations.entry(context.draw_node()).or_default();
-            let step = if context.rng.random_bool(0.25) { u64::MAX } else { 1 };
-            incarnation.0 = incarnation.0.saturating_add(step);
+            let node = context.draw_node();
+            let known = self.incarnations.remove(&node).unwrap_or_default();
+            let invented = [known.create_successor(0), Incarnation(u64::MAX)];
+            if let Some(&incarnation) = invented.get(context.rng.random_range(..4_usize)) {
+                self.incarnations.insert(node, incarnation);
+            }
         }
     }
 }
@@ -74,6 +90,7 @@ impl AckForger {
         if let Some(header) = chain.get_forged_tip(peer, context) {
             tips[context.node.index()] = header.tip();
         }
+        context.incarnation = context.incarnation.max(ack.statement.version().0);
         self.replica_ack = Some(ack);
         self.send_ack(peer, tips, context);
     }
@@ -93,7 +110,7 @@ impl AckForger {
         }
         let true_claims = Claims::from_ack(original);
         let mut claims = Claims { tips, ..true_claims.clone() };
-        claims.falsify(context);
+        claims.falsify(peer, context);
         if claims == true_claims && original.statement.counter > self.forged_counter {
             return context.send_frame(peer, encode_ack(original));
         }
@@ -108,9 +125,15 @@ pub(super) fn impersonate_ack(ack: &Ack, signer: NodeId, context: &Context) -> A
     sign_ack(signer, u64::MAX, Claims::from_ack(ack), context)
 }
 
+/// The liar's reply to its own announcement: the knowledge of `ack`, and no tip.
+pub(super) fn sign_empty_reply(ack: &Ack, context: &Context) -> Ack {
+    let claims = Claims { tips: vec![Tip::default(); ack.tips.len()], ..Claims::from_ack(ack) };
+    sign_ack(context.node, 0, claims, context)
+}
+
 fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
     let Context { committee, key, .. } = context;
     let incarnations = claims.incarnations.into_iter().collect();
-    let knowledge = Knowledge { incarnations, forked_chains: Vec::new() };
+    let knowledge = Knowledge { incarnations, forked_chains: Vec::from_iter(claims.forked_chains) };
     Ack::sign(signer, counter, knowledge, claims.tips, claims.progress, committee, key)
 }

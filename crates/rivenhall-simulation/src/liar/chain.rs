@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::RngExt;
 use rivenhall_protocol::{
     Batch, BatchBuilder, Fetch, Header, HeaderFields, Height, Incarnation, Message, NodeId,
-    ProducerName, Requirement, VerifiedBatch,
+    Opening, ProducerName, Requirement, VerifiedBatch,
 };
 
 use super::Behavior;
@@ -37,6 +37,12 @@ impl Branch {
         self.0.push_back(batch);
     }
 
+    /// This branch up to `height`, or up to its oldest batch if that is higher.
+    fn copy_prefix(&self, height: Height) -> Self {
+        let length = self.0.partition_point(|batch| batch.header.height <= height);
+        Self(self.0.iter().take(length.max(usize::from(height > Height(0)))).cloned().collect())
+    }
+
     /// A well-formed child of the tip that depends on at least `dependencies`.
     fn create_child(&self, dependencies: &[Height], context: &Context) -> HeaderFields {
         let parent = self.get_tip();
@@ -60,8 +66,7 @@ pub(super) struct ChainForger {
     has_diverged: bool,
     /// The highest batch seen of each chain, the replica's included.
     newest_batches: BTreeMap<NodeId, (Incarnation, Height)>,
-    /// The last number of the liar's own producer.
-    producer_sequence: u64,
+    producer_count: u64,
 }
 
 impl ChainForger {
@@ -104,7 +109,7 @@ impl ChainForger {
         let mut fields = self.main_branch.create_child(dependencies, context);
         // A batch that was created while no peer was connected is seen late or never.
         let is_parent_known = self.has_diverged || fields.parent == batch.header().parent;
-        if is_parent_known {
+        if is_parent_known && !batch.header().is_opening() {
             self.has_diverged |= falsify_header(&mut fields, context);
             if self.victim_branch.is_none()
                 && !messages.is_empty()
@@ -141,16 +146,30 @@ impl ChainForger {
         } else if let Some(requirement) = find_requirement(firm, batch)
             && context.draw_lie(Behavior::OmitDependencies, 0.5)
         {
-            self.producer_sequence += 1;
-            let message = Message {
-                producer: &format!("liar-{}", context.node),
-                producer_sequence: self.producer_sequence,
-                subject: "liar",
-                requires: vec![requirement].into(),
-                payload: &[],
-            };
-            self.insert_batch(&[], &[message], context);
+            self.insert_message(vec![requirement], context);
         }
+    }
+
+    pub(super) fn create_child_at(&self, parent: Height, context: &Context) -> HeaderFields {
+        self.main_branch.copy_prefix(parent).create_child(&[], context)
+    }
+
+    /// Replaces the batches above `parent` with `opening` and a message. The victims may go on
+    /// receiving the old incarnation.
+    pub(super) fn open_incarnation(
+        &mut self,
+        opening: &Opening,
+        parent: Height,
+        context: &mut Context,
+    ) {
+        let prefix = self.main_branch.copy_prefix(parent);
+        let batch =
+            opening.sign(prefix.create_child(&[], context), &context.committee, &context.key);
+        let old_branch = std::mem::replace(&mut self.main_branch, prefix);
+        self.victim_branch = context.rng.random_bool(0.5).then_some(old_branch);
+        self.has_diverged = true;
+        self.append_batch(batch, &[], context);
+        self.insert_message(Vec::new(), context);
     }
 
     /// Sends the forged batches that `request` names. The replica answers with the rest.
@@ -168,6 +187,19 @@ impl ChainForger {
         let previous = *newest;
         *newest = previous.max((header.incarnation, header.height));
         *newest > previous
+    }
+
+    /// Each message has a new producer, so that none requires one that a recovery has replaced.
+    fn insert_message(&mut self, requires: Vec<Requirement>, context: &mut Context) {
+        self.producer_count += 1;
+        let message = Message {
+            producer: &format!("liar-{}-{}", context.node, self.producer_count),
+            producer_sequence: 1,
+            subject: "liar",
+            requires: requires.into(),
+            payload: &[],
+        };
+        self.insert_batch(&[], &[message], context);
     }
 
     /// Appends a batch that the replica does not have, with other payloads than `messages`.

@@ -6,11 +6,12 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rivenhall_protocol::{Committee, NodeId};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
+
+use crate::random::Random;
 
 macro_rules! define_behaviors {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -49,8 +50,16 @@ define_behaviors! {
     FalseProgress,
     /// Reports that it has delivered and released nothing.
     ZeroProgress,
-    /// Names incarnations that were never announced, its own and other nodes'.
+    /// Names incarnations that were never announced, and omits those that were.
     FalseIncarnations,
+    /// Tells a node that checks its disk or recovers that it holds and has acked nothing, or that a
+    /// chain is forked.
+    FalseReplies,
+    /// Opens new incarnations on the lowest tips that it can collect, and so sends one height under
+    /// two incarnations.
+    ForkByRecovery,
+    /// Starts a new incarnation below the reported tips, without an opening or with a stale one.
+    BogusOpening,
     /// Sends the victims no batch.
     SelectiveBatches,
     /// Sends the victims no ack.
@@ -102,7 +111,7 @@ impl Coalition {
     pub fn select_victims(&self, committee: &Committee) -> BTreeSet<NodeId> {
         let mut honest: Vec<_> =
             committee.node_ids().filter(|node| !self.members.contains(node)).collect();
-        honest.shuffle(&mut SmallRng::seed_from_u64(self.seed));
+        honest.shuffle(&mut Random::seed_from_u64(self.seed));
         honest.into_iter().take(committee.size() - committee.quorum()).collect()
     }
 }

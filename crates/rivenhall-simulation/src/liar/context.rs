@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Batch, Committee, Encoded, Height, NodeId, SigningKey, encode_batch};
+use rivenhall_protocol::{
+    Batch, Committee, Encoded, Height, Incarnation, NodeId, SigningKey, encode_batch,
+};
 
 use super::{Behavior, Coalition};
+use crate::random::Random;
 
 /// The delay of [`Behavior::DelayFrames`]. It stays below the one-second timeouts of repair.
 const DELAY_RANGE_MS: Range<u64> = 100..950;
@@ -19,7 +21,9 @@ pub(super) struct Context {
     pub(super) committee: Arc<Committee>,
     pub(super) node: NodeId,
     pub(super) key: SigningKey,
-    pub(super) rng: SmallRng,
+    /// The highest own incarnation that the liar or its replica has announced.
+    pub(super) incarnation: Incarnation,
+    pub(super) rng: Random,
     pub(super) lie_counts: BTreeMap<Behavior, u64>,
     coalition: Coalition,
     victims: BTreeSet<NodeId>,
@@ -37,13 +41,14 @@ impl Context {
         key: SigningKey,
         coalition: Coalition,
     ) -> Self {
-        let mut rng = SmallRng::seed_from_u64(coalition.seed ^ (u64::from(node.0) + 1) << 48);
+        let mut rng = Random::seed_from_u64(coalition.seed ^ (u64::from(node.0) + 1) << 48);
         Self {
             victims: coalition.select_victims(&committee),
             delay: Duration::from_millis(rng.random_range(DELAY_RANGE_MS)),
             committee,
             node,
             key,
+            incarnation: Incarnation(0),
             rng,
             coalition,
             lie_counts: BTreeMap::new(),

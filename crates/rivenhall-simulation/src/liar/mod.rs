@@ -8,24 +8,29 @@ mod chain;
 mod coalition;
 mod context;
 mod noise;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Committee, Encoded, FetchKind, NodeId, PeerMessage, SigningKey};
+use rivenhall_protocol::{
+    Committee, Encoded, FetchKind, NodeId, PeerMessage, RecoveryMessage, SigningKey,
+};
 
 use self::acks::AckForger;
 use self::chain::{ChainForger, copy_batch};
 pub use self::coalition::{Behavior, Coalition};
 use self::context::Context;
 use self::noise::Noise;
+use self::recovery::{RecoveryForger, remove_forgeries};
 
 pub struct Liar {
     context: Context,
     chain: ChainForger,
     acks: AckForger,
     noise: Noise,
+    recovery: RecoveryForger,
 }
 
 impl Liar {
@@ -40,6 +45,7 @@ impl Liar {
             chain: ChainForger::default(),
             acks: AckForger::default(),
             noise: Noise::default(),
+            recovery: RecoveryForger::default(),
         }
     }
 
@@ -48,20 +54,23 @@ impl Liar {
         &mut self,
         now: Duration,
         peer: NodeId,
-        message: PeerMessage,
+        mut message: PeerMessage,
     ) -> Option<PeerMessage> {
-        let Self { context, chain, acks, noise } = self;
+        let Self { context, chain, acks, noise, recovery } = self;
         context.advance(now);
         noise.record_message(&message, context);
         // Liars react to honest nodes only, or two of them would answer each other forever.
-        match &message {
+        match &mut message {
             PeerMessage::Batch(batch) if context.is_honest(batch.header().sender) => {
                 chain.handle_peer_batch(batch, context);
                 noise::impersonate_sender(batch, context);
             }
-            PeerMessage::Ack(ack) if ack.signer() == peer && context.is_honest(peer) => {
-                acks.handle_peer_ack(ack, context);
-                noise.handle_peer_ack(ack, chain.height(), context);
+            PeerMessage::Ack(ack) if ack.signer() == peer => {
+                recovery.handle_peer_ack(ack, chain, context);
+                if context.is_honest(peer) {
+                    acks.handle_peer_ack(ack, context);
+                    noise.handle_peer_ack(ack, chain.height(), context);
+                }
             }
             PeerMessage::Fetch(_) if context.should_lie(Behavior::IgnoreFetches) => return None,
             PeerMessage::Fetch(request)
@@ -71,6 +80,15 @@ impl Liar {
             }
             // The replica would halt (S2), or stop acking the coalition's chains (B7).
             PeerMessage::Ack(ack) if ack.signer() == context.node => return None,
+            PeerMessage::Batch(batch) if batch.header().sender == context.node => return None,
+            PeerMessage::Recovery(RecoveryMessage::Announcement(announcement))
+                if announcement.node == context.node =>
+            {
+                return None;
+            }
+            PeerMessage::Recovery(RecoveryMessage::Response { statements, .. }) => {
+                remove_forgeries(statements, context);
+            }
             PeerMessage::Certificate(certificate)
                 if certificate.chain() == context.node && chain.has_diverged() =>
             {
@@ -86,7 +104,7 @@ impl Liar {
 
     /// Takes a message that the replica sends to `peer`.
     pub fn handle_outgoing(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
-        let Self { context, chain, acks, noise } = self;
+        let Self { context, chain, acks, noise, .. } = self;
         context.advance(now);
         noise.record_message(&message, context);
         match message {
@@ -105,6 +123,12 @@ impl Liar {
             PeerMessage::Certificate(_)
                 if context.should_lie_to(peer, Behavior::SelectiveCertificates) => {}
             PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {}
+            PeerMessage::Recovery(RecoveryMessage::Response { nonce, .. })
+                if context.should_lie(Behavior::FalseReplies) =>
+            {
+                let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
+                context.send_frame(peer, PeerMessage::Recovery(response).encode());
+            }
             message => context.send_frame(peer, message.encode()),
         }
     }

@@ -10,7 +10,7 @@ use rivenhall_protocol::{Committee, EquivocationProof, NodeId};
 use crate::arguments::ProfileArgument;
 use crate::output::{format_table, print_line};
 
-/// Export or verify the proof that a node signed two batches at one height
+/// Export or verify the proof that a node signed two conflicting batches
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Print the evidence against a node as JSON
@@ -55,10 +55,9 @@ fn verify_evidence(committee: &Committee, path: &Path) -> Result<()> {
         format!("Firm:\t{}", proof.firm),
         format!("Public key:\t{}", committee.public_key(proof.node)),
         format!("Incarnation:\t{}", first.incarnation),
-        format!("First batch:\t{}", first.digest()),
-        format!("Second batch:\t{}", second.digest()),
+        format!("First batch:\t{} at height {}", first.digest(), first.height),
+        format!("Second batch:\t{} at height {}", second.digest(), second.height),
         format!("Committee:\t{}", proof.committee_digest),
     ]);
-    let (node, height) = (proof.node, first.height);
-    print_line(format_args!("valid: node {node} signed two batches at height {height}\n{fields}"))
+    print_line(format_args!("valid: node {} signed two conflicting batches\n{fields}", proof.node))
 }

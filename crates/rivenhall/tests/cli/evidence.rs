@@ -1,4 +1,4 @@
-//! `rivenhall evidence` and `rivenhall status` beside a real lying node.
+//! `rivenhall evidence` beside a real lying node.
 
 use rivenhall_node::Node;
 use serde_json::{Value, json};
@@ -52,7 +52,7 @@ async fn verify_document(workspace: &Workspace, document: impl ToString) -> Comm
 async fn equivocation_is_proven_offline_for_its_committee_only() {
     let workspace = Workspace::generate().await;
     let document = create_evidence(&workspace).await;
-    let expected = ["valid: node 3 signed two batches", "firm-1"];
+    let expected = ["valid: node 3 signed two conflicting batches", "firm-1"];
     verify_document(&workspace, &document).await.expect_output(&expected);
     let windows_document = format!("\u{feff}{}\r\n", document.replace('\n', "\r\n"));
     verify_document(&workspace, windows_document).await.expect_output(&expected);
