@@ -36,6 +36,13 @@ impl Certificate {
         self
     }
 
+    /// The limit counts headers from the end of the first range on, so that every certificate can
+    /// be extended down to the start of its range.
+    pub fn is_within_limit(&self, committee: &Committee) -> bool {
+        let counted = self.headers.iter().skip_while(|header| !header.range.is_last);
+        counted.count() <= committee.max_certificate_headers()
+    }
+
     pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, PeerFault> {
         self.verify_headers(committee)?;
         let first = &self.headers[0];
@@ -53,8 +60,8 @@ impl Certificate {
     }
 
     fn verify_headers(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let header_counts = 1..=committee.max_certificate_headers();
-        check(header_counts.contains(&self.headers.len()), "it has no header or too many")?;
+        let is_count_valid = !self.headers.is_empty() && self.is_within_limit(committee);
+        check(is_count_valid, "it has no header or too many")?;
         for header in &self.headers {
             header.validate(committee)?;
             check(header.sender == self.headers[0].sender, "the headers have different senders")?;

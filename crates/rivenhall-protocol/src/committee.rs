@@ -143,6 +143,12 @@ impl Committee {
         (self.size() + self.max_faulty()) / 2 + 1
     }
 
+    /// `k`: how many shards rebuild a range (G2). Over `f` honest nodes hold one, so a quarter of
+    /// them may lose their disks.
+    pub fn shard_threshold(&self) -> usize {
+        (3 * (self.max_faulty() + 1) / 4).max(1)
+    }
+
     /// Membership is fixed, so there is one epoch.
     pub fn epoch(&self) -> u64 {
         0
@@ -205,8 +211,14 @@ impl Committee {
     pub fn max_frame_bytes(&self) -> usize {
         let statement_bytes = get_max_statement_bytes(self.size());
         let certificate_bytes = (self.max_certificate_headers() + self.quorum()) * statement_bytes;
-        // An attestation can be larger than any batch.
-        certificate_bytes.max(self.max_attestation_bytes())
+        (certificate_bytes + self.max_range_bytes()).max(self.max_attestation_bytes())
+    }
+
+    /// Bounds the encoding of a range together with its signatures.
+    pub(crate) fn max_range_bytes(&self) -> usize {
+        let header_bytes = self.limits.window_batches * get_max_statement_bytes(self.size());
+        let last_body_bytes = self.limits.max_batch_bytes.max(self.max_opening_bytes());
+        header_bytes + self.limits.range_bytes + last_body_bytes
     }
 
     /// How many undelivered batches of one chain a node stores. The second window is for a
@@ -225,7 +237,7 @@ impl Committee {
     }
 
     /// A fetched range, and the links from its last header to the acked tips.
-    pub fn max_certificate_headers(&self) -> usize {
+    pub(crate) fn max_certificate_headers(&self) -> usize {
         2 * self.max_pending_batches()
     }
 

@@ -23,6 +23,9 @@ macro_rules! define_counters {
 
 define_counters! {
     ForkProbed => "R1: request probes for a fork",
+    RangeRebuilt => "G2: range rebuilt from shards",
+    RebuildFailed => "G2: decoding exposes a liar",
+    RangeUsed => "R5: range passed to the intake",
 }
 
 /// The counts since the replica was created.

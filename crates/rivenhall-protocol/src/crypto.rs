@@ -29,6 +29,7 @@ impl Domain {
     pub(crate) const OPENING: Self = Self::new("rivenhall/1/opening");
     pub(crate) const PRODUCER: Self = Self::new("rivenhall/1/producer");
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
+    pub(crate) const SHARD_LEAF: Self = Self::new("rivenhall/1/shard-leaf");
 
     const fn new(tag: &str) -> Self {
         let mut key = [0; 32];

@@ -47,6 +47,8 @@ pub enum PeerFault {
     Opening(&'static str),
     #[error("malformed snapshot message: a wrong number of entries, or a wrong digest")]
     Snapshot,
+    #[error("invalid range: {0}")]
+    Range(&'static str),
     #[error("invalid evidence: the two headers do not conflict")]
     Evidence,
     #[error("malformed fetch request: the height range is empty or starts at 0")]

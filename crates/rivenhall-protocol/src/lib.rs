@@ -74,7 +74,10 @@ pub use output::{
     RefusalReason, SessionEvent, SessionId, Status,
 };
 pub use query::{Answer, Query};
-pub use range::{RangeId, RangePosition};
+pub use range::{
+    HashedShard, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,
+    RebuildOutcome, Shard, VerifiedProof, VerifiedRange,
+};
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
 pub use replica::{Replica, Settings};
@@ -88,4 +91,5 @@ pub use summary::ProducerRun;
 pub use warning::{LimitKind, LimitUsage, Warning};
 pub use wire::{
     Fetch, FetchKind, PeerMessage, WIRE_VERSION, encode_ack, encode_batch, encode_certificate,
+    encode_range, encode_shard,
 };

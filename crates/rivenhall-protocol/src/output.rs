@@ -7,6 +7,7 @@ use crate::crypto::Digest;
 use crate::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::names::{ProducerName, Requirement};
 use crate::query::Query;
+use crate::range::RangeRequest;
 use crate::warning::{LimitUsage, Warning};
 use crate::wire::{Fetch, PeerMessage};
 
@@ -29,6 +30,8 @@ pub enum Outgoing {
     Message(PeerMessage),
     Batch(LogIndex),
     Response(FetchResponse),
+    /// The one [`RangeResponse`](crate::RangeResponse) to this request.
+    Range(RangeRequest),
 }
 
 /// The answer to `request`, which storage turns into messages.

@@ -5,6 +5,7 @@
 
 use crate::copies::{Copies, CopySearch};
 use crate::outline::OutlineSet;
+use crate::range::{Rebuild, RebuildOutcome};
 use crate::record::Record;
 use crate::snapshot::Snapshot;
 use crate::snapshot_message::{Attestation, ChunkId};
@@ -20,6 +21,8 @@ pub enum Query {
     StoreOutlines(OutlineSet),
     /// G5: makes an attested snapshot durable. Its outlines are stored.
     InstallSnapshot(Snapshot),
+    /// G2
+    Rebuild(Rebuild),
 }
 
 /// A failed read is an answer too. Each variant identifies its query.
@@ -32,4 +35,5 @@ pub enum Answer {
     },
     /// The [`Record::Skip`] records to append; none after a failure.
     InstallSnapshot(Vec<Record>),
+    Rebuild(RebuildOutcome),
 }

@@ -1,5 +1,5 @@
 //! Messages between peers. A frame is a postcard-encoded [`Frame`], followed by the body if it
-//! is a batch.
+//! is a batch, and by the encoding if it is a range.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
 use crate::header::{Evidence, SignedHeader};
 use crate::ids::{Height, NodeId};
+use crate::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shard};
 use crate::recovery_message::RecoveryMessage;
 use crate::snapshot_message::SnapshotMessage;
 
@@ -33,6 +34,8 @@ pub enum PeerMessage {
     /// Ends the response to a request, even an empty one.
     FetchDone(Fetch),
     Recovery(RecoveryMessage),
+    RangeRequest(RangeRequest),
+    RangeResponse(RangeResponse),
 }
 
 /// A request for a range of one chain. The response may hold any prefix of it.
@@ -63,6 +66,10 @@ enum Frame<'a> {
     Fetch(Fetch),
     FetchDone(Fetch),
     Recovery(RecoveryMessage),
+    RangeRequest(RangeRequest),
+    RangeAbsent(RangeId),
+    Range(Cow<'a, RangeProof>),
+    Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
 }
 
 impl Frame<'_> {
@@ -83,6 +90,17 @@ pub fn encode_certificate(certificate: &Certificate) -> Encoded {
     Frame::Certificate(Cow::Borrowed(certificate)).encode()
 }
 
+pub fn encode_range(range: &Range) -> Encoded {
+    Encoded {
+        payload: range.encoding.clone(),
+        ..Frame::Range(Cow::Borrowed(&range.proof)).encode()
+    }
+}
+
+pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
+    Frame::Shard(Cow::Borrowed(shard), proof.map(Cow::Borrowed)).encode()
+}
+
 impl PeerMessage {
     pub fn encode(&self) -> Encoded {
         match self {
@@ -94,13 +112,19 @@ impl PeerMessage {
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
+            Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
+            Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
+            Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
+            Self::RangeResponse(RangeResponse::Shard(shard, proof)) => {
+                encode_shard(shard, proof.as_deref().map(|proof| &**proof))
+            }
         }
     }
 
     /// Decodes `frame`, and does all hashing and signature verification for it.
     pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
         let (decoded, body) = postcard::take_from_bytes(&frame)?;
-        let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_));
+        let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_) | Frame::Range(_));
         ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
         Ok(match decoded {
             Frame::Ack(ack) => {
@@ -127,6 +151,17 @@ impl PeerMessage {
             Frame::Recovery(message) => {
                 message.verify(committee)?;
                 Self::Recovery(message)
+            }
+            Frame::RangeRequest(request) => Self::RangeRequest(request),
+            Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
+            Frame::Range(proof) => {
+                let range =
+                    proof.into_owned().verify(committee)?.verify_encoding(body, committee)?;
+                Self::RangeResponse(RangeResponse::Whole(Arc::new(range)))
+            }
+            Frame::Shard(shard, proof) => {
+                let proof = proof.map(Cow::into_owned);
+                Self::RangeResponse(shard.into_owned().verify(proof, committee)?)
             }
         })
     }

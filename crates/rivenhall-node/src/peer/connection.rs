@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::NodeId;
+use rivenhall_protocol::{NodeId, RangeRequest};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -31,8 +31,9 @@ pub(super) async fn run_connection(
     stream: PeerStream,
 ) -> ConnectionError {
     let live = Arc::<LiveQueue>::default();
-    // An honest peer has at most one request per chain and kind outstanding.
-    let (response_sender, responses) = mpsc::channel(2 * transport.config.committee.size());
+    // An honest peer has at most one fetch per chain and kind outstanding.
+    let max_request_count = 2 * transport.config.committee.size() + RangeRequest::MAX_PER_PEER;
+    let (response_sender, responses) = mpsc::channel(max_request_count);
     let sender = PeerSender::new(transport.config.node, live.clone(), response_sender);
     transport.send_event(PeerEvent::Connected(peer, sender)).await;
 

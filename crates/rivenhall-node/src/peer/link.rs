@@ -87,8 +87,10 @@ struct Link {
 
 impl Link {
     fn new(transport: Arc<Transport>, peer: NodeId) -> Self {
-        // One frame of the largest size can arrive while another waits for the engine.
-        let byte_share = Arc::new(Semaphore::new(2 * transport.config.committee.max_frame_bytes()));
+        // A batch of the largest size can arrive while any frame waits for the engine.
+        let committee = &transport.config.committee;
+        let share_bytes = committee.max_frame_bytes() + committee.limits().max_batch_bytes;
+        let byte_share = Arc::new(Semaphore::new(share_bytes));
         Self {
             transport,
             peer,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{FetchResponse, NodeId, Outgoing, PeerMessage};
+use rivenhall_protocol::{NodeId, Outgoing, PeerMessage};
 use tokio::sync::{Notify, mpsc};
 
 /// Two default windows of batches, which is all that a peer stores ahead of its deliveries, and as
@@ -76,7 +76,7 @@ impl LiveQueue {
 pub(crate) struct PeerSender {
     own_node: NodeId,
     live: Arc<LiveQueue>,
-    responses: mpsc::Sender<FetchResponse>,
+    responses: mpsc::Sender<Outgoing>,
     has_new_frames: bool,
 }
 
@@ -84,7 +84,7 @@ impl PeerSender {
     pub(super) fn new(
         own_node: NodeId,
         live: Arc<LiveQueue>,
-        responses: mpsc::Sender<FetchResponse>,
+        responses: mpsc::Sender<Outgoing>,
     ) -> Self {
         Self { own_node, live, responses, has_new_frames: false }
     }
@@ -92,9 +92,9 @@ impl PeerSender {
     /// Call [`Self::wake_writer`] after the last message of a group.
     pub(crate) fn enqueue(&mut self, outgoing: Outgoing) {
         match outgoing {
-            Outgoing::Response(response) => {
+            Outgoing::Response(_) | Outgoing::Range(_) => {
                 // A dropped response times out at the peer, which asks again.
-                let _ = self.responses.try_send(response);
+                let _ = self.responses.try_send(outgoing);
                 return;
             }
             Outgoing::Message(PeerMessage::Ack(ref ack)) if ack.signer() == self.own_node => {

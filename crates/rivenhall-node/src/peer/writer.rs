@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use rivenhall_protocol::{Encoded, FetchResponse, Outgoing, PeerMessage};
+use rivenhall_protocol::{Encoded, Outgoing, PeerMessage, RangeResponse};
 use tokio::io::{AsyncWriteExt, BufWriter, WriteHalf};
 use tokio::sync::mpsc;
 
@@ -28,7 +28,7 @@ type BufferedStream = BufWriter<WriteHalf<PeerStream>>;
 pub(super) async fn write_frames(
     connection: Arc<Connection>,
     stream: WriteHalf<PeerStream>,
-    mut responses: mpsc::Receiver<FetchResponse>,
+    mut responses: mpsc::Receiver<Outgoing>,
 ) -> Result<Infallible, ConnectionError> {
     let mut stream = BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream);
     // A response loads in the background, so that live frames do not wait for the disk.
@@ -44,7 +44,6 @@ pub(super) async fn write_frames(
                 write_live_frames(&connection, &mut stream).await?;
             }
             Some(response) = responses.recv(), if response_load.is_terminated() => {
-                let response = Outgoing::Response(response);
                 response_load.set(load_messages(&connection.transport, response).fuse());
             }
             messages = &mut response_load => {
@@ -106,7 +105,10 @@ async fn load_messages(
 ) -> Result<Vec<Encoded>, ConnectionError> {
     // An empty response lets the peer ask another node without waiting for its timeout.
     let empty_response = match &outgoing {
-        Outgoing::Response(response) => Some(PeerMessage::FetchDone(response.request).encode()),
+        Outgoing::Response(response) => Some(PeerMessage::FetchDone(response.request)),
+        Outgoing::Range(request) => {
+            Some(PeerMessage::RangeResponse(RangeResponse::Absent(request.id)))
+        }
         _ => None,
     };
     let store = transport.store.clone();
@@ -120,6 +122,6 @@ async fn load_messages(
         if let Some(suppressed_count) = admission {
             tracing::error!(%error, suppressed_count, "cannot read the log for a peer");
         }
-        Vec::from_iter(empty_response)
+        Vec::from_iter(empty_response.map(|message| message.encode()))
     }))
 }

@@ -14,6 +14,7 @@ mod intake;
 mod outbox;
 mod pacer;
 mod peers;
+mod ranges;
 mod recovery;
 mod repair;
 mod session;
@@ -139,6 +140,10 @@ impl Replica {
             PeerMessage::FetchDone(request) => self.run_repair(now, |repair, view, outbox| {
                 repair.handle_done(peer, request, view, outbox);
             }),
+            PeerMessage::RangeRequest(request) => {
+                outbox.push_output(Output::Send(peer, Outgoing::Range(request)));
+            }
+            PeerMessage::RangeResponse(response) => self.handle_range_response(now, peer, response),
         }
     }
 
@@ -175,6 +180,7 @@ impl Replica {
             Answer::Attest(attestation) => self.handle_attestation(now, attestation),
             Answer::StoreOutlines { is_stored } => self.handle_outlines_stored(is_stored),
             Answer::InstallSnapshot(skips) => self.handle_snapshot_installed(skips),
+            Answer::Rebuild(outcome) => self.handle_rebuild_outcome(now, outcome),
         }
     }
 
@@ -223,12 +229,12 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
-        self.deliver_batches();
+        self.deliver_batches(now);
         let Self { key, state, outbox, peers, tally, .. } = self;
         self.recovery.advance(now, key, peers, tally, state, outbox);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
-            self.deliver_batches();
+            self.deliver_batches(now);
         }
         self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
@@ -340,10 +346,11 @@ impl Replica {
     }
 
     /// Stores, certifies and delivers until no chain can move. A delivery can unblock any chain.
-    fn deliver_batches(&mut self) {
+    fn deliver_batches(&mut self, now: Duration) {
         let mut has_delivered = !self.snapshots.is_installing;
         while std::mem::take(&mut has_delivered) {
             for sender in self.state.committee().node_ids() {
+                self.store_ranges(now, sender);
                 self.store_batches(sender);
                 self.tally.certify_chain(sender, &mut self.state, &mut self.outbox);
                 while let Some(delivery) = self.state.prepare_delivery(sender) {

@@ -96,6 +96,16 @@ impl Chain {
         self.delivered_height() + self.certified.len()
     }
 
+    /// The height up to which every batch is both stored and certified.
+    pub(crate) fn complete_height(&self) -> Height {
+        self.stored_height().min(self.certified_height())
+    }
+
+    pub(crate) fn complete_header(&self) -> Option<&Header> {
+        let batch = self.get_pending(self.complete_height());
+        batch.map(|batch| &*batch.header).or(self.delivered_header())
+    }
+
     pub(crate) fn acked_tip(&self) -> Tip {
         self.acked
     }

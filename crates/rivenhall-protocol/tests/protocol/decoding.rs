@@ -109,7 +109,11 @@ fn arbitrary_frames_are_rejected_or_harmless() {
         if let Ok(message) = PeerMessage::decode(frame, &fixture.committee) {
             assert!(matches!(
                 message,
-                PeerMessage::Fetch(_) | PeerMessage::FetchDone(_) | PeerMessage::Snapshot(_)
+                PeerMessage::Fetch(_)
+                    | PeerMessage::FetchDone(_)
+                    | PeerMessage::Snapshot(_)
+                    | PeerMessage::RangeRequest(_)
+                    | PeerMessage::RangeResponse(RangeResponse::Absent(_))
             ));
             node.handle_frame(2, &message);
             accepted_count += 1;

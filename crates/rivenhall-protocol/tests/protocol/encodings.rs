@@ -101,6 +101,13 @@ fn encodings_are_pinned() {
     for (name, message) in create_signed_messages(&fixture).into_iter().chain(unsigned) {
         add_line("frame", name, &message.to_frame());
     }
+    // Nodes with different releases must compute equal shards.
+    let large = Fixture::with_firms(16, 1);
+    let chain = large.create_chain(1, 3, "payload");
+    let range = Range::assemble(&chain, large.sign_certificate(&chain[2..], 0..11));
+    let shard = range.compute_shard(NodeId(9), &large.committee);
+    add_line("frame", "range", &encode_range(&range).to_frame());
+    add_line("frame", "shard", &encode_shard(&shard, None).to_frame());
     let mut state = DurableState::new(Arc::clone(&fixture.committee), NodeId(0));
     for (name, record) in create_records(&fixture) {
         add_line("record", name, &record.encode().to_frame());

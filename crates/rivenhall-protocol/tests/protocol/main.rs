@@ -12,6 +12,7 @@ mod limits;
 mod openings;
 mod producers;
 mod random;
+mod ranges;
 mod recovery;
 mod repair;
 mod sending;

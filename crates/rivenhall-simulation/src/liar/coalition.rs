@@ -68,10 +68,14 @@ define_behaviors! {
     SelectiveCertificates,
     /// Sends the victims everything late, but steadily.
     DelayFrames,
-    /// Never answers a fetch request.
+    /// Never answers a fetch or range request.
     IgnoreFetches,
     /// Answers fetch requests with altered bodies, invalid certificates and unrelated data.
     WrongRepairData,
+    /// Answers range requests with shards of another codeword, altered shards and wrong signatures.
+    WrongShards,
+    /// Answers every fetch and range request as if it had deleted the data.
+    ClaimDeleted,
     /// Resends old messages of any node.
     Replay,
     /// Sends batches at future heights with invented dependencies, and requests whole chains.

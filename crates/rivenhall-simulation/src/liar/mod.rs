@@ -9,13 +9,14 @@ mod coalition;
 mod context;
 mod noise;
 mod recovery;
+mod shards;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, NodeId, PeerMessage, RecoveryMessage, SigningKey,
+    Committee, Encoded, FetchKind, NodeId, PeerMessage, RangeResponse, RecoveryMessage, SigningKey,
 };
 
 use self::acks::AckForger;
@@ -72,7 +73,20 @@ impl Liar {
                     noise.handle_peer_ack(ack, chain.height(), context);
                 }
             }
-            PeerMessage::Fetch(_) if context.should_lie(Behavior::IgnoreFetches) => return None,
+            PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_)
+                if context.should_lie(Behavior::IgnoreFetches) =>
+            {
+                return None;
+            }
+            PeerMessage::Fetch(request) if context.should_lie(Behavior::ClaimDeleted) => {
+                context.send_frame(peer, PeerMessage::FetchDone(*request).encode());
+                return None;
+            }
+            PeerMessage::RangeRequest(request) if context.should_lie(Behavior::ClaimDeleted) => {
+                let response = RangeResponse::Absent(request.id);
+                context.send_frame(peer, PeerMessage::RangeResponse(response).encode());
+                return None;
+            }
             PeerMessage::Fetch(request)
                 if (request.kind, request.chain) == (FetchKind::Batches, context.node) =>
             {
@@ -128,6 +142,9 @@ impl Liar {
             {
                 let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
                 context.send_frame(peer, PeerMessage::Recovery(response).encode());
+            }
+            PeerMessage::RangeResponse(response) if context.should_lie(Behavior::WrongShards) => {
+                shards::send_wrong_shard(peer, response, context);
             }
             message => context.send_frame(peer, message.encode()),
         }

@@ -3,6 +3,7 @@
 mod certificates;
 mod outgoing;
 mod queries;
+mod ranges;
 mod receipts;
 mod subscription;
 

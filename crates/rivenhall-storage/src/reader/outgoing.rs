@@ -17,6 +17,7 @@ impl StoreReader {
         match outgoing {
             Outgoing::Message(message) => Ok(vec![message.encode()]),
             Outgoing::Batch(index) => Ok(vec![self.load_batch_frame(index)?]),
+            Outgoing::Range(request) => Ok(vec![self.load_range_response(request)?]),
             Outgoing::Response(response) => {
                 let mut frames = match response.request.kind {
                     FetchKind::Batches => self.load_batch_range(&response)?,
@@ -69,12 +70,10 @@ impl StoreReader {
     fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<Encoded>> {
         let deliveries = self.list_delivered_range(response).collect::<Result<Vec<_>>>()?;
         let Some((last, earlier)) = deliveries.split_last() else { return Ok(None) };
-        let committee = &self.store.committee;
         let mut certificate = self.load_proof(last)?;
-        if earlier.len() + certificate.headers.len() <= committee.max_certificate_headers() {
-            let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
-            certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
-        } else {
+        let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
+        certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
+        if !certificate.is_within_limit(&self.store.committee) {
             // A proof from a peer may already have the maximum number of headers. The proof of the
             // first delivery always fits, and a response may cover any prefix of the range.
             certificate = self.load_proof(&deliveries[0])?;

@@ -13,6 +13,7 @@ impl StoreReader {
                 let copies = log_failure(search.find_copies(self), "search for duplicates");
                 Answer::FindCopies(search, copies)
             }
+            Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(&self.store.committee)),
             // A peer chooses the chunk, so a failure is not worth a log line.
             Query::Attest(chunk) => Answer::Attest(self.attest_chunk(chunk).ok().flatten()),
             Query::StoreOutlines(set) => {

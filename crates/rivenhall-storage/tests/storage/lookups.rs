@@ -115,14 +115,18 @@ fn certificate_response_covers_exactly_any_delivered_range() {
 
 #[test]
 fn certificate_response_is_shortened_to_the_header_limit() {
-    let max_header_count = 4 * COMMITTEE.limits().window_batches as u64;
-    let cluster = Cluster::with_traffic(StoreOptions::default(), max_header_count + 1);
+    // A range has one window of batches. The limit is four windows from the end of a range.
+    let window = COMMITTEE.limits().window_batches as u64;
+    let (first_height, last_height) = (window + 1, 6 * window - 1);
+    let cluster = Cluster::with_traffic(StoreOptions::default(), last_height);
     let source = &cluster.nodes[0];
-    // The same log, except that a certificate of the maximum size proves the second batch.
+    // The same log, except that a certificate of the maximum size starts the second range.
     let mut records = source.groups.concat();
     let (index, delivery) = (records.iter())
         .find_map(|(index, record)| match record {
-            Record::Delivery(delivery @ Delivery { chain: NODE, height: Height(2), .. }) => {
+            Record::Delivery(delivery @ Delivery { chain: NODE, height, .. })
+                if height.0 == first_height =>
+            {
                 Some((*index, delivery.clone()))
             }
             _ => None,
@@ -131,12 +135,12 @@ fn certificate_response_is_shortened_to_the_header_limit() {
     records.retain(|(other, _)| *other < index);
     records.push((
         index,
-        Record::Certificate(load_certificate(&source.reader, 2, max_header_count + 1)),
+        Record::Certificate(load_certificate(&source.reader, first_height, last_height)),
     ));
     records.push((LogIndex(index.0 + 1), Record::Delivery(Delivery { proof: index, ..delivery })));
     let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, SMALL_OPTIONS).unwrap();
     writer.commit(records).unwrap();
-    assert_eq!(load_certificate(&reader, 1, 2).certified_height(), Height(1));
+    assert_eq!(load_certificate(&reader, window, first_height).certified_height(), Height(window));
 }
 
 fn compute_fingerprint(producer_sequence: u64, payload: &[u8]) -> Digest {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::bulk::Bulk;
 use super::gap::{GapDetector, get_stall_timeout};
 use super::source::{Backoff, Sources};
 use super::{Offer, View};
@@ -58,6 +59,7 @@ impl Fetcher {
     pub(super) fn advance(
         &mut self,
         view: View,
+        bulk: &Bulk,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) -> bool {
@@ -75,7 +77,9 @@ impl Fetcher {
             view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
         let has_claim = !offers.is_empty();
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
-        if self.detector.update_gap(self.chain, &offers, view) {
+        if self.detector.update_gap(self.chain, &offers, view)
+            && !bulk.is_covering_gap(self.chain, view)
+        {
             self.send_request(&offers, view, sources, outbox);
         }
         has_claim
@@ -170,9 +174,10 @@ impl Fetcher {
         is_complete && view.now < request.sent_at + get_request_timeout(request.peer, view)
     }
 
-    /// R3: a claim that its peer does not back up costs one request, with backoff.
-    pub(super) fn finish_request(&mut self, view: View, sources: &mut Sources) {
-        let Some(request @ Request { peer, .. }) = self.request.take() else { return };
+    /// R3: a claim that its peer does not back up costs one request, with backoff. Returns
+    /// whether the request made progress.
+    pub(super) fn finish_request(&mut self, view: View, sources: &mut Sources) -> bool {
+        let Some(request @ Request { peer, .. }) = self.request.take() else { return false };
         sources.release_peer(peer);
         self.update_height(view);
         let remaining = self.find_offer(peer, view);
@@ -186,5 +191,6 @@ impl Fetcher {
         if !(has_progressed && self.is_response_adequate(request, view)) {
             sources.demote_peer(peer, view.now);
         }
+        has_progressed
     }
 }

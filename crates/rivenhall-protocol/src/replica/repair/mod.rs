@@ -1,6 +1,7 @@
 //! Fetches the batches (R1) and certificates (R2) that peers claim and this node lacks, and
 //! answers their requests.
 
+mod bulk;
 mod fetcher;
 mod gap;
 mod response;
@@ -9,6 +10,7 @@ mod source;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::bulk::Bulk;
 use self::fetcher::Fetcher;
 use self::gap::STALL_TIMEOUT;
 pub(super) use self::response::build_response;
@@ -22,7 +24,7 @@ use crate::wire::{Fetch, FetchKind};
 
 /// What repair reads of the rest of the replica.
 #[derive(Clone, Copy)]
-pub(super) struct View<'a> {
+pub(crate) struct View<'a> {
     pub(super) now: Duration,
     pub(super) ack_interval: Duration,
     pub(super) state: &'a DurableState,
@@ -34,6 +36,7 @@ pub(super) struct View<'a> {
 pub(super) struct Repair {
     fetchers: BTreeMap<(NodeId, FetchKind), Fetcher>,
     sources: Sources,
+    pub(super) bulk: Bulk,
     scanned_at: Duration,
     /// Whether the next scan could find anything. An idle node does not scan.
     is_active: bool,
@@ -52,6 +55,7 @@ impl Repair {
             .flat_map(|chain| [(chain, FetchKind::Batches), (chain, FetchKind::Certificate)]);
         Self {
             fetchers: keys.map(|key| (key, Fetcher::new(key.0, key.1))).collect(),
+            bulk: Bulk::new(chains.clone().count()),
             sources: Sources::new(chains.count()),
             scanned_at: Duration::ZERO,
             is_active: false,
@@ -69,15 +73,20 @@ impl Repair {
     }
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+        if self.bulk.has_input {
+            self.is_active = true;
+            self.bulk.advance(view, outbox);
+        }
         if self.get_timeout(view.ack_interval).is_none_or(|timeout| view.now < timeout) {
             return;
         }
         self.scanned_at = view.now;
         // A backlogged node reads nothing from its peers, so its gaps mean nothing.
         if !outbox.is_backlogged() {
-            self.is_active = false;
+            self.bulk.advance(view, outbox);
+            self.is_active = self.bulk.is_active();
             for fetcher in self.fetchers.values_mut() {
-                self.is_active |= fetcher.advance(view, &mut self.sources, outbox);
+                self.is_active |= fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
             }
         }
     }
@@ -92,8 +101,11 @@ impl Repair {
         if let Some(fetcher) = self.fetchers.get_mut(&(fetch.chain, fetch.kind))
             && fetcher.has_requested(peer, fetch)
         {
-            fetcher.finish_request(view, &mut self.sources);
-            fetcher.advance(view, &mut self.sources, outbox);
+            let has_progressed = fetcher.finish_request(view, &mut self.sources);
+            // G2: an honest peer sends nothing of what it has delivered if it holds only a shard.
+            let claim = view.tally.get_claims(fetch.chain).delivered[peer.index()];
+            self.bulk.start_stream(fetch.chain, !has_progressed && claim >= fetch.first, view);
+            fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
         }
     }
 }

@@ -10,6 +10,8 @@ use super::*;
 #[derive(Clone, Default)]
 pub(crate) struct Log {
     pub(crate) records: Vec<Record>,
+    /// G2: if set, closed ranges are served only as this node's shard.
+    pub(crate) shard_holder: Option<NodeId>,
 }
 
 impl Log {
@@ -53,12 +55,13 @@ impl Log {
     }
 
     /// This log deletes nothing, so snapshots are tested with real stores.
-    pub(super) fn answer_query(&self, query: Query) -> Answer {
+    pub(super) fn answer_query(&self, query: Query, committee: &Committee) -> Answer {
         match query {
             Query::FindCopies(search) => {
                 let Ok(copies) = search.find_copies(self);
                 Answer::FindCopies(search, Some(copies))
             }
+            Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(committee)),
             query => panic!("unexpected {query:?}"),
         }
     }
@@ -79,6 +82,27 @@ impl Log {
         certificate.start_at(delivery.height)
     }
 
+    fn load_range(&self, id: RangeId) -> Option<Range> {
+        let deliveries: Vec<_> = (self.list_deliveries())
+            .filter(|delivery| (delivery.chain, delivery.range.number) == (id.chain, id.number))
+            .collect();
+        let last = deliveries.last().filter(|delivery| delivery.range.is_last)?;
+        let batches = deliveries.iter().map(|delivery| self.get_batch(delivery.batch).to_batch());
+        Some(Range::assemble(&Vec::from_iter(batches), self.load_proof(last)))
+    }
+
+    fn load_range_response(&self, request: RangeRequest, committee: &Committee) -> PeerMessage {
+        let frame = match (self.load_range(request.id), self.shard_holder) {
+            (Some(range), Some(holder)) => {
+                let proof = (!request.is_shard_only).then_some(&range.proof);
+                encode_shard(&range.compute_shard(holder, committee), proof)
+            }
+            (Some(range), None) if !request.is_shard_only => encode_range(&range),
+            _ => return PeerMessage::RangeResponse(RangeResponse::Absent(request.id)),
+        };
+        PeerMessage::decode(frame.to_frame(), committee).unwrap()
+    }
+
     pub(super) fn load_outgoing(
         &self,
         outgoing: Outgoing,
@@ -89,12 +113,18 @@ impl Log {
             Outgoing::Message(message) => return vec![message],
             Outgoing::Batch(index) => return vec![load_batch(index)],
             Outgoing::Response(response) => response,
+            Outgoing::Range(request) => return vec![self.load_range_response(request, committee)],
         };
         let is_requested = |delivery: &&Delivery| {
             delivery.chain == request.chain
                 && (request.first..=last_delivered).contains(&delivery.height)
         };
         let deliveries: Vec<_> = self.list_deliveries().filter(is_requested).collect();
+        if let (Some(first), Some(_)) = (deliveries.first(), self.shard_holder)
+            && self.load_range(RangeId { chain: first.chain, number: first.range.number }).is_some()
+        {
+            return vec![PeerMessage::FetchDone(request)];
+        }
         let mut messages = match (request.kind, deliveries.split_last()) {
             (FetchKind::Batches, _) => deliveries
                 .iter()

@@ -110,7 +110,8 @@ impl Node {
                     continue;
                 }
                 Output::Query(query) => {
-                    self.replica.handle_answer(self.now, self.log.answer_query(query));
+                    let answer = self.log.answer_query(query, &self.fixture.committee);
+                    self.replica.handle_answer(self.now, answer);
                     return self.advance_replica();
                 }
                 Output::Session(session, event) => {

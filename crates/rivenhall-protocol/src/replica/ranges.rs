@@ -1,0 +1,55 @@
+//! Passes downloaded ranges to the intake, so that B5 and D3 apply to them as to live batches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Replica;
+use crate::counters::Counter;
+use crate::ids::NodeId;
+use crate::range::{RangeResponse, RebuildOutcome};
+use crate::wire::PeerMessage;
+
+impl Replica {
+    pub(super) fn handle_range_response(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        response: RangeResponse,
+    ) {
+        match response {
+            RangeResponse::Shard(shard, _) if shard.holder != peer => self.handle_fault(peer),
+            _ => self.run_repair(now, |it, view, _| it.bulk.handle_response(peer, response, view)),
+        }
+    }
+
+    pub(super) fn handle_rebuild_outcome(&mut self, now: Duration, outcome: RebuildOutcome) {
+        let is_rebuilt = outcome.range.is_some();
+        self.outbox.counters.increment(if is_rebuilt {
+            Counter::RangeRebuilt
+        } else {
+            Counter::RebuildFailed
+        });
+        outcome.liars.iter().for_each(|&liar| self.handle_fault(liar));
+        self.run_repair(now, |repair, view, _| repair.bulk.handle_outcome(outcome, view));
+    }
+
+    /// Stores as much as the chain has room for. The rest stays in the window of bulk catch-up.
+    pub(super) fn store_ranges(&mut self, now: Duration, chain: NodeId) {
+        for range in self.repair.bulk.list_ranges(chain) {
+            let last_height = range.last_header().height;
+            if self.is_backlogged() || last_height > self.state.get_max_pending_height(chain) {
+                return;
+            }
+            if self.state.get_chain(chain).certified_height() < last_height {
+                self.outbox.counters.increment(Counter::RangeUsed);
+                let certificate = Arc::new(range.build_certificate());
+                self.handle_message(now, chain, PeerMessage::Certificate(certificate));
+            }
+            for batch in range.batches() {
+                if batch.header().height == self.state.get_chain(chain).stored_height().next() {
+                    self.handle_message(now, chain, PeerMessage::Batch(Arc::clone(batch)));
+                }
+            }
+        }
+    }
+}
