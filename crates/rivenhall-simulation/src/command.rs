@@ -51,7 +51,7 @@ pub enum SimulateError {
     #[error("the seeds {0:?} failed; repeat one with the same --nodes, --seeds SEED and --trace")]
     FailedSeeds(Vec<u64>),
     #[error("no seed reached the counters {0:?}")]
-    UnreachedCounters(Vec<&'static str>),
+    UnreachedCounters(Vec<String>),
 }
 
 pub fn run_simulate(arguments: &SimulateArguments) -> Result<(), SimulateError> {

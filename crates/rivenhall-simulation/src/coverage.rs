@@ -6,6 +6,8 @@ use std::fmt;
 use rivenhall_protocol::{Counter, Counters};
 
 use crate::faults::FAULTS;
+use crate::faults::liars::get_lie_counter;
+use crate::liar::Behavior;
 
 /// What the simulator observes from outside a replica. The replica counts its own branches.
 const OBSERVED_COUNTERS: &[&str] = &[
@@ -38,13 +40,15 @@ struct Count {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Coverage(BTreeMap<&'static str, Count>);
+pub struct Coverage(BTreeMap<String, Count>);
 
 impl Default for Coverage {
     fn default() -> Self {
         let names = (OBSERVED_COUNTERS.iter().copied())
             .chain(Counter::ALL.iter().map(|counter| counter.description()))
-            .chain(FAULTS.iter().map(|fault| fault.0));
+            .chain(FAULTS.iter().map(|fault| fault.0))
+            .map(String::from)
+            .chain(Behavior::ALL.iter().copied().map(get_lie_counter));
         Self(names.map(|name| (name, Count::default())).collect())
     }
 }
@@ -61,7 +65,7 @@ impl Coverage {
         }
     }
 
-    fn add_events(&mut self, name: &str, event_count: u64) {
+    pub(crate) fn add_events(&mut self, name: &str, event_count: u64) {
         let Some(count) = self.0.get_mut(name) else {
             panic!("the counter {name:?} is not in OBSERVED_COUNTERS");
         };
@@ -77,8 +81,12 @@ impl Coverage {
         }
     }
 
-    pub fn list_unreached(&self) -> Vec<&'static str> {
-        self.0.iter().filter(|(_, count)| count.event_count == 0).map(|(&name, _)| name).collect()
+    pub fn list_unreached(&self) -> Vec<String> {
+        self.0
+            .iter()
+            .filter(|(_, count)| count.event_count == 0)
+            .map(|(name, _)| name.clone())
+            .collect()
     }
 }
 

@@ -11,6 +11,7 @@ use rivenhall_storage::{
 
 use crate::checks::{self, LogModel};
 use crate::config::create_key;
+use crate::liar::Liar;
 use crate::network;
 use crate::process::{self, Process, ProcessId};
 use crate::random::{Draw, MILLISECOND, Random, SECOND};
@@ -27,6 +28,7 @@ pub(crate) enum DiskFailure {
 pub(crate) struct Machine {
     pub(crate) node: NodeId,
     pub(crate) is_faulty: bool,
+    pub(crate) liar: Option<Liar>,
     pub(crate) disk: MemoryFileSystem,
     pub(crate) disk_failure: Option<DiskFailure>,
     pub(crate) disk_stalled_until: Duration,
@@ -49,6 +51,7 @@ impl Machine {
         Self {
             node,
             is_faulty,
+            liar: None,
             disk,
             disk_failure: None,
             disk_stalled_until: Duration::ZERO,

@@ -1,18 +1,22 @@
 //! Links between machines, and the connections that processes hold over them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{NodeId, Outgoing, PeerFault, PeerMessage};
+use rivenhall_protocol::{Encoded, NodeId, Outgoing, PeerFault, PeerMessage};
 
 use crate::checks;
 use crate::config::Config;
 use crate::describe::describe_message;
+use crate::faults::liars;
 use crate::process::ProcessId;
 use crate::random::{Draw, MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::world::{World, trace};
 
-/// A frame as its receiver decodes it. The receivers of a broadcast share one decoding.
+const MAX_DECODED_FRAMES: usize = 4096;
+
+/// A frame as its receiver decodes it.
 pub(crate) type Frame = Result<PeerMessage, PeerFault>;
 
 pub(crate) struct Network {
@@ -23,6 +27,8 @@ pub(crate) struct Network {
     /// By node.
     pub(crate) twin_machines: Vec<Option<usize>>,
     pub(crate) conditions: Conditions,
+    /// By hash, so that all receivers of a frame share its signature checks.
+    decoded_frames: BTreeMap<[u8; 32], Frame>,
 }
 
 #[derive(Default)]
@@ -55,6 +61,7 @@ impl Network {
             sides: vec![false; machines.len()],
             twin_machines: vec![None; config.node_count],
             conditions: Conditions::default(),
+            decoded_frames: BTreeMap::new(),
         }
     }
 }
@@ -76,7 +83,9 @@ pub(crate) fn send_outgoing(
         );
         checks::check_message(world, source.machine, &message);
         for node in world.committee.node_ids().filter(|&node| peer.is_none_or(|it| it == node)) {
-            send_frame(world, source, node, Ok(message.clone()));
+            if world.get_process(source).peers[node.index()].is_some() {
+                liars::filter_outgoing(world, source, node, message.clone());
+            }
         }
     }
 }
@@ -90,7 +99,25 @@ fn load_messages(world: &mut World, id: ProcessId, outgoing: Outgoing) -> Vec<Pe
     }
     let result = world.get_process(id).reader.load_outgoing(outgoing);
     let frames = checks::check_read(world, id.machine, result).unwrap_or_default();
-    frames.iter().filter_map(|frame| checks::decode_frame(world, id.machine, frame)).collect()
+    let decode_own_frame = |encoded| match decode_frame(world, encoded) {
+        Err(fault) if !world.machines[id.machine].is_faulty => {
+            panic!("node {} sends a frame that its peers reject: {fault}", id.machine)
+        }
+        frame => frame.ok(),
+    };
+    frames.iter().filter_map(decode_own_frame).collect()
+}
+
+pub(crate) fn decode_frame(world: &mut World, encoded: &Encoded) -> Frame {
+    let (bytes, cache) = (encoded.to_frame(), &mut world.network.decoded_frames);
+    if bytes.len() > world.committee.max_frame_bytes() {
+        return Err(PeerFault::Body("the frame exceeds max_frame_bytes"));
+    }
+    if cache.len() == MAX_DECODED_FRAMES {
+        cache.clear();
+    }
+    let entry = cache.entry(blake3::hash(&bytes).into());
+    entry.or_insert_with(|| PeerMessage::decode(bytes, &world.committee)).clone()
 }
 
 pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, frame: Frame) {
@@ -138,7 +165,9 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
         return world.pass_input(id, |replica, _| replica.handle_fault(peer));
     };
     trace!(world, "machine {} receives from {peer}: {}", id.machine, describe_message(&message));
-    world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));
+    if let Some(message) = liars::filter_incoming(world, id, peer, message) {
+        world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));
+    }
 }
 
 /// Both ends of each connection of `machine` notice a change, each within `max_delay`.

@@ -54,6 +54,7 @@ pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
         world.run_next_event();
     }
     (0..world.machines.len()).for_each(|index| machine::stop_process(world, index));
+    faults::liars::count_lies(world);
     SeedReport { hash: world.hasher.finalize(), coverage: world.coverage.clone() }
 }
 

@@ -23,7 +23,6 @@ pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt}
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
 pub(crate) use self::progress::start_progress_check;
-pub(crate) use self::statements::decode_frame;
 use crate::machine::Machine;
 use crate::world::World;
 

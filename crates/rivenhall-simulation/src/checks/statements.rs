@@ -1,22 +1,10 @@
 //! What an honest node may send: it signs one statement per slot, states only what is durable, and
 //! accuses no honest node.
 
-use rivenhall_protocol::{Encoded, PeerMessage, Status};
+use rivenhall_protocol::{PeerMessage, Status};
 
 use crate::describe::describe_message;
 use crate::world::World;
-
-/// Returns `None` for an invalid frame of a faulty machine.
-pub(crate) fn decode_frame(world: &World, machine: usize, frame: &Encoded) -> Option<PeerMessage> {
-    let (result, size_bytes) =
-        (PeerMessage::decode(frame.to_frame(), &world.committee), frame.size_bytes());
-    let is_valid = result.is_ok() && size_bytes <= world.committee.max_frame_bytes();
-    assert!(
-        is_valid || world.machines[machine].is_faulty,
-        "node {machine} sends a frame of {size_bytes} bytes that its peers reject: {result:?}"
-    );
-    result.ok()
-}
 
 pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerMessage) {
     let log = &world.machines[machine].log;

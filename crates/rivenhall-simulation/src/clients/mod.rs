@@ -20,28 +20,31 @@ pub(crate) fn start_clients(world: &mut World) {
     let honest_nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
     let producer_count = world.random.random_range(1..=6);
     let message_count = world.random.draw_logarithmic(32..=255) / producer_count;
-    for index in 0..producer_count {
+    for _ in 0..producer_count {
         let node = *honest_nodes.choose(&mut world.random).expect("most nodes are honest");
         let mut nodes = committee.get_firm_nodes(committee.firm_name(node)).to_vec();
         nodes.retain(|node| honest_nodes.contains(node));
-        let name = draw_producer_name(world, index);
+        let name = draw_producer_name(world);
         start_producer(world, name, nodes, message_count);
     }
-    // Two producers each, so that both twins of a node have something to send.
-    let faulty_nodes: Vec<NodeId> = world.config.faulty_nodes.repeat(2);
-    let message_count = message_count.div_ceil(faulty_nodes.len().max(1) as u64).max(4);
-    for (index, node) in (producer_count..).zip(faulty_nodes) {
-        let name = draw_producer_name(world, index);
-        start_producer(world, name, vec![node], message_count);
+    for node in world.config.faulty_nodes.clone() {
+        start_faulty_producer(world, node);
     }
 }
 
+pub(crate) fn start_faulty_producer(world: &mut World, node: NodeId) {
+    let message_count =
+        world.random.draw_logarithmic(16..=63).div_ceil(world.config.faulty_nodes.len() as u64);
+    let name = draw_producer_name(world);
+    start_producer(world, name, vec![node], message_count);
+}
+
 /// Producers of one firm that share a name send two contents under one number.
-fn draw_producer_name(world: &mut World, index: u64) -> ProducerName {
+fn draw_producer_name(world: &mut World) -> ProducerName {
     let name = match world.random.random_range(0..5) {
         0 => return ProducerName::new_unnamed(0, world.random.random()),
         1 | 2 => "shared".into(),
-        _ => format!("producer-{index}"),
+        _ => format!("producer-{}", world.producers.len()),
     };
     name.parse().expect("the name is valid")
 }

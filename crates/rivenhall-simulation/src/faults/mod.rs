@@ -1,5 +1,6 @@
 //! The faults, and the mix of them that a seed draws. Each fault schedules its own end.
 
+pub(crate) mod liars;
 mod links;
 mod machines;
 mod twins;
@@ -34,6 +35,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
 
 /// Leaves out half of the kinds, because some faults hide the effects of others.
 pub(crate) fn start_faults(world: &mut World) {
+    liars::start_liars(world);
     let weights: Vec<_> =
         FAULTS.iter().map(|fault| (fault, world.random.draw_one([0, 0, 0, 1, 1, 4]))).collect();
     for _ in 0..world.random.draw_logarithmic(4..=63) {

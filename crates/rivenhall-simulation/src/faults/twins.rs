@@ -4,6 +4,7 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use crate::clients::start_faulty_producer;
 use crate::machine::{self, Machine};
 use crate::network::schedule_reconnection;
 use crate::random::MILLISECOND;
@@ -23,6 +24,8 @@ pub(super) fn start_twin(world: &mut World) -> Option<()> {
     if world.random.random_bool(0.8) {
         copy_memory(world, original, twin);
     }
+    start_faulty_producer(world, node);
+    start_faulty_producer(world, node);
     change_sides(world)
 }
 
