@@ -20,6 +20,8 @@ pub(crate) struct Config {
     pub(crate) store_options: StoreOptions,
     pub(crate) max_latency: Duration,
     pub(crate) max_sync_time: Duration,
+    /// The longest single partition, pause or downtime.
+    pub(crate) max_outage: Duration,
     pub(crate) fault_duration: Duration,
 }
 
@@ -65,6 +67,7 @@ impl Config {
             },
             max_latency: random.draw_duration(MILLISECOND..=120 * MILLISECOND),
             max_sync_time: random.draw_duration(MILLISECOND..=30 * MILLISECOND),
+            max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         }
     }

@@ -12,6 +12,7 @@ use crate::liar::Behavior;
 /// What the simulator observes from outside a replica. The replica counts its own branches.
 const OBSERVED_COUNTERS: &[&str] = &[
     "B4: acked branch left",
+    "B4: superseded batches dropped",
     "B5: certificate from a peer",
     "B5: message certificate verified",
     "B5: quorum of acks",
@@ -27,6 +28,10 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "D5: refusal, `after` not delivered",
     "D5: refusal, requirement not delivered",
     "P7: refusal, overloaded",
+    "S2: old disk revealed",
+    "S2: old disk that no responder reveals",
+    "S5: recovery completed",
+    "fault: old disk",
     "producer: refusal, node unavailable",
     "producer: restart",
     "storage: checkpoint",

@@ -40,12 +40,12 @@ pub(crate) fn describe_heights(heights: &[Height]) -> String {
 
 /// `HEIGHT.INCARNATION#DIGEST`
 pub(crate) fn describe_tip(tip: &Tip) -> String {
-    format!("{}.{}#{:.4}", tip.height, tip.incarnation, tip.digest)
+    format!("{}.{}#{:.4}", tip.height, tip.incarnation.count(), tip.digest)
 }
 
 fn describe_ack(ack: &Ack) -> String {
     let (signer, counter) = (ack.signer(), ack.statement.counter);
-    let incarnation = ack.statement.knowledge.get_incarnation(signer);
+    let incarnation = ack.statement.knowledge.get_incarnation(signer).count();
     let tips = Vec::from_iter(ack.tips.iter().map(describe_tip)).join(" ");
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);

@@ -7,6 +7,7 @@ use rand::RngExt;
 use rivenhall_protocol::{Committee, DurableState, NodeId, Replica};
 use rivenhall_storage::{
     MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
+    prepare_store,
 };
 
 use crate::checks::{self, LogModel};
@@ -25,12 +26,25 @@ pub(crate) enum DiskFailure {
     PowerLoss,
 }
 
+/// How a node can learn that its disk lacks synced data.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum DiskLoss {
+    /// From the disk itself.
+    Evident,
+    /// From `--restored`.
+    Declared,
+    /// Only from peers. These had a newer ack in their logs at the time of the loss.
+    Silent(Vec<NodeId>),
+}
+
 pub(crate) struct Machine {
     pub(crate) node: NodeId,
     pub(crate) is_faulty: bool,
     pub(crate) liar: Option<Liar>,
     pub(crate) disk: MemoryFileSystem,
     pub(crate) disk_failure: Option<DiskFailure>,
+    /// Set until the node has completed its recovery.
+    pub(crate) disk_loss: Option<DiskLoss>,
     pub(crate) disk_stalled_until: Duration,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
@@ -54,6 +68,7 @@ impl Machine {
             liar: None,
             disk,
             disk_failure: None,
+            disk_loss: None,
             disk_stalled_until: Duration::ZERO,
             log: LogModel::new(DurableState::new(committee.clone(), node)),
             process: None,
@@ -72,17 +87,27 @@ impl Machine {
     }
 }
 
+/// Opens `disk` as a process on machine `index` does.
 pub(crate) fn open_disk(
-    world: &World,
-    disk: &MemoryFileSystem,
-    node: NodeId,
+    world: &mut World,
+    index: usize,
+    disk: MemoryFileSystem,
 ) -> Result<(DurableState, StoreWriter, StoreReader), StorageError> {
-    open_store(Arc::new(disk.clone()), world.committee.clone(), node, world.config.store_options)
+    let (disk, machine) = (Arc::new(disk), &world.machines[index]);
+    let is_restored = machine.disk_loss == Some(DiskLoss::Declared);
+    prepare_store(
+        disk.clone(),
+        &world.committee,
+        machine.node,
+        world.random.random(),
+        is_restored,
+    )?;
+    open_store(disk, world.committee.clone(), machine.node, world.config.store_options)
 }
 
 pub(crate) fn start_process(world: &mut World, index: usize) {
     let Machine { node, ref disk, process: None, .. } = world.machines[index] else { return };
-    let (state, writer, reader) = match open_disk(world, disk, node) {
+    let (state, writer, reader) = match open_disk(world, index, disk.clone()) {
         Ok(store) => store,
         Err(error) => {
             world.coverage.count("storage: recovery interrupted");
@@ -94,6 +119,9 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     let replica =
         Replica::new(state, create_key(node), world.config.settings.clone(), world.random.random());
     let machine = &mut world.machines[index];
+    if machine.disk_loss == Some(DiskLoss::Declared) {
+        machine.disk_loss = Some(DiskLoss::Evident);
+    }
     machine.start_count += 1;
     let id = ProcessId { machine: index, start_count: machine.start_count };
     machine.process = Some(Process::new(id, world.now, replica, writer, reader));
@@ -110,7 +138,7 @@ pub(crate) fn stop_process(world: &mut World, index: usize) {
         }
         network::schedule_reconnection(world, index, SECOND);
     }
-    let downtime = world.random.draw_duration(MILLISECOND..=3 * SECOND);
+    let downtime = world.random.draw_duration(MILLISECOND..=world.config.max_outage);
     world.schedule(downtime, move |world| start_process(world, index));
 }
 

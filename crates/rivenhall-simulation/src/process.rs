@@ -8,7 +8,7 @@ use rivenhall_storage::{StorageError, StoreReader, StoreWriter};
 use crate::describe::describe_record;
 use crate::random::{Draw, MICROSECOND, MILLISECOND};
 use crate::world::{World, trace};
-use crate::{checks, clients, machine, network};
+use crate::{checks, clients, faults, machine, network};
 
 /// One run of a node, from a start to the next crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,7 +123,10 @@ fn run_step(world: &mut World, id: ProcessId) {
     process.next_step_at = Duration::MAX;
     process.replica.advance(clock);
     let timeout = process.replica.poll_timeout().saturating_sub(clock);
-    checks::check_step(world, id.machine);
+    checks::check_step(world, id);
+    if !world.is_running(id) {
+        return;
+    }
     start_commit(world, id);
     while let Some(output) = world.get_process(id).replica.poll_output() {
         route_output(world, id, output);
@@ -182,6 +185,12 @@ fn finish_commit(
     for (index, record) in &records {
         trace!(world, "machine {} writes {index}: {}", id.machine, describe_record(record));
         world.hasher.update(&record.encode().metadata);
+    }
+    let is_rare = |record: &Record| {
+        matches!(record, Record::DiskLoss | Record::Recovery(_) | Record::Evidence(_))
+    };
+    if records.iter().any(|(_, record)| is_rare(record)) {
+        faults::schedule_targeted_fault(world, id.machine);
     }
     world.machines[id.machine].log.unconfirmed_records.clone_from(&records);
     world.get_process(id).writer.commit(records)?;

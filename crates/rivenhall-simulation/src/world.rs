@@ -13,7 +13,7 @@ use crate::checks::{self, History};
 use crate::clients::{self, Producer, Subscriber};
 use crate::config::Config;
 use crate::coverage::Coverage;
-use crate::faults;
+use crate::faults::{self, FaultMix};
 use crate::machine::{self, Machine};
 use crate::network::Network;
 use crate::random::Random;
@@ -68,6 +68,7 @@ pub(crate) struct World {
     /// One per node, in the committee's order, and then the twins.
     pub(crate) machines: Vec<Machine>,
     pub(crate) network: Network,
+    pub(crate) fault_mix: FaultMix,
     pub(crate) producers: Vec<Producer>,
     pub(crate) subscribers: Vec<Subscriber>,
     pub(crate) history: History,
@@ -90,6 +91,7 @@ impl World {
         Self {
             machines: committee.node_ids().map(create_machine).collect(),
             network: Network::new(&config, &mut random),
+            fault_mix: FaultMix::default(),
             producers: Vec::new(),
             subscribers: Vec::new(),
             history: History::new(committee.clone()),

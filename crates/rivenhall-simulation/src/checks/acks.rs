@@ -1,4 +1,4 @@
-//! What an honest node may ack (B2, B3, B4), and the progress that it may report (B5).
+//! What an honest node may ack (B3, B4, S4), and the progress that it may report (B5).
 
 use rivenhall_protocol::{Ack, Digest, NodeId, Tip};
 
@@ -20,39 +20,40 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
     );
     for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
         let previous_tip = previous.map_or(Tip::default(), |it| it.tips[chain.index()]);
-        if tip != previous_tip {
-            check_branch(history, log, chain, previous_tip, tip, coverage);
-            cover_branch(history, log, tip.digest, previous_tip.digest);
+        if history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
+            check_branch_change(history, log, ack, chain, previous_tip);
+            coverage.count("B4: acked branch left");
         }
+        if ack.statement.knowledge.is_vote(chain, tip) {
+            check_earlier_votes(history, node, chain, tip);
+        }
+        cover_branch(history, log, tip.digest, previous_tip.digest);
     }
 }
 
-/// B4
-fn check_branch(
-    history: &History,
-    log: &LogModel,
-    chain: NodeId,
-    previous: Tip,
-    tip: Tip,
-    coverage: &mut Coverage,
-) {
-    let find_ancestor = |tip: Tip, height| {
-        let mut headers = history.list_branch(tip.digest).map(|known| known.header());
-        headers.find(|header| header.height == height).map(|header| header.digest())
-    };
-    if find_ancestor(tip, previous.height).unwrap_or_default() == previous.digest {
-        return;
-    }
+/// B4: the node has delivered another branch, or `previous` is superseded.
+fn check_branch_change(history: &History, log: &LogModel, ack: &Ack, chain: NodeId, previous: Tip) {
     let height = log.delivered[chain.index()].min(previous.height);
     let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
     assert!(
-        find_ancestor(previous, height) != delivered || tip.incarnation > previous.incarnation,
+        history.find_ancestor(previous, height) != delivered.unwrap_or_default()
+            || ack.statement.knowledge.get_incarnation(chain) > previous.incarnation,
         "B4: node {} moves its acked tip of chain {chain} from {} to {}, on another branch",
         log.node(),
         describe_tip(&previous),
-        describe_tip(&tip)
+        describe_tip(&ack.tips[chain.index()])
     );
-    coverage.count("B4: acked branch left");
+}
+
+/// B4, S4: a vote covers every batch that the node has helped to certify, from whichever disk.
+fn check_earlier_votes(history: &History, node: NodeId, chain: NodeId, tip: Tip) {
+    let Some(certified) = history.certifying_votes.get(&(node, chain)) else { return };
+    assert!(
+        history.find_ancestor(tip, certified.height) == certified.digest,
+        "S4: node {node} votes for {chain}/{}, after its vote has certified {chain}/{}",
+        describe_tip(&tip),
+        describe_tip(certified)
+    );
 }
 
 /// Checks B3 for each undelivered batch that the ack newly covers, and notes the acker.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rivenhall_protocol::{
-    AckStatement, Delivery, Height, NodeId, Quorum, Tip, VerifiedCertificate,
+    AckStatement, Delivery, Height, NodeId, Quorum, Record, Tip, VerifiedCertificate,
 };
 
 use super::batches;
@@ -12,7 +12,10 @@ use super::log_model::LogModel;
 use crate::describe::describe_batch;
 
 pub(super) fn check_quorum(history: &mut History, log: &LogModel, quorum: &Quorum) {
-    let acks = quorum.acks.iter().map(|index| &log.acks[index]);
+    let acks = quorum.acks.iter().map(|&index| match log.get_record(index) {
+        Record::Ack(ack) => ack,
+        other => panic!("B5: node {} counts {other:?} as an ack", log.node()),
+    });
     let votes = acks.map(|ack| (&**ack.statement, ack.tips[quorum.chain.index()])).collect();
     check_votes(history, log, quorum.chain, quorum.height, votes);
 }
@@ -42,13 +45,20 @@ fn check_votes(
             (statement.signer, statement.knowledge.get_incarnation(statement.signer));
         assert!(
             votes.iter().all(|(other, _)| other.knowledge.get_incarnation(signer) <= incarnation)
-                && tip.incarnation == votes[0].1.incarnation,
+                && tip.incarnation == votes[0].1.incarnation
+                && tip.incarnation >= statement.knowledge.get_incarnation(chain)
+                && !statement.knowledge.is_forked(chain),
             "B8: {}",
             description()
         );
     }
     let certified = &mut history.certified[chain.index()];
     *certified = height.max(*certified);
+    let lowest = votes.iter().map(|(_, tip)| *tip).min_by_key(|tip| tip.height).unwrap_or_default();
+    for signer in signers {
+        let vote = history.certifying_votes.entry((signer, chain)).or_default();
+        *vote = std::cmp::max_by_key(*vote, lowest, |tip| tip.height);
+    }
 }
 
 pub(super) fn check_delivery(
@@ -60,7 +70,10 @@ pub(super) fn check_delivery(
     let (node, &Delivery { chain, height, .. }) = (log.node(), delivery);
     let expected_height = log.delivered[chain.index()].next();
     assert_eq!(height, expected_height, "P3: node {node} delivers on chain {chain}");
-    let known = &history.batches[&log.batch_digests[&delivery.batch]];
+    let Record::Batch(batch) = log.get_record(delivery.batch) else {
+        panic!("B5: node {node} delivers {chain}/{height} without its body");
+    };
+    let known = &history.batches[&batch.header().digest()];
     let (header, ackers) = (known.header().clone(), &known.ackers);
     assert_eq!((header.sender, header.height), (chain, height), "B5: node {node}");
     assert!(

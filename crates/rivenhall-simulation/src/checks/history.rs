@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, VerifiedBatch,
+    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Tip, VerifiedBatch,
 };
 
 /// The rule of a kind of statement, its signer and incarnation, and its height or counter.
@@ -18,6 +18,10 @@ pub(crate) struct History {
     pub(super) chains: Vec<Vec<Digest>>,
     /// By chain, the highest height of which any honest node has held a certificate.
     pub(super) certified: Vec<Height>,
+    /// By signer and chain, the highest batch that an honest node has certified with its vote.
+    pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
+    /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
+    pub(crate) has_disk_loss: bool,
     /// The digest of every statement that has left its honest signer.
     pub(super) statements: BTreeMap<StatementSlot, Digest>,
     /// By fingerprint, the `after` of every message that a producer has created.
@@ -44,6 +48,8 @@ impl History {
             batches: BTreeMap::new(),
             chains: vec![Vec::new(); committee.size()],
             certified: vec![Height(0); committee.size()],
+            certifying_votes: BTreeMap::new(),
+            has_disk_loss: false,
             statements: BTreeMap::new(),
             after_cursors: BTreeMap::new(),
             committee,
@@ -75,10 +81,11 @@ impl History {
         Some(&self.batches[self.chains[chain.index()].get(index)?])
     }
 
-    /// The batch with `digest`, and then its ancestors.
-    pub(super) fn list_branch(&self, digest: Digest) -> impl Iterator<Item = &KnownBatch> {
-        let get_parent = |child: &&KnownBatch| self.batches.get(&child.header().parent);
-        std::iter::successors(self.batches.get(&digest), get_parent)
+    /// The digest at `height` of the branch that ends in `tip`; zero if there is no such batch.
+    pub(super) fn find_ancestor(&self, tip: Tip, height: Height) -> Digest {
+        let get_header = |digest: Digest| self.batches.get(&digest).map(KnownBatch::header);
+        let mut branch = std::iter::successors(get_header(tip.digest), |it| get_header(it.parent));
+        branch.find(|header| header.height == height).map(Header::digest).unwrap_or_default()
     }
 
     /// The delivered batches of `chain` up to `height`.

@@ -1,6 +1,6 @@
 //! What one honest machine's log holds durably, as far as the checks need it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rivenhall_protocol::{Digest, DurableState, Height, LogIndex, NodeId, Record, VerifiedAck};
@@ -12,8 +12,7 @@ pub(crate) struct LogModel {
     pub(crate) delivered: Vec<Height>,
     /// The digests of the stored batches and of this node's acks.
     pub(super) digests: BTreeSet<Digest>,
-    pub(super) batch_digests: BTreeMap<LogIndex, Digest>,
-    pub(super) acks: BTreeMap<LogIndex, Arc<VerifiedAck>>,
+    pub(super) records: Vec<Record>,
     pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
     /// The result of replaying every record, with no checkpoint.
     pub(super) replayed_state: DurableState,
@@ -25,8 +24,7 @@ impl LogModel {
             unconfirmed_records: Vec::new(),
             delivered: state.delivered_heights().collect(),
             digests: BTreeSet::new(),
-            batch_digests: BTreeMap::new(),
-            acks: BTreeMap::new(),
+            records: Vec::new(),
             newest_own_ack: None,
             replayed_state: state,
         }
@@ -36,23 +34,24 @@ impl LogModel {
         self.replayed_state.node()
     }
 
+    pub(super) fn get_record(&self, index: LogIndex) -> &Record {
+        &self.records[index.0 as usize - 1]
+    }
+
     pub(super) fn has_delivered(&self, heights: &[Height]) -> bool {
         is_at_most(heights, &self.delivered)
     }
 
-    pub(super) fn apply_record(&mut self, index: LogIndex, record: &Record) {
+    pub(super) fn apply_record(&mut self, record: &Record) {
         self.replayed_state.apply(record);
+        self.records.push(record.clone());
         match record {
             Record::Batch(batch) => {
                 self.digests.insert(batch.header().digest());
-                self.batch_digests.insert(index, batch.header().digest());
             }
-            Record::Ack(ack) => {
-                self.acks.insert(index, ack.clone());
-                if ack.signer() == self.node() {
-                    self.digests.insert(ack.statement.digest());
-                    self.newest_own_ack = Some(ack.clone());
-                }
+            Record::Ack(ack) if ack.signer() == self.node() => {
+                self.digests.insert(ack.statement.digest());
+                self.newest_own_ack = Some(ack.clone());
             }
             Record::Delivery(delivery) => self.delivered[delivery.chain.index()] = delivery.height,
             _ => {}

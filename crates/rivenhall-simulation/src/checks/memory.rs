@@ -15,6 +15,11 @@ pub(super) fn check_memory(world: &World, status: &Status) {
     check_bound("queued_bytes", status.queued_bytes, max_queued_bytes);
     for member in &status.members {
         let pending_count = (member.stored_height.0 - member.delivered_height.0) as usize;
-        check_bound("a chain's pending_count", pending_count, 2 * limits.window_batches);
+        // S5 exempts 8 opening batches.
+        check_bound(
+            "a chain's pending_count",
+            pending_count,
+            limits.window_batches + limits.window_batches.max(8),
+        );
     }
 }

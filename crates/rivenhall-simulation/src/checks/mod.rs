@@ -13,17 +13,20 @@ mod history;
 mod log_model;
 mod memory;
 mod progress;
+mod recovery;
 mod statements;
 
 use rand::RngExt;
-use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Record};
+use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, RecoveryRecord};
 use rivenhall_storage::StorageError;
 
 pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt};
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
 pub(crate) use self::progress::start_progress_check;
-use crate::machine::Machine;
+pub(crate) use self::recovery::list_witnesses;
+use crate::machine::{self, Machine};
+use crate::process::ProcessId;
 use crate::world::World;
 
 impl World {
@@ -37,7 +40,11 @@ impl World {
 pub(crate) fn check_restart(world: &mut World, machine: usize, state: &DurableState) {
     if !world.machines[machine].is_faulty {
         confirm_records(world, machine, state.last_index());
-        durability::check_recovered_state(&world.machines[machine].log, state);
+        let Machine { log, disk_loss, .. } = &mut world.machines[machine];
+        if disk_loss.is_some() {
+            *log = durability::match_truncated_log(log, state);
+        }
+        durability::check_recovered_state(log, state);
         durability::probe_power_loss(world, machine);
     }
 }
@@ -52,15 +59,21 @@ pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogInd
     }
 }
 
-/// The replica has advanced.
-pub(crate) fn check_step(world: &mut World, machine: usize) {
-    if let Machine { is_faulty: false, process: Some(process), .. } = &world.machines[machine]
-        && world.random.random_ratio(1, 8)
-    {
-        let status = process.replica.get_status();
+/// The replica has advanced. This may end the process.
+pub(crate) fn check_step(world: &mut World, id: ProcessId) {
+    let phase = world.get_process(id).replica.phase();
+    if world.machines[id.machine].is_faulty {
+        if phase == Phase::Halted {
+            machine::stop_process(world, id.machine);
+        }
+        return;
+    }
+    if world.random.random_ratio(1, 8) {
+        let status = world.get_process(id).replica.get_status();
         memory::check_memory(world, &status);
         statements::check_accusations(world, &status);
     }
+    recovery::check_phase(world, id.machine, &phase);
 }
 
 /// `message` leaves the node.
@@ -85,9 +98,9 @@ pub(crate) fn check_read<T>(
 
 fn confirm_records(world: &mut World, machine: usize, last_index: LogIndex) {
     let records = std::mem::take(&mut world.machines[machine].log.unconfirmed_records);
-    for (index, record) in records.into_iter().filter(|(index, _)| *index <= last_index) {
+    for (_, record) in records.into_iter().filter(|(index, _)| *index <= last_index) {
         check_record(world, machine, &record);
-        world.machines[machine].log.apply_record(index, &record);
+        world.machines[machine].log.apply_record(&record);
     }
 }
 
@@ -98,7 +111,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
     match record {
         Record::Batch(batch) => {
             history.insert_batch(batch);
-            if batch.header().sender == log.node() {
+            if batch.header().sender == log.node() && !log.replayed_state.is_recovering() {
                 batches::check_own_batch(history, log, batch);
             }
         }
@@ -120,6 +133,13 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             coverage.count("B7: evidence stored");
             let sender = evidence.sender();
             assert!(config.is_faulty(sender), "B7: evidence accuses the honest node {sender}");
+        }
+        Record::Recovery(RecoveryRecord::Completion) => {
+            coverage.count("S5: recovery completed");
+            world.machines[machine].disk_loss = None;
+        }
+        Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {
+            coverage.count("B4: superseded batches dropped");
         }
         _ => {}
     }

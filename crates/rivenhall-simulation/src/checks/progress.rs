@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::Height;
+use rivenhall_protocol::{Height, MessageId};
 
 use crate::clients::start_producer;
 use crate::describe::describe_heights;
@@ -26,9 +26,13 @@ pub(crate) fn start_progress_check(world: &mut World) {
 }
 
 fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
+    let promised = compute_promised_heights(world);
+    let orphans = list_orphans(world, &promised);
+    remove_orphans(world, &orphans);
     let obstacle = find_unresolved_producer(world).or_else(|| {
-        let target = target.get_or_insert_with(|| world.history.certified.clone());
-        find_lagging_node(world, target).or_else(|| find_lagging_subscriber(world, target))
+        let target = target.get_or_insert(promised);
+        find_lagging_node(world, target)
+            .or_else(|| find_lagging_subscriber(world, target, &orphans))
     });
     let Some(obstacle) = obstacle else {
         world.is_finished = true;
@@ -41,6 +45,34 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
         panic!("{obstacle}, {PROGRESS_TIMEOUT:?} after the last fault");
     }
     world.schedule(POLL_INTERVAL, move |world| poll_progress(world, target));
+}
+
+/// On a faulty sender's chain, P1 and P5 hold only while an honest disk keeps the certificate.
+fn compute_promised_heights(world: &World) -> Vec<Height> {
+    let mut heights = world.history.certified.clone();
+    for chain in world.config.faulty_nodes.iter().filter(|_| world.history.has_disk_loss) {
+        let delivered = world.list_honest_machines().map(|it| it.log.delivered[chain.index()]);
+        heights[chain.index()] = delivered.max().unwrap_or_default();
+    }
+    heights
+}
+
+/// For each chain that has one, the first message that was delivered only on a lost disk.
+fn list_orphans(world: &World, promised: &[Height]) -> Vec<MessageId> {
+    let find_orphan = |(sender, height): (_, &Height)| {
+        let sequence = world.history.get_delivered(sender, height.next())?.header().first_sequence;
+        Some(MessageId { sender, sequence })
+    };
+    world.committee.node_ids().zip(promised).filter_map(find_orphan).collect()
+}
+
+/// What an operator does for a producer whose `after` can never be met.
+fn remove_orphans(world: &mut World, orphans: &[MessageId]) {
+    for &orphan in orphans {
+        for after in world.history.after_cursors.values_mut().filter(|it| it.covers(orphan)) {
+            *after = after.entries().filter(|id| id.sender != orphan.sender).collect();
+        }
+    }
 }
 
 fn find_unresolved_producer(world: &World) -> Option<String> {
@@ -56,8 +88,15 @@ fn find_lagging_node(world: &World, target: &[Height]) -> Option<String> {
     Some(format!("P1, P5: node {} has delivered {delivered} of {target}", machine.node))
 }
 
-fn find_lagging_subscriber(world: &World, target: &[Height]) -> Option<String> {
+fn find_lagging_subscriber(
+    world: &World,
+    target: &[Height],
+    orphans: &[MessageId],
+) -> Option<String> {
     let target = world.history.to_cursor(target);
-    let index = world.subscribers.iter().position(|it| !it.cursor.includes(&target))?;
+    let index = world.subscribers.iter().position(|subscriber| {
+        !subscriber.cursor.includes(&target)
+            && !orphans.iter().any(|&id| subscriber.cursor.covers(id))
+    })?;
     Some(format!("P6: subscriber {index} has not reached {target:?}"))
 }

@@ -288,7 +288,14 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
             checks::check_conflict(world, machine, &name, refusal.first_number, fingerprint);
             "D1: refusal, sequence conflict"
         }
-        RefusalReason::SequenceGap => "D1: refusal, sequence gap",
+        RefusalReason::SequenceGap => {
+            // A faulty node's message under the missing number may have been lost with a disk.
+            if world.history.has_disk_loss {
+                let resolved_number = &mut world.producers[index].resolved_number;
+                *resolved_number = (refusal.next_number - 1).min(*resolved_number);
+            }
+            "D1: refusal, sequence gap"
+        }
         RefusalReason::MissingMessage(_) => "D5: refusal, `after` not delivered",
         RefusalReason::MissingRequirement(_) => "D5: refusal, requirement not delivered",
         RefusalReason::Overloaded => "P7: refusal, overloaded",

@@ -2,7 +2,8 @@
 
 use super::{draw_fault_duration, draw_machine};
 use crate::machine::{self, DiskFailure};
-use crate::random::Draw;
+use crate::process::request_step;
+use crate::random::{Draw, SECOND};
 use crate::world::{World, trace};
 
 pub(super) fn crash_process(world: &mut World) -> Option<()> {
@@ -49,5 +50,15 @@ pub(super) fn stall_disk(world: &mut World) -> Option<()> {
     let (index, duration) = (draw_machine(world), draw_fault_duration(world));
     world.machines[index].disk_stalled_until = world.now + duration;
     trace!(world, "the disk of machine {index} stalls for {duration:?}");
+    Some(())
+}
+
+/// Every timeout of the process expires at once, as after the suspension of a virtual machine.
+pub(super) fn advance_clock(world: &mut World) -> Option<()> {
+    let (index, jump) = (draw_machine(world), world.random.draw_duration(SECOND..=7200 * SECOND));
+    let id = world.machines[index].process_id()?;
+    trace!(world, "the clock of machine {index} jumps by {jump:?}");
+    world.get_process(id).clock_offset += jump;
+    request_step(world, id);
     Some(())
 }

@@ -1,5 +1,6 @@
 //! The faults, and the mix of them that a seed draws. Each fault schedules its own end.
 
+mod disks;
 pub(crate) mod liars;
 mod links;
 mod machines;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::random::{Draw, MILLISECOND, SECOND};
+use crate::random::{Draw, MILLISECOND};
 use crate::world::{World, trace};
 
 /// Returns `None` if the fault is not possible now.
@@ -29,34 +30,58 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: failed write or sync", machines::fail_write),
     ("fault: partial write", machines::fill_file_system),
     ("fault: stalled disk", machines::stall_disk),
+    ("fault: clock jump", machines::advance_clock),
+    ("fault: empty disk", disks::erase_disk),
+    ("fault: backup taken", disks::back_up_disk),
     ("fault: twin", twins::start_twin),
     ("fault: twins change sides", twins::change_sides),
 ];
 
+#[derive(Default)]
+pub(crate) struct FaultMix {
+    /// Indexes into [`FAULTS`], each repeated by its weight.
+    faults: Vec<usize>,
+    /// The machine that the next fault is to hit.
+    target: Option<usize>,
+}
+
 /// Leaves out half of the kinds, because some faults hide the effects of others.
 pub(crate) fn start_faults(world: &mut World) {
     liars::start_liars(world);
-    let weights: Vec<_> =
-        FAULTS.iter().map(|fault| (fault, world.random.draw_one([0, 0, 0, 1, 1, 4]))).collect();
-    for _ in 0..world.random.draw_logarithmic(4..=63) {
-        let Ok(&(&(name, inject), _)) = weights.choose_weighted(&mut world.random, |it| it.1)
-        else {
-            return;
-        };
+    for index in 0..FAULTS.len() {
+        let weight = world.random.draw_one([0, 0, 0, 0, 1, 1, 4, 16]);
+        world.fault_mix.faults.extend(std::iter::repeat_n(index, weight));
+    }
+    for _ in 0..world.random.draw_logarithmic(8..=63) {
         let delay = world.random.random_range(Duration::ZERO..world.config.fault_duration);
-        world.schedule(delay, move |world| {
-            if inject(world).is_some() {
-                trace!(world, "{name}");
-                world.coverage.count(name);
-            }
-        });
+        world.schedule(delay, |world| inject_fault(world, None));
+    }
+}
+
+/// Machine `index` has taken a rare step. A fault at a random time would seldom interrupt what
+/// follows, so this often adds one there.
+pub(crate) fn schedule_targeted_fault(world: &mut World, index: usize) {
+    if world.random.random_bool(0.3) {
+        let delay = world.random.draw_duration(MILLISECOND / 2..=4 * world.config.max_latency);
+        world.schedule(delay, move |world| inject_fault(world, Some(index)));
+    }
+}
+
+fn inject_fault(world: &mut World, target: Option<usize>) {
+    let Some(&index) = world.fault_mix.faults.choose(&mut world.random) else { return };
+    let (name, inject) = FAULTS[index];
+    world.fault_mix.target = target;
+    if !world.is_healed() && inject(world).is_some() {
+        trace!(world, "{name}");
+        world.coverage.count(name);
     }
 }
 
 fn draw_machine(world: &mut World) -> usize {
-    world.random.random_range(0..world.machines.len())
+    let any = world.random.random_range(0..world.machines.len());
+    world.fault_mix.target.take().unwrap_or(any)
 }
 
 fn draw_fault_duration(world: &mut World) -> Duration {
-    world.random.draw_duration(16 * MILLISECOND..=4 * SECOND)
+    world.random.draw_duration(world.config.max_outage / 32..=world.config.max_outage)
 }

@@ -1,0 +1,69 @@
+//! Faults that lose synced data. The faulty nodes and the nodes that have not yet recovered from
+//! one of these together number at most f.
+
+use rand::RngExt;
+use rivenhall_protocol::DurableState;
+use rivenhall_storage::MemoryFileSystem;
+
+use super::{draw_fault_duration, draw_machine};
+use crate::checks::{self, LogModel};
+use crate::machine::{self, DiskLoss};
+use crate::world::{World, trace};
+
+/// Counts an honest machine as one of the f until it has recovered. `None` if it may lose nothing.
+pub(super) fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
+    let others = world.list_honest_machines().filter(|machine| machine.node.index() != index);
+    let lost_count = others.filter(|machine| machine.disk_loss.is_some()).count();
+    let has_budget = world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty();
+    (has_budget && !world.machines[index].is_faulty && !world.is_healed()).then(|| {
+        world.machines[index].disk_loss.get_or_insert(DiskLoss::Evident);
+        world.history.has_disk_loss = true;
+    })
+}
+
+pub(super) fn erase_disk(world: &mut World) -> Option<()> {
+    let index = draw_victim(world);
+    reserve_disk_loss(world, index)?;
+    let state = DurableState::new(world.committee.clone(), world.machines[index].node);
+    replace_disk(world, index, MemoryFileSystem::new(), LogModel::new(state), DiskLoss::Evident);
+    Some(())
+}
+
+/// Takes a snapshot of a disk, and later restores it, with or without `--restored`.
+pub(super) fn back_up_disk(world: &mut World) -> Option<()> {
+    let (index, delay) = (draw_victim(world), draw_fault_duration(world));
+    let machine = &world.machines[index];
+    machine.process.as_ref()?;
+    let (disk, log) = (machine.disk.copy_disk(), machine.log.clone());
+    world.schedule(delay, move |world| {
+        if reserve_disk_loss(world, index).is_some() {
+            let loss = match world.random.random_bool(0.3) {
+                true => DiskLoss::Declared,
+                false => DiskLoss::Silent(checks::list_witnesses(world, &log)),
+            };
+            world.coverage.count("fault: old disk");
+            replace_disk(world, index, disk, log, loss);
+        }
+    });
+    Some(())
+}
+
+/// Prefers a machine that is still recovering, since a second loss then is the hardest case.
+fn draw_victim(world: &mut World) -> usize {
+    let recovering = world.machines.iter().position(|machine| machine.disk_loss.is_some());
+    recovering.filter(|_| world.random.random_bool(0.3)).unwrap_or_else(|| draw_machine(world))
+}
+
+fn replace_disk(
+    world: &mut World,
+    index: usize,
+    disk: MemoryFileSystem,
+    log: LogModel,
+    loss: DiskLoss,
+) {
+    machine::stop_process(world, index);
+    trace!(world, "machine {index} gets another disk: {loss:?}");
+    let machine = &mut world.machines[index];
+    (machine.disk, machine.log) = (disk, log);
+    (machine.disk_failure, machine.disk_loss) = (None, Some(loss));
+}
