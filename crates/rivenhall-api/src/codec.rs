@@ -35,6 +35,8 @@ impl BoundedMessage for proto::GetStatusResponse {}
 impl BoundedMessage for proto::ListConsumersRequest {}
 impl BoundedMessage for proto::ListConsumersResponse {}
 impl BoundedMessage for proto::PublishResponse {}
+impl BoundedMessage for proto::SetAbandonedRequest {}
+impl BoundedMessage for proto::SetAbandonedResponse {}
 impl BoundedMessage for proto::SubscribeResponse {}
 
 impl BoundedMessage for proto::SubscribeRequest {

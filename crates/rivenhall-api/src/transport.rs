@@ -26,3 +26,6 @@ pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 pub fn get_max_request_bytes(committee: &Committee) -> usize {
     committee.limits().max_payload_bytes + (3 << 20)
 }
+
+/// The metadata entry that marks a status as "this data is deleted". Its value is a cursor token.
+pub const EARLIEST_CURSOR_KEY: &str = "rivenhall-earliest-cursor";

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::{ConnectError, FileError, NodeEndpoint, describe_error};
+use rivenhall_api::{ConnectError, EARLIEST_CURSOR_KEY, FileError, NodeEndpoint, describe_error};
 use rivenhall_protocol::{InvalidInput, NodeId};
 use tonic::{Code, Status};
 
@@ -22,6 +22,9 @@ pub enum Error {
     /// No reachable node has the requested message or evidence.
     #[error("{0}")]
     NotFound(String),
+    /// The requested message, or a message after the cursor, is older than what the nodes retain.
+    #[error("{0}")]
+    Deleted(String),
     /// No node is reachable, or a connection failed. A retry can succeed.
     #[error("{0}")]
     Unavailable(String),
@@ -45,6 +48,7 @@ impl Error {
 
     pub(crate) fn from_status(endpoint: &NodeEndpoint, status: &Status) -> Self {
         let create_error = match status.code() {
+            _ if status.metadata().contains_key(EARLIEST_CURSOR_KEY) => Self::Deleted,
             Code::FailedPrecondition
             | Code::InvalidArgument
             | Code::OutOfRange

@@ -25,6 +25,7 @@ mod observed;
 mod outcome;
 mod producer;
 mod publication;
+mod retention;
 mod selector;
 mod subscriber;
 

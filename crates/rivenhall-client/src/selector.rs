@@ -103,8 +103,14 @@ impl NodeSelector {
             }
             self.skip_node(Duration::ZERO);
         }
-        // A wrong certificate must be reported also while another node of the firm is down.
-        Err(errors.iter().find(|error| !error.is_temporary()).cloned().unwrap_or_else(|| {
+        // A wrong certificate must be reported also while another node of the firm is down. Data
+        // that one node has deleted may still be on the node that is down.
+        let has_unreachable_node = errors.iter().any(Error::is_temporary);
+        let is_final = |error: &&Error| match error {
+            Error::Deleted(_) => !has_unreachable_node,
+            _ => !error.is_temporary(),
+        };
+        Err(errors.iter().find(is_final).cloned().unwrap_or_else(|| {
             Error::Unavailable(errors.iter().map(Error::to_string).collect::<Vec<_>>().join("; "))
         }))
     }

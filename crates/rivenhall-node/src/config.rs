@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use rivenhall_api::{FileError, load_toml, resolve_path, save_toml};
 use rivenhall_protocol::{ConsumerName, InvalidInput, MAX_CONSUMERS, NodeId, Settings};
+use rivenhall_storage::StoreOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{NodeError, Result};
 
-/// A smaller value is a mistake in the unit.
-const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(1);
+/// Eight batches of the default size limit, so that one fits between the limits of G4.
+const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(16);
 
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,17 +62,36 @@ pub struct TlsFiles {
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     pub data_directory: PathBuf,
-    /// At this log size, the node refuses publishes and stores no new batch.
+    /// The limit on the total size of the files in `data_directory`.
     #[serde(with = "size_text")]
     pub disk_budget: ByteSize,
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
     #[serde(skip)]
     pub is_restored: bool,
+    /// How long messages that nobody holds stay readable, unless the budget needs their space.
+    #[serde(with = "duration_text")]
+    pub replay_retention: Duration,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { data_directory: "data".into(), disk_budget: ByteSize::gib(20), is_restored: false }
+        let options = StoreOptions::default();
+        Self {
+            data_directory: "data".into(),
+            disk_budget: ByteSize(options.disk_budget_bytes),
+            replay_retention: options.replay_retention,
+            is_restored: false,
+        }
+    }
+}
+
+impl StorageConfig {
+    pub(crate) fn to_options(&self) -> StoreOptions {
+        StoreOptions {
+            disk_budget_bytes: self.disk_budget.as_u64(),
+            replay_retention: self.replay_retention,
+            ..StoreOptions::default()
+        }
     }
 }
 
@@ -79,11 +99,11 @@ impl Default for StorageConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
-    #[serde(with = "interval_text")]
+    #[serde(with = "duration_text")]
     pub batch_interval: Option<Duration>,
-    #[serde(with = "interval_text")]
+    #[serde(with = "duration_text")]
     pub ack_interval: Option<Duration>,
-    #[serde(with = "interval_text")]
+    #[serde(with = "duration_text")]
     pub unnamed_producer_lifetime: Option<Duration>,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
@@ -190,18 +210,20 @@ mod size_text {
 }
 
 /// Serde adapter. `humantime` alone accepts only lower-case units.
-mod interval_text {
+mod duration_text {
     use std::time::Duration;
 
     pub(super) use humantime_serde::serialize;
     use serde::de::Error;
     use serde::{Deserialize, Deserializer};
 
-    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+    pub(super) fn deserialize<'de, D: Deserializer<'de>, T: From<Duration>>(
         deserializer: D,
-    ) -> Result<Option<Duration>, D::Error> {
+    ) -> Result<T, D::Error> {
         let text = String::deserialize(deserializer).ok();
-        let interval = text.and_then(|text| humantime::parse_duration(&text.to_lowercase()).ok());
-        interval.map(Some).ok_or_else(|| D::Error::custom("expected a duration such as \"10ms\""))
+        let duration = text.and_then(|text| humantime::parse_duration(&text.to_lowercase()).ok());
+        duration
+            .map(T::from)
+            .ok_or_else(|| D::Error::custom("expected a duration such as \"10ms\" or \"7days\""))
     }
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{Committee, NodeId, Replica};
-use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store, prepare_store};
+use rivenhall_storage::{Maintainer, OsFileSystem, format_store, open_store, prepare_store};
 use tokio_util::sync::DropGuard;
 
 use crate::config::NodeConfig;
-use crate::engine::{Engine, EngineHandle};
+use crate::engine::{Engine, EngineHandle, Maintenance};
 use crate::error::{NodeError, Result};
 use crate::grpc::{self, GrpcContext};
 use crate::http::serve_http;
@@ -54,7 +55,6 @@ impl Node {
     ) -> Result<Self> {
         let start_config = config.clone();
         let NodeConfig { node_id: node, listen, protocol, .. } = config;
-        let disk_budget = config.storage.disk_budget;
         // The store is opened before the ports, so that a second process with the same
         // configuration reports the directory lock.
         let recovery = tokio::task::spawn_blocking(move || -> Result<_> {
@@ -63,7 +63,7 @@ impl Node {
             let committee = identity.committee.clone();
             let is_restored = config.storage.is_restored;
             prepare_store(file_system.clone(), &committee, node, rand::random(), is_restored)?;
-            Ok((identity, open_store(file_system, committee, node, StoreOptions::default())?))
+            Ok((identity, open_store(file_system, committee, node, config.storage.to_options())?))
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
@@ -85,12 +85,16 @@ impl Node {
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
         let mut settings = protocol.to_settings();
         settings.consumers.clone_from(&start_config.consumers);
-        let replica = Replica::new(state, signing_key, settings, rand::random());
+        let mut replica = Replica::new(state, signing_key, settings, rand::random());
+        let maintainer = Maintainer::new(&store)?;
+        replica.handle_maintenance(Duration::ZERO, maintainer.create_initial_report()?);
+        let (maintenance, maintenance_thread) = Maintenance::new(maintainer);
+        supervisor.spawn_thread("maintenance", || maintenance_thread.run())?;
         let (engine_task, log_thread, engine) = Engine::new(
             replica,
             writer,
             store.clone(),
-            disk_budget,
+            maintenance,
             peer_inputs,
             supervisor.clone(),
         );

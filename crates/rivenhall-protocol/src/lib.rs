@@ -23,6 +23,7 @@ mod error;
 mod header;
 mod ids;
 mod incarnation;
+mod maintenance;
 mod merkle;
 mod message;
 mod message_certificate;
@@ -64,6 +65,9 @@ pub use error::{InvalidInput, PeerFault};
 pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
+pub use maintenance::{
+    DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
+};
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
 pub use names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};

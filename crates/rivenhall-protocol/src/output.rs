@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::consumer::CommitId;
 use crate::crypto::Digest;
 use crate::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
+use crate::maintenance::{Holder, MaintenanceRequest, RetentionStatus, describe_remedy};
 use crate::names::{ProducerName, Requirement};
 use crate::query::Query;
 use crate::range::RangeRequest;
@@ -16,6 +17,8 @@ pub enum Output {
     Send(NodeId, Outgoing),
     /// To every connected peer.
     Broadcast(Outgoing),
+    /// One step of the store's maintenance. The next follows only after `handle_maintenance`.
+    Maintain(Box<MaintenanceRequest>),
     Session(SessionId, SessionEvent),
     /// The driver passes the answer to [`Replica::handle_answer`](crate::Replica::handle_answer).
     Query(Query),
@@ -105,8 +108,8 @@ pub enum RefusalReason {
     Overloaded,
     #[error("no quorum: {reachable_count} nodes are reachable, and {quorum} are needed")]
     NoQuorum { reachable_count: usize, quorum: usize },
-    #[error("the node's log has reached storage.disk_budget")]
-    DiskFull,
+    #[error("the node's storage.disk_budget or file system is full: {}", describe_remedy(holders))]
+    DiskFull { holders: Vec<Holder> },
     #[error("timed out waiting for message {0}, which `after` names and is not delivered")]
     MissingMessage(MessageId),
     #[error("timed out waiting for {0}, which `requires` names and is not delivered")]
@@ -117,6 +120,11 @@ pub enum RefusalReason {
     SequenceGap,
     #[error("producer {producer} has already used producer sequence {number} for other content")]
     SequenceConflict { producer: ProducerName, number: u64 },
+    #[error(
+        "a message of producer {producer} with producer sequence {number} was delivered, but it is \
+         deleted and so too old to compare with this one"
+    )]
+    TooOldToCompare { producer: ProducerName, number: u64 },
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
     ProducerExpired,
     #[error("{0}")]
@@ -160,6 +168,7 @@ pub struct Status {
     pub reachable_count: usize,
     pub has_quorum: bool,
     pub is_disk_full: bool,
+    pub retention: RetentionStatus,
     /// Bytes of accepted publishes that are not yet in a batch.
     pub queued_bytes: usize,
     pub warnings: Vec<Warning>,

@@ -36,6 +36,11 @@ pub enum Record {
     /// G5
     Skip(Box<Skip>),
     Evidence(Evidence),
+    /// G4: an operator's decision whether data is retained for `node`.
+    Abandonment {
+        node: NodeId,
+        is_abandoned: bool,
+    },
     /// D1: unnamed producers created before this Unix time in milliseconds are refused.
     ProducerExpiry(u64),
     /// S3: the log may lack statements that this node has signed.
@@ -135,6 +140,7 @@ enum Metadata<'a> {
     DiskLoss,
     Hold(Cow<'a, HoldChange>),
     Recovery(Cow<'a, RecoveryRecord>),
+    Abandonment(NodeId, bool),
 }
 
 impl Record {
@@ -151,6 +157,7 @@ impl Record {
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
             Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
+            Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
             Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
@@ -177,6 +184,7 @@ impl Record {
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
             Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
+            Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,
             Metadata::Hold(change) => Self::Hold(change.into_owned()),
@@ -197,7 +205,19 @@ impl Record {
         }
     }
 
-    /// Roughly the memory that the record holds until it is written.
+    /// The earlier records that a reader of this one needs.
+    pub fn list_references(&self) -> impl Iterator<Item = LogIndex> {
+        let parts: [&[LogIndex]; 2] = match self {
+            Self::Quorum(quorum) => [&quorum.batches, &quorum.acks],
+            Self::Delivery(delivery) => {
+                [&delivery.batch, &delivery.proof].map(std::slice::from_ref)
+            }
+            _ => [&[], &[]],
+        };
+        parts.into_iter().flatten().copied()
+    }
+
+    /// Roughly the memory that the record holds until it is written. It takes less in the log.
     pub(crate) fn estimate_size_bytes(&self) -> usize {
         const STATEMENT_BYTES: usize = 512;
         STATEMENT_BYTES

@@ -11,6 +11,7 @@ mod describe;
 mod faults;
 pub mod liar;
 mod machine;
+mod maintenance;
 mod network;
 mod process;
 mod random;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rivenhall_protocol::{Committee, DurableState, NodeId, Replica};
 use rivenhall_storage::{
-    MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
+    Maintainer, MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
     prepare_store,
 };
 
@@ -116,15 +116,20 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     };
     trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
     checks::check_restart(world, index, &state);
-    let replica =
+    let maintainer = Maintainer::new(&reader).expect("a read does not fail");
+    let mut replica =
         Replica::new(state, create_key(node), world.config.settings.clone(), world.random.random());
+    replica.handle_maintenance(
+        Duration::ZERO,
+        maintainer.create_initial_report().expect("a read does not fail"),
+    );
     let machine = &mut world.machines[index];
     if machine.disk_loss == Some(DiskLoss::Declared) {
         machine.disk_loss = Some(DiskLoss::Evident);
     }
     machine.start_count += 1;
     let id = ProcessId { machine: index, start_count: machine.start_count };
-    machine.process = Some(Process::new(id, world.now, replica, writer, reader));
+    machine.process = Some(Process::new(id, world.now, replica, writer, maintainer, reader));
     process::request_step(world, id);
     network::schedule_reconnection(world, index, 50 * MILLISECOND);
 }

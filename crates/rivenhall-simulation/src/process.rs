@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rivenhall_protocol::{LogIndex, Output, Record, Replica};
-use rivenhall_storage::{StorageError, StoreReader, StoreWriter};
+use rivenhall_storage::{Maintainer, StorageError, StoreReader, StoreWriter};
 
 use crate::describe::describe_record;
 use crate::random::{Draw, MICROSECOND, MILLISECOND};
 use crate::world::{World, trace};
-use crate::{checks, clients, faults, machine, network};
+use crate::{checks, clients, faults, machine, maintenance, network};
 
 /// One run of a node, from a start to the next crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,7 @@ pub(crate) struct Process {
     pub(crate) replica: Replica,
     pub(crate) reader: StoreReader,
     writer: StoreWriter,
+    pub(crate) maintainer: Maintainer,
     /// The other end of each connection, by node. It may have ended since.
     pub(crate) peers: Vec<Option<ProcessId>>,
     pub(crate) paused_until: Duration,
@@ -38,6 +39,7 @@ impl Process {
         now: Duration,
         replica: Replica,
         writer: StoreWriter,
+        maintainer: Maintainer,
         reader: StoreReader,
     ) -> Self {
         Self {
@@ -46,6 +48,7 @@ impl Process {
             replica,
             reader,
             writer,
+            maintainer,
             paused_until: Duration::ZERO,
             is_committing: false,
             clock_offset: Duration::ZERO,
@@ -141,6 +144,7 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
         Output::Broadcast(outgoing) => network::send_outgoing(world, id, None, outgoing),
         Output::Session(session, event) => clients::handle_session_event(world, id, session, event),
         Output::Committed(_) => unreachable!("no client commits a cursor"),
+        Output::Maintain(request) => maintenance::schedule_step(world, id, *request),
         Output::Query(query) => {
             let delay = world.random.draw_duration(50 * MICROSECOND..=100 * MILLISECOND);
             world.schedule_task(id, delay, move |world| {
@@ -164,12 +168,10 @@ fn start_commit(world: &mut World, id: ProcessId) {
         return;
     }
     process.is_committing = true;
-    let checkpoint =
-        process.writer.is_checkpoint_due().then(|| process.replica.durable_state().encode());
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
     let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
     world.schedule_task(id, stall + sync_time, move |world| {
-        if let Err(error) = finish_commit(world, id, records, checkpoint) {
+        if let Err(error) = finish_commit(world, id, records) {
             machine::handle_storage_error(world, id.machine, &error);
         }
     });
@@ -179,7 +181,6 @@ fn finish_commit(
     world: &mut World,
     id: ProcessId,
     records: Vec<(LogIndex, Record)>,
-    checkpoint: Option<Vec<u8>>,
 ) -> Result<(), StorageError> {
     let last_index = records[records.len() - 1].0;
     for (index, record) in &records {
@@ -195,10 +196,6 @@ fn finish_commit(
     world.machines[id.machine].log.unconfirmed_records.clone_from(&records);
     world.get_process(id).writer.commit(records)?;
     checks::check_commit(world, id.machine, last_index);
-    if let Some(state) = checkpoint {
-        world.coverage.count("storage: checkpoint");
-        world.get_process(id).writer.write_checkpoint(last_index, &state)?;
-    }
     world.get_process(id).is_committing = false;
     world.pass_input(id, |replica, _| replica.handle_durable(last_index));
     Ok(())

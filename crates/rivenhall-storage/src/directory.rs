@@ -21,6 +21,12 @@ pub(crate) enum FileName {
     Checkpoint,
     Base,
     Outlines(u64),
+    CheckpointCopy,
+    Manifest,
+    ManifestCopy,
+    /// Named after the generation of the manifest that first lists it.
+    Carry(u64),
+    Spare(u64),
     Segment(LogIndex),
     Index(LogIndex),
 }
@@ -33,6 +39,11 @@ impl FileName {
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
             None if text == "disk-loss" => Self::DiskLoss,
+            Some((number, "carry")) => Self::Carry(number.parse().ok()?),
+            Some((number, "spare")) => Self::Spare(number.parse().ok()?),
+            Some(("checkpoint", "copy")) => Self::CheckpointCopy,
+            Some(("manifest", "copy")) => Self::ManifestCopy,
+            None if text == "manifest" => Self::Manifest,
             None if text == "identity" => Self::Identity,
             None if text == "checkpoint" => Self::Checkpoint,
             _ => return None,
@@ -49,6 +60,11 @@ impl fmt::Display for FileName {
             Self::Outlines(number) => write!(formatter, "{number:020}.outlines"),
             Self::Identity => formatter.write_str("identity"),
             Self::Checkpoint => formatter.write_str("checkpoint"),
+            Self::CheckpointCopy => formatter.write_str("checkpoint.copy"),
+            Self::Manifest => formatter.write_str("manifest"),
+            Self::ManifestCopy => formatter.write_str("manifest.copy"),
+            Self::Carry(number) => write!(formatter, "{number:020}.carry"),
+            Self::Spare(number) => write!(formatter, "{number:020}.spare"),
             Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),
             Self::Index(first_index) => write!(formatter, "{:020}.index", first_index.0),
         }
@@ -81,23 +97,47 @@ impl Directory {
         }
     }
 
+    pub(crate) fn create_file(&self, name: impl ToString) -> Result<NamedFile> {
+        let result = self.0.create_file(&name.to_string());
+        let path = self.get_file_path(name);
+        let file = result.map_err(|error| StorageError::from_io("create", &path, error))?;
+        Ok(NamedFile { path, file })
+    }
+
+    pub(crate) fn rename_file(&self, source: impl ToString, target: FileName) -> Result<()> {
+        (self.0.rename_file(&source.to_string(), &target.to_string()))
+            .map_err(|error| StorageError::from_io("rename", &self.get_file_path(source), error))
+    }
+
+    /// Succeeds if the file does not exist.
+    pub(crate) fn remove_file(&self, name: impl ToString) -> Result<()> {
+        match self.0.remove_file(&name.to_string()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(StorageError::from_io("remove", &self.get_file_path(name), error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_available_bytes(&self) -> Result<u64> {
+        (self.0.get_available_bytes())
+            .map_err(|error| StorageError::from_io("read the free space of", self.0.path(), error))
+    }
+
     /// Durably and atomically sets the file's content to `parts`, and returns its size in bytes.
     pub(crate) fn replace_file(&self, name: FileName, parts: &[&[u8]]) -> Result<u64> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
-        let path = self.get_file_path(&temporary_name);
-        let file = self.0.create_file(&temporary_name);
-        let file = file.map_err(|error| StorageError::from_io("create", &path, error))?;
-        let file = NamedFile { path, file };
-        file.write_at(parts.iter().copied(), 0)?;
+        let file = self.create_file(&temporary_name)?;
+        if let Err(error) = file.write_at(parts.iter().copied(), 0) {
+            if error.is_disk_full() {
+                self.remove_file(&temporary_name)?;
+            }
+            return Err(error);
+        }
         file.sync_data()?;
-        file.add_context("rename", self.0.rename_file(&temporary_name, &name.to_string()))?;
+        self.rename_file(&temporary_name, name)?;
         self.sync_entries()?;
         Ok(parts.iter().map(|part| part.len() as u64).sum())
-    }
-
-    pub(crate) fn remove_file(&self, name: impl ToString) -> Result<()> {
-        let result = self.0.remove_file(&name.to_string());
-        result.map_err(|error| StorageError::from_io("remove", &self.get_file_path(name), error))
     }
 
     /// Removes what an interrupted `replace_file` left.

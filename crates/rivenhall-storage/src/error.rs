@@ -55,6 +55,8 @@ pub enum StorageError {
 /// The part of a file that failed verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
+    #[error("the file and its copy are both missing or invalid")]
+    BothCopies,
     #[error("invalid header of record {0}")]
     RecordHeader(LogIndex),
     #[error("checksum mismatch in the metadata of record {0}")]
@@ -71,11 +73,26 @@ impl StorageError {
         matches!(self, Self::Damaged { .. } | Self::MissingSegment { .. })
     }
 
+    /// Whether the operation can be repeated once the file system has space. A failed sync cannot.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { operation, error, .. }
+            if *operation != "sync" && matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
     pub(crate) fn from_io(operation: &'static str, path: &Path, error: io::Error) -> Self {
         Self::Io { operation, path: path.to_owned(), error }
     }
 
     pub(crate) fn from_record(index: LogIndex, reason: impl ToString) -> Self {
         Self::InvalidRecord { index, reason: reason.to_string() }
+    }
+}
+
+/// Turns [`StorageError::Deleted`] into `None`.
+pub(crate) fn ignore_deleted<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::Deleted) => Ok(None),
+        result => result.map(Some),
     }
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun};
+use rivenhall_protocol::{
+    Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun, Record,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName};
@@ -16,6 +18,25 @@ use crate::summary::{ChainProgress, LogProgress, ProducerFilter, ProducerHash, S
 
 const SUMMARY_MAGIC: &[u8; 8] = b"RVNHSMRY";
 const ENTRIES_MAGIC: &[u8; 8] = b"RVNHINDX";
+
+/// What an index takes from one record.
+#[derive(Default)]
+pub(crate) struct IndexEntry {
+    pub(crate) delivery: Option<Delivery>,
+    references: Vec<LogIndex>,
+}
+
+impl From<Record> for IndexEntry {
+    fn from(record: Record) -> Self {
+        let references = record.list_references().collect();
+        let delivery = match record {
+            Record::Delivery(delivery) => Some(delivery),
+            Record::Skip(skip) => Some(skip.delivery),
+            _ => None,
+        };
+        Self { delivery, references }
+    }
+}
 
 /// A delivery record with its own index in the log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +60,8 @@ struct Entries {
     /// The offset of each record, then the end of the last one.
     offsets: Vec<u64>,
     deliveries: Vec<IndexedDelivery>,
+    /// The records before the segment that its records refer to.
+    references: BTreeSet<LogIndex>,
 }
 
 pub(crate) struct SegmentIndex {
@@ -56,7 +79,12 @@ impl SegmentIndex {
         let offsets = vec![Position::at_segment_start(first_index).offset];
         Self {
             salt,
-            entries: Entries { first_index, offsets, deliveries: Vec::new() },
+            entries: Entries {
+                first_index,
+                offsets,
+                deliveries: Vec::new(),
+                references: BTreeSet::new(),
+            },
             positions_by_chain: BTreeMap::new(),
             positions_with_duplicates: Vec::new(),
             runs: BTreeSet::new(),
@@ -64,10 +92,12 @@ impl SegmentIndex {
         }
     }
 
-    pub(crate) fn add_record(&mut self, record_bytes: u64, delivery: Option<Delivery>) {
+    pub(crate) fn add_record(&mut self, record_bytes: u64, entry: IndexEntry) {
         let Position { index, offset } = self.get_end();
         self.entries.offsets.push(offset + record_bytes);
-        if let Some(delivery) = delivery {
+        let first_index = self.first_index();
+        self.entries.references.extend(entry.references.iter().filter(|&&it| it < first_index));
+        if let Some(delivery) = entry.delivery {
             self.add_delivery(IndexedDelivery { index, delivery: Arc::new(delivery) });
         }
     }
@@ -108,6 +138,16 @@ impl SegmentIndex {
             index,
             offset: self.entries.offsets[(index.0 - self.first_index().0) as usize],
         })
+    }
+
+    /// Panics unless the segment holds the record at `index`.
+    pub(crate) fn get_record_bytes(&self, index: LogIndex) -> u64 {
+        let offsets = &self.entries.offsets[(index.0 - self.first_index().0) as usize..];
+        offsets[1] - offsets[0]
+    }
+
+    pub(crate) fn references(&self) -> &BTreeSet<LogIndex> {
+        &self.entries.references
     }
 
     /// The first delivery of `chain` that satisfies the monotonic predicate `is_reached`.
@@ -168,6 +208,8 @@ impl SegmentIndex {
             first_index: self.first_index(),
             segment_bytes: self.get_end().offset,
             progress,
+            oldest_reference: self.references().first().copied(),
+            finished_unix_ms: None,
             first_duplicates: first_duplicates.into_values().collect(),
             producers: ProducerFilter::new(runs),
         }
@@ -213,6 +255,7 @@ impl SegmentIndex {
         {
             let mut index = Self::new(first_index, *salt);
             index.entries.offsets = entries.offsets;
+            index.entries.references = entries.references;
             entries.deliveries.into_iter().for_each(|entry| index.add_delivery(entry));
             return Ok(Some(index));
         }

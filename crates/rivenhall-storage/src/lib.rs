@@ -2,7 +2,8 @@
 //!
 //! The crate is synchronous and has no thread, clock or randomness, so a node and a simulation
 //! run the same code. [`open_store`] recovers a data directory and returns its one
-//! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share.
+//! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share. A [`Maintainer`]
+//! does all other file work in the background.
 //!
 //! `docs/storage.md` specifies the file formats and the recovery cases.
 
@@ -17,6 +18,9 @@ mod history;
 mod identity;
 mod index;
 mod loss;
+mod maintenance;
+mod manifest;
+mod mirror;
 mod reader;
 mod recovery;
 mod scan;
@@ -31,6 +35,7 @@ pub use file_system::{File, FileSystem, OsFileSystem};
 pub use file_system::{MemoryFileSystem, UnsyncedChange};
 pub use identity::Salt;
 pub use loss::prepare_store;
+pub use maintenance::Maintainer;
 pub use reader::{DeliveredBatch, StoreReader, Subscription};
 pub use store::{StoreOptions, format_store, open_store};
 pub use writer::StoreWriter;

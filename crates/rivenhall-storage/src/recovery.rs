@@ -6,12 +6,12 @@
 //! | 2 | The identity file is missing or damaged | Rewrite it from a segment header |
 //! | 3 | Another committee's or node's identity | `WrongCommittee`, `WrongNode` |
 //! | 4 | A temporary file | Remove it |
-//! | 5 | The checkpoint is missing or damaged | Replay the whole log |
+//! | 5 | The checkpoint is missing or damaged | Use its copy, or replay the whole log; case 7 if part is deleted |
 //! | 6 | A sealed segment's index is missing or damaged | Rebuild it from the segment |
 //! | 7 | A segment that replay needs is missing | Mark the loss; end the log before it |
 //! | 8 | A segment header is damaged | Rewrite it if a readable record follows; otherwise case 7 |
 //! | 9 | Replay needs an unreadable record that is proven synced (S1) | Mark the loss; end the log there |
-//! | 10 | Any other unreadable record: a torn tail | Truncate the segment there |
+//! | 10 | Any other unreadable record: a torn tail, or the unused end of a spare | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
 
 use std::sync::Arc;
@@ -25,6 +25,7 @@ use crate::error::{Damage, Result, StorageError};
 use crate::identity::Identity;
 use crate::index::read_summary;
 use crate::loss::{mark_loss, remove_files, truncate_log};
+use crate::maintenance::prepare_directory;
 use crate::scan::Scanner;
 use crate::segment::{Position, Segment, SegmentReader};
 
@@ -66,7 +67,7 @@ impl<'a> Recovery<'a> {
         node: NodeId,
         identity: Identity,
     ) -> Result<Self> {
-        let mut catalog = Catalog::new(identity.salt);
+        let mut catalog = Catalog::new(identity.salt, prepare_directory(directory, identity.salt)?);
         let checkpoint = read_checkpoint(directory, &identity.salt, committee)?;
         catalog.checkpoint_bytes =
             checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.file_bytes);
@@ -75,10 +76,16 @@ impl<'a> Recovery<'a> {
             .and_then(|checkpoint| checkpoint.state)
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
         let synced_index = state.last_index();
+        catalog.checkpoint_index = synced_index;
         Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
     fn recover_log(&mut self) -> Result<()> {
+        // Case 5
+        if self.state.last_index() < self.catalog.manifest.deleted.last_index {
+            let path = self.directory.get_file_path(FileName::Checkpoint);
+            return Err(StorageError::Damaged { path, offset: 0, damage: Damage::BothCopies });
+        }
         let files = self.directory.list_files()?;
         while is_sealed(&files, self.catalog.active.first_index()) {
             self.recover_sealed_segment()?;
@@ -92,7 +99,10 @@ impl<'a> Recovery<'a> {
         let (first_index, end) = (self.catalog.active.first_index(), self.catalog.active.get_end());
         mark_loss(self.directory, &cause.to_string())?;
         if end.index <= self.state.last_index() {
-            remove_files(self.directory, |name| name == FileName::Checkpoint)?;
+            // A log whose start is deleted cannot be replayed, so the next attempt empties it.
+            use FileName::{Checkpoint, CheckpointCopy, Manifest, ManifestCopy};
+            let names = [Checkpoint, CheckpointCopy, Manifest, ManifestCopy];
+            remove_files(self.directory, |name| names.contains(&name))?;
         }
         truncate_log(self.directory, &self.identity, first_index, end)
     }
@@ -130,17 +140,18 @@ impl<'a> Recovery<'a> {
             self.scan_segment(&mut scanner)?;
             check_end(&scanner, last_index)?;
         }
-        let (summary, index_file_bytes) = match index_file {
-            Some(index_file) => index_file,
+        let summary = match index_file {
+            Some((summary, _)) => summary,
             // Case 6
             None => {
                 let name = FileName::Index(first_index);
                 tracing::warn!(%name, "rebuilding a missing or damaged index");
                 let (summary, content) = self.catalog.encode_active_index();
-                (summary, self.directory.replace_file(name, &[&content])?)
+                self.directory.replace_file(name, &[&content])?;
+                summary
             }
         };
-        self.catalog.seal_segment(summary, index_file_bytes);
+        self.catalog.seal_segment(summary);
         Ok(())
     }
 
@@ -155,7 +166,7 @@ impl<'a> Recovery<'a> {
                 if end.index > self.synced_index && !scanner.reader.has_sync_proof(end)? =>
             {
                 let truncated_bytes = scanner.reader.size_bytes() - end.offset;
-                tracing::warn!(path = ?file.path, offset = end.offset, truncated_bytes, "truncating a torn log tail");
+                tracing::info!(path = ?file.path, offset = end.offset, truncated_bytes, "truncating the log after its last record");
                 file.truncate(end.offset)?;
             }
             // Case 9, or an I/O error.

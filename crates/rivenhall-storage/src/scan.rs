@@ -1,9 +1,10 @@
 //! The sequential scan of a segment, which rebuilds its index and replays its records.
 
 use bytes::Bytes;
-use rivenhall_protocol::{Committee, Delivery, DurableState, Encoded, LogIndex, Record};
+use rivenhall_protocol::{Committee, DurableState, Encoded, LogIndex, Record};
 
 use crate::error::{Result, StorageError};
+use crate::index::IndexEntry;
 use crate::segment::{Position, RecordHeader, Segment, SegmentReader};
 
 pub(crate) struct Scanner<'a> {
@@ -24,28 +25,27 @@ impl<'a> Scanner<'a> {
     }
 
     /// Returns what an index holds of the next record, without verifying its payload.
-    pub(crate) fn read_index_entry(&mut self) -> Result<(RecordHeader, Option<Delivery>)> {
+    pub(crate) fn read_index_entry(&mut self) -> Result<(RecordHeader, IndexEntry)> {
         let (header, metadata) = self.reader.read_metadata(self.position)?;
-        let mut delivery = None;
+        let mut entry = IndexEntry::default();
         if !header.has_payload() {
             let encoded = Encoded { metadata, payload: Bytes::new() };
-            delivery =
-                extract_delivery(decode_record(self.position.index, encoded, self.committee)?);
+            entry = decode_record(self.position.index, encoded, self.committee)?.into();
         }
         self.position.advance(&header);
-        Ok((header, delivery))
+        Ok((header, entry))
     }
 
     /// Like `read_index_entry`, but verifies the whole record and applies it to `state`.
     pub(crate) fn replay_record(
         &mut self,
         state: &mut DurableState,
-    ) -> Result<(RecordHeader, Option<Delivery>)> {
+    ) -> Result<(RecordHeader, IndexEntry)> {
         let (header, encoded) = self.reader.read_record(self.position)?;
         let record = decode_record(self.position.index, encoded, self.committee)?;
         state.apply(&record);
         self.position.advance(&header);
-        Ok((header, extract_delivery(record)))
+        Ok((header, record.into()))
     }
 }
 
@@ -55,12 +55,4 @@ pub(crate) fn decode_record(
     committee: &Committee,
 ) -> Result<Record> {
     Record::decode(encoded, committee).map_err(|fault| StorageError::from_record(index, fault))
-}
-
-pub(crate) fn extract_delivery(record: Record) -> Option<Delivery> {
-    match record {
-        Record::Delivery(delivery) => Some(delivery),
-        Record::Skip(skip) => Some(skip.delivery),
-        _ => None,
-    }
 }

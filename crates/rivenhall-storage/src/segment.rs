@@ -16,6 +16,9 @@ const HEADER_BYTES: usize = FIELD_BYTES + TAG_BYTES;
 /// a scan of metadata alone still skips most of a large payload.
 const READ_AHEAD_BYTES: u64 = 64 << 10;
 
+/// In the tags of a carry file. No segment starts at this index.
+const CARRY_FIRST_INDEX: LogIndex = LogIndex(0);
+
 /// Where a record starts in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
@@ -90,6 +93,11 @@ impl RecordHeader {
     }
 }
 
+/// The size of `record` in a segment.
+pub(crate) fn get_record_bytes(record: &Encoded) -> u64 {
+    (HEADER_BYTES + record.size_bytes()) as u64
+}
+
 pub(crate) struct Segment {
     pub(crate) file: NamedFile,
     pub(crate) first_index: LogIndex,
@@ -98,16 +106,28 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(crate) fn open(directory: &Directory, first_index: LogIndex, salt: Salt) -> Result<Self> {
-        let name = FileName::Segment(first_index);
+        Self::open_named(directory, FileName::Segment(first_index), first_index, salt)
+    }
+
+    /// A carry file holds records in the same format, with gaps between their indexes.
+    pub(crate) fn open_carry_file(directory: &Directory, number: u64, salt: Salt) -> Result<Self> {
+        Self::open_named(directory, FileName::Carry(number), CARRY_FIRST_INDEX, salt)
+    }
+
+    pub(crate) fn open_named(
+        directory: &Directory,
+        name: FileName,
+        first_index: LogIndex,
+        salt: Salt,
+    ) -> Result<Self> {
         match directory.open_file(name)? {
             Some(file) => Ok(Self { file, first_index, salt }),
             None => Err(StorageError::MissingSegment { path: directory.get_file_path(name) }),
         }
     }
 
-    /// Writes `records` at `end` without copying them, and syncs once. Everything before `end`
-    /// must already be synced.
-    pub(crate) fn append_records(
+    /// Writes `records` at `end` without copying them. Every earlier record must be synced.
+    pub(crate) fn write_records(
         &self,
         end: Position,
         records: &[Encoded],
@@ -129,7 +149,6 @@ impl Segment {
             .zip(records)
             .flat_map(|(header, record)| [&header[..], &record.metadata[..], &record.payload[..]]);
         self.file.write_at(parts, end.offset)?;
-        self.file.sync_data()?;
         Ok(headers)
     }
 

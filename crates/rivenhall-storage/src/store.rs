@@ -1,6 +1,8 @@
 //! Formatting and opening a store, and the state that its writer and readers share.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
@@ -9,11 +11,12 @@ use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
-use crate::file_system::FileSystem;
+use crate::file_system::{FileSystem, MeteredFileSystem};
 use crate::history::{HistoryStore, recover_history};
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
 use crate::loss::commit_loss;
+use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
@@ -25,7 +28,11 @@ const LOADED_BATCHES_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
-    /// A segment is sealed before the first commit that finds it at least this large.
+    /// The limit on the total size of the store's files.
+    pub disk_budget_bytes: u64,
+    /// G1: how long stable data stays readable, unless the budget needs its space.
+    pub replay_retention: Duration,
+    /// The upper limit of the segment size, which is derived from the budget.
     pub segment_bytes: u64,
     /// The log growth after which a checkpoint is due, unless checkpoints are large.
     pub checkpoint_interval_bytes: u64,
@@ -38,9 +45,12 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         Self {
-            // Sealing costs four syncs; this is less than once a second at 100 MB/s.
-            segment_bytes: 128 << 20,
-            // A restart scans the active segment anyway, so a shorter interval gains little.
+            disk_budget_bytes: 20 << 30,
+            // Longer than a weekend with holidays.
+            replay_retention: Duration::from_hours(7 * 24),
+            // A restart scans the active segment.
+            segment_bytes: 1 << 30,
+            // A restart replays this much in well under a second.
             checkpoint_interval_bytes: 128 << 20,
             // About 1 s at 100 MB/s: three times the delay from storing a batch to delivering it
             // across regions.
@@ -73,15 +83,23 @@ pub fn open_store(
     node: NodeId,
     options: StoreOptions,
 ) -> Result<(DurableState, StoreWriter, StoreReader)> {
-    let directory = Directory(file_system);
+    let files = MeteredFileSystem::new(file_system.clone());
+    let files =
+        Arc::new(files.map_err(|error| StorageError::from_io("list", file_system.path(), error))?);
+    let directory = Directory(files.clone());
     let recovery = Recovery::recover_directory(&directory, &committee, node)?;
     let segment = recovery.open_segment()?;
-    let Recovery { identity, mut state, catalog, replayed_bytes, .. } = recovery;
+    let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
+    catalog.logged_bytes = replayed_bytes;
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
         directory,
         committee,
         identity,
+        options,
+        files,
+        segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
+        spares: Mutex::default(),
         catalog: RwLock::new(catalog),
         recent_batches: Cache::new(
             options.batch_cache_bytes - loaded_batches_bytes,
@@ -92,7 +110,7 @@ pub fn open_store(
         history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),
     });
-    let mut writer = StoreWriter::new(store.clone(), options, segment, replayed_bytes);
+    let mut writer = StoreWriter::new(store.clone(), segment);
     recover_history(&store, &mut state, &mut writer)?;
     commit_loss(&store.directory, &mut state, &mut writer)?;
     Ok((state, writer, StoreReader { store }))
@@ -102,6 +120,13 @@ pub(crate) struct Store {
     pub(crate) directory: Directory,
     pub(crate) committee: Arc<Committee>,
     pub(crate) identity: Identity,
+    pub(crate) options: StoreOptions,
+    /// The file system of `directory`.
+    pub(crate) files: Arc<MeteredFileSystem>,
+    /// Maintenance lowers it while the file system has less room than the budget.
+    pub(crate) segment_bytes: AtomicU64,
+    /// Maintenance adds them, and the writer takes them.
+    pub(crate) spares: Mutex<Vec<Spare>>,
     /// Never held during I/O.
     pub(crate) catalog: RwLock<Catalog>,
     /// Filled by commits.
@@ -116,6 +141,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    pub(crate) fn get_segment_bytes(&self) -> u64 {
+        self.segment_bytes.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn open_segment(&self, first_index: LogIndex) -> Result<Segment> {
         Segment::open(&self.directory, first_index, self.identity.salt)
     }

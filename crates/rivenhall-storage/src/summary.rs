@@ -1,6 +1,7 @@
 //! What stays in memory for each sealed segment: enough to choose which index to load.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
 use rivenhall_protocol::{
@@ -13,12 +14,16 @@ use crate::identity::Salt;
 /// One entry for each client connection that a node accepts by default; 96 KiB at most.
 const MAX_PRODUCER_RANGES: usize = 4096;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SegmentSummary {
     pub(crate) first_index: LogIndex,
     pub(crate) segment_bytes: u64,
     /// The log's progress at the end of the segment.
     pub(crate) progress: LogProgress,
+    /// The oldest record before the segment that one of its records refers to.
+    pub(crate) oldest_reference: Option<LogIndex>,
+    /// When maintenance wrote the index file; `None` before that, and for a rebuilt one.
+    pub(crate) finished_unix_ms: Option<NonZeroU64>,
     /// D3: each chain's first duplicate in the segment.
     pub(crate) first_duplicates: Vec<MessageId>,
     pub(crate) producers: ProducerFilter,
@@ -39,6 +44,17 @@ pub(crate) struct ChainProgress {
     pub(crate) height: Height,
     pub(crate) sequence: Sequence,
     pub(crate) closed_range_count: u64,
+}
+
+impl ChainProgress {
+    pub(crate) fn before_delivery(delivery: &Delivery) -> Self {
+        let sequence = Sequence(delivery.first_sequence.0 - 1);
+        Self {
+            height: Height(delivery.height.0 - 1),
+            sequence,
+            closed_range_count: delivery.range.number,
+        }
+    }
 }
 
 impl From<&Delivery> for ChainProgress {
@@ -75,6 +91,11 @@ impl LogProgress {
         self.chains.get(chain.index()).copied().unwrap_or_default()
     }
 
+    /// Chains without a delivery may be missing at the end.
+    pub(crate) fn to_heights(&self) -> Vec<Height> {
+        self.chains.iter().map(|chain| chain.height).collect()
+    }
+
     pub(crate) fn to_cursor(&self) -> Cursor {
         (self.chains.iter().zip(0..))
             .map(|(chain, sender)| MessageId { sender: NodeId(sender), sequence: chain.sequence })
@@ -95,7 +116,7 @@ impl ProducerHash {
 
 /// The lowest and highest producer sequence in a segment, by prefix of the producer hash. The
 /// prefix is shortened until the entries fit, so there are false positives but no false negatives.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ProducerFilter {
     dropped_bits: u32,
     /// Sorted by prefix.

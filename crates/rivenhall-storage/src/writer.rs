@@ -1,123 +1,120 @@
-//! The store's one writer: group commit, sealing of segments, and checkpoints.
+//! The store's one writer: group commit, and the switch to the next segment.
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{LogIndex, Record};
+use rivenhall_protocol::{Encoded, LogIndex, Record};
 
-use crate::checkpoint::write_checkpoint;
 use crate::directory::FileName;
 use crate::error::{Result, StorageError};
-use crate::scan::extract_delivery;
-use crate::segment::{Position, Segment};
-use crate::store::{Store, StoreOptions};
+use crate::segment::{Position, Segment, get_record_bytes};
+use crate::store::Store;
 
-/// The log grows by at least this multiple of the last checkpoint before the next one is due,
-/// which limits checkpoints of a steady size to a ninth of all written bytes.
-const MIN_LOG_TO_CHECKPOINT_RATIO: u64 = 8;
-
-/// After any error, every call fails with [`StorageError::WriterFailed`] (S1): a repeated sync
-/// can report success for data that the kernel has discarded.
+/// After any error but a full disk, every call fails with [`StorageError::WriterFailed`] (S1): a
+/// repeated sync can report success for data that the kernel has discarded.
 pub struct StoreWriter {
     store: Arc<Store>,
-    options: StoreOptions,
     segment: Segment,
-    bytes_since_checkpoint: u64,
+    /// Empty between calls, unless the file system is full.
+    unwritten: Vec<(LogIndex, Record)>,
     has_failed: bool,
 }
 
 impl StoreWriter {
-    pub(crate) fn new(
-        store: Arc<Store>,
-        options: StoreOptions,
-        segment: Segment,
-        bytes_since_checkpoint: u64,
-    ) -> Self {
-        Self { store, options, segment, bytes_since_checkpoint, has_failed: false }
+    pub(crate) fn new(store: Arc<Store>, segment: Segment) -> Self {
+        Self { store, segment, unwritten: Vec::new(), has_failed: false }
     }
 
-    /// Appends `records`, whose indexes must continue the log, with one write and one sync.
-    /// Readers see them only once they are durable.
-    pub fn commit(&mut self, records: Vec<(LogIndex, Record)>) -> Result<()> {
-        self.run_operation(|writer| writer.append_records(records))
-    }
-
-    pub fn is_checkpoint_due(&self) -> bool {
-        let checkpoint_bytes = self.store.catalog.read().checkpoint_bytes;
-        let interval_bytes = self
-            .options
-            .checkpoint_interval_bytes
-            .max(MIN_LOG_TO_CHECKPOINT_RATIO * checkpoint_bytes);
-        self.bytes_since_checkpoint >= interval_bytes
-    }
-
-    /// Atomically replaces the checkpoint. `state` is the result of `DurableState::encode` after
-    /// record `last_index`, which must be committed.
-    pub fn write_checkpoint(&mut self, last_index: LogIndex, state: &[u8]) -> Result<()> {
-        self.run_operation(|writer| {
-            if last_index >= writer.get_end().index {
-                return Err(StorageError::from_record(
-                    last_index,
-                    "a checkpoint covers it before it is committed",
-                ));
-            }
-            let store = &writer.store;
-            let checkpoint_bytes = write_checkpoint(&store.directory, &store.identity.salt, state)?;
-            store.catalog.write().checkpoint_bytes = checkpoint_bytes;
-            writer.bytes_since_checkpoint = 0;
-            Ok(())
-        })
-    }
-
-    fn run_operation(&mut self, operation: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    /// Appends `records`, whose indexes must continue the log, with one write and one sync unless
+    /// they exceed a segment. Readers see them only once they are durable.
+    ///
+    /// If the error [is a full disk](StorageError::is_disk_full), the writer keeps the records,
+    /// and the next call, which may have none, commits them first.
+    pub fn commit(&mut self, mut records: Vec<(LogIndex, Record)>) -> Result<()> {
         if self.has_failed {
             return Err(StorageError::WriterFailed);
         }
-        operation(self).inspect_err(|_| self.has_failed = true)
+        self.unwritten.append(&mut records);
+        self.commit_unwritten().inspect_err(|error| self.has_failed = !error.is_disk_full())
     }
 
-    fn append_records(&mut self, records: Vec<(LogIndex, Record)>) -> Result<()> {
-        if records.is_empty() {
-            return Ok(());
-        }
-        let end = self.get_end();
-        for (&(index, _), expected) in records.iter().zip(end.index.0..) {
+    fn commit_unwritten(&mut self) -> Result<()> {
+        for (&(index, _), expected) in self.unwritten.iter().zip(self.get_end().index.0..) {
             if index.0 != expected {
-                return Err(StorageError::from_record(
-                    index,
-                    format!("the log continues at index {expected}"),
-                ));
+                let reason = format!("the log continues at index {expected}");
+                return Err(StorageError::from_record(index, reason));
             }
         }
-        if end.offset >= self.options.segment_bytes && end.index > self.segment.first_index {
-            self.seal_segment(end.index)?;
+        let encoded: Vec<_> = self.unwritten.iter().map(|(_, record)| record.encode()).collect();
+        let mut remaining = &encoded[..];
+        while !remaining.is_empty() {
+            if self.is_seal_due(remaining.iter().map(get_record_bytes).sum()) {
+                self.seal_segment()?;
+            }
+            let (group, rest) = remaining.split_at(self.count_fitting(remaining));
+            self.append_group(group)?;
+            remaining = rest;
         }
-        let encoded: Vec<_> = records.iter().map(|(_, record)| record.encode()).collect();
-        let headers = self.segment.append_records(self.get_end(), &encoded)?;
+        Ok(())
+    }
+
+    /// A file that would have to grow is also left early for a spare, whose syncs are cheaper.
+    fn is_seal_due(&self, commit_bytes: u64) -> bool {
+        let end = self.get_end();
+        let unwritten_bytes = self.store.catalog.read().get_unwritten_bytes();
+        end.index > self.segment.first_index
+            && commit_bytes > unwritten_bytes
+            && (end.offset + commit_bytes > self.store.get_segment_bytes()
+                || !self.store.spares.lock().is_empty())
+    }
+
+    /// At least 1: a record that exceeds the segment size gets a segment of its own.
+    fn count_fitting(&self, records: &[Encoded]) -> usize {
+        let max_offset =
+            self.store.get_segment_bytes().max(self.store.catalog.read().preallocated_bytes);
+        let mut offset = self.get_end().offset;
+        let is_fitting = |record: &&Encoded| {
+            offset += get_record_bytes(record);
+            offset <= max_offset
+        };
+        records.iter().take_while(is_fitting).count().max(1)
+    }
+
+    /// `group` is the encoding of the first unwritten records.
+    fn append_group(&mut self, group: &[Encoded]) -> Result<()> {
+        let headers = self.segment.write_records(self.get_end(), group)?;
+        self.segment.file.sync_data()?;
 
         // Before the catalog, so that a reader that sees a delivery finds its batch cached.
-        for (index, record) in &records {
+        for (index, record) in &self.unwritten[..group.len()] {
             if let Record::Batch(batch) = record {
                 self.store.recent_batches.insert(*index, batch.clone());
             }
         }
         let mut catalog = self.store.catalog.write();
-        for (header, (_, record)) in headers.iter().zip(records) {
-            self.bytes_since_checkpoint += header.get_record_bytes();
-            catalog.add_record(header.get_record_bytes(), extract_delivery(record));
+        for (header, (_, record)) in headers.iter().zip(self.unwritten.drain(..group.len())) {
+            catalog.logged_bytes += header.get_record_bytes();
+            catalog.add_record(header.get_record_bytes(), record.into());
         }
         Ok(())
     }
 
-    fn seal_segment(&mut self, next_index: LogIndex) -> Result<()> {
-        let (store, first_index) = (&self.store, self.segment.first_index);
-        // The successor is first, because recovery takes an index file as proof that it exists.
-        store.identity.create_file(&store.directory, FileName::Segment(next_index))?;
+    /// With a spare, this syncs nothing: if a power loss reverts the rename, recovery recognizes
+    /// the file by its first record. Maintenance writes the sealed segment's index.
+    fn seal_segment(&mut self) -> Result<()> {
+        let (store, next_index) = (&self.store, self.get_end().index);
+        let name = FileName::Segment(next_index);
+        let spare = store.spares.lock().pop();
+        match spare {
+            Some(spare) => (store.directory.rename_file(FileName::Spare(spare.number), name))
+                .inspect_err(|_| store.spares.lock().push(spare))?,
+            None => store.identity.create_file(&store.directory, name)?,
+        }
         self.segment = store.open_segment(next_index)?;
-        let (summary, content) = store.catalog.read().encode_active_index();
-        let index_file_bytes =
-            store.directory.replace_file(FileName::Index(first_index), &[&content])?;
-        let index = store.catalog.write().seal_segment(summary, index_file_bytes);
-        store.indexes.insert(first_index, Arc::new(index));
+        let summary = store.catalog.read().summarize_active();
+        let mut catalog = store.catalog.write();
+        let index = Arc::new(catalog.seal_segment(summary));
+        catalog.unfinished.insert(index.first_index(), index);
+        catalog.preallocated_bytes = spare.map_or(0, |spare| spare.size_bytes);
         Ok(())
     }
 

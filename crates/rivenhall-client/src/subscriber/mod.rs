@@ -26,6 +26,9 @@ const QUEUE_CAPACITY: usize = 2;
 pub struct SubscribeOptions {
     /// The subscription starts after this cursor. The default is the beginning.
     pub cursor: Cursor,
+    /// Skips the messages that are deleted when the subscription starts. Otherwise, and at any later
+    /// time, a deleted message is [`Error::Deleted`].
+    pub from_earliest: bool,
     /// Returns the messages that match any pattern, or all messages if there is none.
     pub subjects: Vec<SubjectPattern>,
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
@@ -41,6 +44,7 @@ impl Default for SubscribeOptions {
     fn default() -> Self {
         Self {
             cursor: Cursor::default(),
+            from_earliest: false,
             subjects: Vec::new(),
             timeout: Duration::from_secs(30),
             // Healthy nodes on different continents deliver within about 300 ms of each other.

@@ -50,13 +50,15 @@ impl SubscriptionStream {
         loop {
             let request = proto::SubscribeRequest {
                 cursor: encode_cursor(&self.options.cursor),
+                from_earliest: std::mem::take(&mut self.options.from_earliest),
                 subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
             };
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
             let call = move |connection| open_stream(connection, request.clone());
             let stream = self.selector.call_until(deadline, call).await?;
             let Err(error) = self.receive_responses(stream).await;
-            if !error.is_temporary() {
+            // Another node may retain more.
+            if !error.is_temporary() && !matches!(error, Error::Deleted(_)) {
                 return Err(error);
             }
             tracing::debug!(%error, "resuming a subscription");

@@ -1,9 +1,10 @@
-//! The engine's requests for named consumers, and the commits that wait for the log.
+//! The engine's requests for the holders of retention, and the commits that wait for the log.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rivenhall_protocol::{
-    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, ReleaseBlocker, Replica,
+    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, Holder, InvalidInput,
+    ReleaseBlocker, Replica,
 };
 use tokio::sync::oneshot;
 
@@ -14,6 +15,7 @@ type CommitReply = oneshot::Sender<Result<(), ConsumerError>>;
 pub(super) enum ConsumerRequest {
     Declare(BTreeSet<ConsumerName>, oneshot::Sender<()>),
     Commit(ConsumerName, Cursor, CommitReply),
+    SetAbandoned(Holder, bool, oneshot::Sender<Result<(), InvalidInput>>),
     List(oneshot::Sender<ConsumerList>),
 }
 
@@ -40,6 +42,16 @@ impl EngineHandle {
             .await
     }
 
+    /// Returns once the decision is durable.
+    pub(crate) async fn set_abandoned(
+        &self,
+        holder: Holder,
+        is_abandoned: bool,
+    ) -> Result<Result<(), InvalidInput>, EngineStopped> {
+        let create_request = |reply| ConsumerRequest::SetAbandoned(holder, is_abandoned, reply);
+        self.call_engine(|reply| Request::Consumer(create_request(reply))).await
+    }
+
     pub(crate) async fn list_consumers(&self) -> Result<ConsumerList, EngineStopped> {
         self.call_engine(|reply| Request::Consumer(ConsumerRequest::List(reply))).await
     }
@@ -49,7 +61,7 @@ impl EngineHandle {
 #[derive(Default)]
 pub(super) struct PendingCommits {
     last_id: u64,
-    replies: HashMap<CommitId, CommitReply>,
+    replies: HashMap<CommitId, Box<dyn FnOnce() + Send + Sync>>,
 }
 
 impl PendingCommits {
@@ -60,12 +72,10 @@ impl PendingCommits {
                 let _ = reply.send(());
             }
             ConsumerRequest::Commit(name, cursor, reply) => {
-                self.last_id += 1;
-                let id = CommitId(self.last_id);
-                self.replies.insert(id, reply);
-                if let Err(error) = replica.commit_cursor(id, name, cursor) {
-                    self.finish_commit(id, Err(error));
-                }
+                self.start_commit(reply, |id| replica.commit_cursor(id, name, cursor));
+            }
+            ConsumerRequest::SetAbandoned(holder, is_abandoned, reply) => {
+                self.start_commit(reply, |id| replica.set_abandoned(id, &holder, is_abandoned));
             }
             ConsumerRequest::List(reply) => {
                 let state = replica.durable_state();
@@ -75,9 +85,22 @@ impl PendingCommits {
         }
     }
 
-    pub(super) fn finish_commit(&mut self, id: CommitId, result: Result<(), ConsumerError>) {
-        if let Some(reply) = self.replies.remove(&id) {
-            let _ = reply.send(result);
+    fn start_commit<E: Send + 'static>(
+        &mut self,
+        reply: oneshot::Sender<Result<(), E>>,
+        commit: impl FnOnce(CommitId) -> Result<(), E>,
+    ) {
+        self.last_id += 1;
+        let id = CommitId(self.last_id);
+        match commit(id) {
+            Ok(()) => drop(self.replies.insert(id, Box::new(|| drop(reply.send(Ok(())))))),
+            error => drop(reply.send(error)),
+        }
+    }
+
+    pub(super) fn finish_commit(&mut self, id: CommitId) {
+        if let Some(send_reply) = self.replies.remove(&id) {
+            send_reply();
         }
     }
 }

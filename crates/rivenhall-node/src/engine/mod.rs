@@ -6,6 +6,7 @@
 mod consumers;
 mod handle;
 mod log;
+mod maintenance;
 #[cfg(test)]
 mod tests;
 
@@ -14,10 +15,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytesize::ByteSize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rivenhall_protocol::{Answer, Output, Phase, Replica, SessionEvent, SessionId};
+use rivenhall_protocol::{Answer, Output, Phase, RefusalReason, Replica, SessionEvent, SessionId};
 use rivenhall_storage::{StoreReader, StoreWriter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -28,6 +28,7 @@ use self::consumers::PendingCommits;
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
 use self::log::{Log, LogThread};
+pub(crate) use self::maintenance::Maintenance;
 use crate::error::NodeError;
 use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
 use crate::supervisor::Supervisor;
@@ -45,8 +46,7 @@ pub(crate) struct Engine {
     /// Run on the blocking pool. The replica bounds their number.
     queries: FuturesUnordered<JoinHandle<Answer>>,
     supervisor: Supervisor,
-    disk_budget: ByteSize,
-    is_disk_full: bool,
+    maintenance: Maintenance,
     readiness: watch::Sender<Readiness>,
     client_inputs: ClientInputs,
     sessions: HashMap<SessionId, mpsc::Sender<SessionEvent>>,
@@ -63,7 +63,7 @@ impl Engine {
         replica: Replica,
         writer: StoreWriter,
         store: StoreReader,
-        disk_budget: ByteSize,
+        maintenance: Maintenance,
         peer_inputs: PeerInputs,
         supervisor: Supervisor,
     ) -> (Self, LogThread, EngineHandle) {
@@ -74,15 +74,14 @@ impl Engine {
         let (handle, client_inputs) =
             EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
         let (log, log_thread) = Log::new(writer, replica.durable_state().last_index(), deliveries);
-        let mut engine = Self {
+        let engine = Self {
             replica,
             clock_origin: Instant::now(),
             log,
             store,
             queries: FuturesUnordered::new(),
             supervisor,
-            disk_budget,
-            is_disk_full: false,
+            maintenance,
             readiness,
             client_inputs,
             sessions: HashMap::new(),
@@ -91,7 +90,6 @@ impl Engine {
             peers,
             received_bytes: handle.received_bytes.clone(),
         };
-        engine.check_disk_budget();
         (engine, log_thread, handle)
     }
 
@@ -103,6 +101,9 @@ impl Engine {
             tokio::select! {
                 () = &mut timer => {}
                 () = self.log.wait_for_commit() => {}
+                Some(report) = self.maintenance.reports.recv() => {
+                    self.replica.handle_maintenance(self.clock_origin.elapsed(), report);
+                }
                 () = self.client_inputs.signals.wait_for_signals() => {}
                 Some(result) = self.queries.next() => match result {
                     Ok(answer) => self.replica.handle_answer(self.clock_origin.elapsed(), answer),
@@ -140,29 +141,11 @@ impl Engine {
     }
 
     fn handle_commit(&mut self) {
-        if let Some(durable_index) = self.log.poll_durable_index() {
-            self.replica.handle_durable(durable_index);
-            self.check_disk_budget();
+        if let Some(progress) = self.log.poll_progress() {
+            self.replica.handle_durable(progress.durable_index);
+            self.replica.handle_disk_full(progress.is_disk_full);
             // What this commit released need not wait for the rest of the iteration.
             self.route_outputs();
-        }
-    }
-
-    fn check_disk_budget(&mut self) {
-        let size_bytes = self.store.get_size_bytes();
-        let is_disk_full = size_bytes >= self.disk_budget.as_u64();
-        if is_disk_full == self.is_disk_full {
-            return;
-        }
-        self.is_disk_full = is_disk_full;
-        self.replica.handle_disk_full(is_disk_full);
-        if is_disk_full {
-            tracing::error!(
-                size_bytes,
-                "the log has reached storage.disk_budget = {}, so the node accepts no new \
-                 message; raise the budget and restart the node",
-                self.disk_budget
-            );
         }
     }
 
@@ -247,7 +230,8 @@ impl Engine {
                     self.queries
                         .push(self.supervisor.spawn_blocking(move || store.answer_query(query)));
                 }
-                Output::Committed(id) => self.commits.finish_commit(id, Ok(())),
+                Output::Committed(id) => self.commits.finish_commit(id),
+                Output::Maintain(request) => self.maintenance.submit_request(request),
                 Output::Session(session, event) => {
                     // A session that loses an event must not see any later one.
                     let events = self.sessions.get(&session);
@@ -264,6 +248,9 @@ impl Engine {
     fn publish_readiness(&self) {
         let readiness = self.replica.find_outage().map_or(Readiness::Ready, Readiness::Refusing);
         if *self.readiness.borrow() != readiness {
+            if let Readiness::Refusing(reason @ RefusalReason::DiskFull { .. }) = &readiness {
+                tracing::error!("refusing publishes: {reason}");
+            }
             self.readiness.send_replace(readiness);
         }
     }

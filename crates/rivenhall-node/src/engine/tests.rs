@@ -7,7 +7,9 @@ use rivenhall_protocol::{
     Committee, Cursor, Fetch, FetchKind, Height, Limits, Member, MessageId, NodeId, PeerMessage,
     RecoveryMessage, Settings, SigningKey, Status, SubmissionBuilder,
 };
-use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, format_store, open_store};
+use rivenhall_storage::{
+    FileSystem, Maintainer, MemoryFileSystem, StoreOptions, format_store, open_store,
+};
 use tokio::sync::Semaphore;
 
 use super::*;
@@ -54,9 +56,11 @@ impl Fixture {
 
         let (peer_messages, messages) = mpsc::channel(1);
         let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
+        let (maintenance, maintenance_thread) = Maintenance::new(Maintainer::new(&store).unwrap());
         let supervisor = Supervisor::default();
         let (engine_task, log_thread, engine) =
-            Engine::new(replica, writer, store, ByteSize::gib(1), peer_inputs, supervisor.clone());
+            Engine::new(replica, writer, store, maintenance, peer_inputs, supervisor.clone());
+        supervisor.spawn_thread("maintenance", || maintenance_thread.run()).unwrap();
         supervisor.spawn_service("engine", engine_task.run());
         (Self { committee, disk, engine, peer_messages, supervisor }, log_thread)
     }

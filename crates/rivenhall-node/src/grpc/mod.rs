@@ -6,6 +6,7 @@
 mod connection;
 mod consumers;
 mod publish;
+mod retention;
 mod service;
 mod submission;
 mod subscribe;

@@ -38,8 +38,8 @@ const OVERLOADED_RETRY_DELAY_MS: u32 = 100;
 /// About one handshake between distant nodes.
 const NO_QUORUM_RETRY_DELAY_MS: u32 = 500;
 
-/// An operator has to act, so frequent retries are useless.
-const DISK_FULL_RETRY_DELAY_MS: u32 = 5000;
+/// A holder has to catch up or an operator has to act, so frequent retries are useless.
+const DISK_FULL_RETRY_DELAY_MS: u32 = 1000;
 /// An idle node of the firm releases digests after this long (D4).
 const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 
@@ -244,7 +244,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
     let (code, retry_delay_ms) = match reason {
         RefusalReason::Overloaded => (Code::Overloaded, Some(OVERLOADED_RETRY_DELAY_MS)),
         RefusalReason::NoQuorum { .. } => (Code::NoQuorum, Some(NO_QUORUM_RETRY_DELAY_MS)),
-        RefusalReason::DiskFull => (Code::DiskFull, Some(DISK_FULL_RETRY_DELAY_MS)),
+        RefusalReason::DiskFull { .. } => (Code::DiskFull, Some(DISK_FULL_RETRY_DELAY_MS)),
         RefusalReason::MissingMessage(_) => (Code::MissingMessage, None),
         RefusalReason::MissingRequirement(_) => (Code::MissingRequirement, None),
         RefusalReason::Recovering(_) => (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS)),
@@ -252,11 +252,14 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
         RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),
+        RefusalReason::TooOldToCompare { .. } => (Code::TooOldToCompare, None),
         RefusalReason::ProducerExpired => (Code::ProducerExpired, None),
     };
     let description = match code {
         Code::SequenceGap => format!("{reason}: expected {next_number}, found {first_number}"),
-        Code::SequenceConflict => format!("{reason}; its next free number is {next_number}"),
+        Code::SequenceConflict | Code::TooOldToCompare => {
+            format!("{reason}; its next free number is {next_number}")
+        }
         _ => reason.to_string(),
     };
     proto::Refusal {

@@ -14,9 +14,9 @@ use tonic::codegen::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 use tracing::error;
 
-use super::consumers;
 use super::publish::PublishStream;
 use super::subscribe::SubscribeStream;
+use super::{consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::supervisor::Supervisor;
 
@@ -38,6 +38,9 @@ impl NodeService {
         let store = self.store.clone();
         let result = self.supervisor.spawn_blocking(move || read(&store)).await;
         result.map_err(|error| Status::internal(error.to_string()))?.map_err(|error| {
+            if let StorageError::Deleted = error {
+                return retention::create_deleted_status(self);
+            }
             error!(%error, "cannot read the log for a client");
             Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
         })
@@ -96,6 +99,13 @@ impl BroadcastService for NodeService {
         consumers::list_consumers(self, request.into_inner()).await.map(Response::new)
     }
 
+    async fn set_abandoned(
+        &self,
+        request: Request<proto::SetAbandonedRequest>,
+    ) -> Result<Response<proto::SetAbandonedResponse>, Status> {
+        retention::set_abandoned(self, request.into_inner()).await.map(Response::new)
+    }
+
     async fn get_status(
         &self,
         _request: Request<proto::GetStatusRequest>,
@@ -128,6 +138,7 @@ impl BroadcastService for NodeService {
             delivered: encode_cursor(&self.store.get_delivered_cursor()),
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: self.store.get_size_bytes(),
+            retention: Some(retention::encode_status(self, &status.retention)),
             queued_bytes: status.queued_bytes as u64,
             max_payload_bytes: self.committee.limits().max_payload_bytes as u64,
             max_request_bytes: get_max_request_bytes(&self.committee) as u64,

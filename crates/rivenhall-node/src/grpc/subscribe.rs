@@ -45,11 +45,16 @@ impl SubscribeStream {
         service: NodeService,
         request: &SubscribeRequest,
     ) -> Result<Self, InvalidInput> {
-        let cursor = service.decode_cursor(&request.cursor)?;
+        let mut cursor = service.decode_cursor(&request.cursor)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS}; use wildcards");
             return Err(InvalidInput::new("subject pattern count", patterns.len(), rule));
+        }
+        let mut skipped = Vec::new();
+        if request.from_earliest {
+            cursor.merge(&service.store.get_earliest_cursor());
+            skipped.extend(cursor.entries().map(|id| create_batch(id, &service.committee)));
         }
         Ok(Self {
             patterns: patterns.iter().map(|pattern| pattern.parse()).collect::<Result<_, _>>()?,
@@ -57,7 +62,7 @@ impl SubscribeStream {
             subscription: None,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
-            unsent_responses: VecDeque::new(),
+            unsent_responses: VecDeque::from_iter((!skipped.is_empty()).then_some(skipped)),
             reported_availability: None,
             service,
         })
@@ -135,21 +140,19 @@ impl ResponseEncoder {
         committee: &Committee,
         patterns: &[SubjectPattern],
     ) {
-        let last_id = delivered.last_id();
-        let create_batch = |messages, last_sequence| proto::DeliveredBatch {
-            sender: last_id.sender.0.into(),
-            firm: committee.firm_name(last_id.sender).to_owned(),
-            messages,
-            last_sequence,
-        };
-        let mut batch = create_batch(Vec::new(), last_id.sequence.0);
+        let mut batch = create_batch(delivered.last_id(), committee);
         self.size_bytes += batch.encoded_len();
         for message in encode_shown_messages(delivered, patterns) {
             let sequence = message.sequence;
             self.size_bytes += message.encoded_len();
             batch.messages.push(message);
             if self.is_full() && sequence < batch.last_sequence {
-                self.push_batch(create_batch(mem::take(&mut batch.messages), sequence));
+                let messages = mem::take(&mut batch.messages);
+                self.push_batch(proto::DeliveredBatch {
+                    messages,
+                    last_sequence: sequence,
+                    ..batch.clone()
+                });
             }
         }
         self.push_batch(batch);
@@ -172,6 +175,16 @@ impl ResponseEncoder {
             self.responses.push_back(self.batches);
         }
         self.responses
+    }
+}
+
+/// A batch without messages, which advances the subscriber's cursor to `last_id`.
+fn create_batch(last_id: MessageId, committee: &Committee) -> proto::DeliveredBatch {
+    proto::DeliveredBatch {
+        sender: last_id.sender.0.into(),
+        firm: committee.firm_name(last_id.sender).to_owned(),
+        messages: Vec::new(),
+        last_sequence: last_id.sequence.0,
     }
 }
 

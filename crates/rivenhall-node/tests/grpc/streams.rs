@@ -141,7 +141,8 @@ impl SubscribeCall {
         patterns: &[&str],
     ) -> Result<Self, Status> {
         let subject_patterns = patterns.iter().map(|&pattern| pattern.into()).collect();
-        let request = SubscribeRequest { cursor: cursor.to_vec(), subject_patterns };
+        let request =
+            SubscribeRequest { cursor: cursor.to_vec(), subject_patterns, from_earliest: false };
         let responses = client.clone().subscribe(request).await?.into_inner();
         Ok(Self {
             responses,

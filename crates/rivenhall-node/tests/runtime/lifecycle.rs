@@ -49,21 +49,26 @@ async fn node_at_its_disk_budget_refuses_publishes_until_the_budget_is_raised() 
     let mut cluster = generate_four_firms();
     cluster.start_nodes(0..3).await;
     let mut config = cluster.load_config(3);
-    config.storage.disk_budget = ByteSize::mib(2);
+    config.storage.disk_budget = ByteSize::mib(16);
+    config.consumers.insert("ledger".parse().unwrap());
     cluster.start_node_with(config).await;
     cluster.wait_until_ready().await;
-    for number in 1..=2 {
-        publish_message(&cluster, 3, number, &vec![0; 1 << 20]).await.unwrap();
-    }
-    let refusal = publish_message(&cluster, 3, 3, b"third").await.unwrap_err();
-    assert_contains_all(&refusal.description, &["disk_budget"]);
+    let mut number = 1;
+    let refusal = loop {
+        match publish_message(&cluster, 3, number, &vec![0; 1 << 20]).await {
+            Ok(_) => number += 1,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_contains_all(&refusal.description, &["disk_budget", "consumer ledger"]);
     assert_contains_all(&send_http_get(&cluster, 3, "/readyz").await, &["503", "disk_budget"]);
     cluster.stop_node(3).await;
 
     cluster.start_node(3).await;
     cluster.wait_until_ready().await;
-    publish_message(&cluster, 3, 3, b"third").await.unwrap();
-    assert_eq!(run_with_timeout(read_payloads(&cluster, 3, 3)).await[2], b"third");
+    publish_message(&cluster, 3, number, b"last").await.unwrap();
+    let payloads = run_with_timeout(read_payloads(&cluster, 3, number as usize)).await;
+    assert_eq!(payloads.last().unwrap(), b"last");
 }
 
 #[tokio::test]

@@ -67,6 +67,11 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// G4: messages beyond `max_bytes` wait for disk space.
+    pub(super) fn limit_body(&mut self, max_bytes: usize) {
+        self.max_body_bytes = self.max_body_bytes.min(max_bytes);
+    }
+
     pub(super) fn height(&self) -> Height {
         self.fields.height
     }

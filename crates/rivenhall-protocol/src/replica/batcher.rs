@@ -95,7 +95,9 @@ impl Batcher {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        let is_empty_batch_needed = outage.is_none() && state.is_holding_firm_state();
+        // G4: empty batches let a full disk drop fingerprints.
+        let may_send = matches!(outage, None | Some(RefusalReason::DiskFull { .. }));
+        let is_empty_batch_needed = may_send && state.is_holding_firm_state();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
         if self.get_timeout().is_none_or(|timeout| now < timeout) {
@@ -104,6 +106,7 @@ impl Batcher {
         self.next_draft_at = now + interval;
         loop {
             let mut draft = Draft::new(state, outage.clone());
+            draft.limit_body(outbox.space.get_publishable_bytes(state));
             self.fill_draft(now, &mut draft, outbox);
             let is_full = draft.is_full();
             if draft.is_empty() && (is_full || self.empty_batch_at.is_none_or(|time| now < time)) {

@@ -34,7 +34,7 @@ impl Replica {
             // G4: a full log takes only the commits that help it drain, of which there are few.
             let is_passing_frontier = self.state.count_passed_frontiers(&cursor)
                 > self.state.count_passed_frontiers(committed);
-            if self.is_disk_full && !is_passing_frontier {
+            if self.is_disk_full() && !is_passing_frontier {
                 return Err(ConsumerError::Deferred);
             }
             self.append_hold_change(HoldChange::Commit(name, cursor));

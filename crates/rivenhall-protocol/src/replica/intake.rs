@@ -101,7 +101,9 @@ impl Intake {
             && let (chain, committee) = (state.get_chain(sender), state.committee())
             && chain.stored_height() < state.get_max_pending_height(sender)
             && chain.pending_bytes() < committee.max_pending_bytes()
-            && let Some(batch) = buffer.remove(chain.stored_height().next())
+            && let height = chain.stored_height().next()
+            && buffer.batches.get(&height).is_some_and(|it| outbox.space.can_store_batch(it, state))
+            && let Some(batch) = buffer.remove(height)
             && chain.is_extended_by(batch.header())
         {
             batch.header().validate_link(chain.stored_header())?;
@@ -146,7 +148,9 @@ pub(super) fn store_certificate(
 ) {
     let usable_heights =
         certificate.headers[0].height..=state.get_last_certifiable_height(&certificate);
-    if usable_heights.contains(&state.get_chain(certificate.chain()).certified_height().next()) {
+    if usable_heights.contains(&state.get_chain(certificate.chain()).certified_height().next())
+        && outbox.space.can_store_certificate(certificate.chain(), state)
+    {
         outbox.append_record(state, Record::Certificate(certificate));
     }
 }

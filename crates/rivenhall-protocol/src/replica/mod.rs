@@ -17,8 +17,10 @@ mod peers;
 mod ranges;
 mod recovery;
 mod repair;
+mod retention;
 mod session;
 mod snapshots;
+mod space;
 mod tally;
 
 use std::time::Duration;
@@ -33,6 +35,7 @@ pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::recovery::Recovery;
 use self::repair::{Repair, View};
+use self::retention::Retention;
 use self::snapshots::Snapshots;
 use self::tally::Tally;
 use crate::counters::Counters;
@@ -63,7 +66,7 @@ pub struct Replica {
     recovery: Recovery,
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
-    is_disk_full: bool,
+    retention: Retention,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
 }
@@ -88,7 +91,7 @@ impl Replica {
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
             recovery: Recovery::new(nonce),
-            is_disk_full: false,
+            retention: Retention::default(),
             timeout: None,
             state,
         };
@@ -189,11 +192,6 @@ impl Replica {
         self.outbox.handle_durable(index);
     }
 
-    /// While the disk is full, the node refuses publishes and stores no new batch.
-    pub fn handle_disk_full(&mut self, is_disk_full: bool) {
-        self.is_disk_full = is_disk_full;
-    }
-
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         if let Some(latest_unix_ms) = self.expiry_clock.handle_reading(now, unix_ms)
@@ -238,8 +236,8 @@ impl Replica {
         }
         self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
-        let repair =
-            self.repair.get_timeout(self.pacer.ack_interval()).filter(|_| !self.is_disk_full);
+        self.request_maintenance(now);
+        let repair = self.repair.get_timeout(self.pacer.ack_interval());
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
@@ -247,6 +245,7 @@ impl Replica {
             acker,
             self.batcher.get_timeout(),
             self.recovery.get_timeout(),
+            self.retention.get_timeout(),
             self.snapshots.get_timeout(),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
@@ -308,7 +307,7 @@ impl Replica {
         } else if self.state.own_chain().evidence.is_some() {
             Some(RefusalReason::Equivocated)
         } else {
-            self.is_disk_full.then_some(RefusalReason::DiskFull)
+            self.is_disk_full().then(|| RefusalReason::DiskFull { holders: self.list_holders() })
         }
     }
 
@@ -338,7 +337,8 @@ impl Replica {
             phase: self.phase(),
             reachable_count: self.peers.count_reachable(),
             has_quorum: self.has_quorum(),
-            is_disk_full: self.is_disk_full,
+            is_disk_full: self.is_disk_full(),
+            retention: self.get_retention_status(),
             queued_bytes: self.batcher.queued_bytes(),
             warnings: self.list_warnings(),
             members: self.state.committee().node_ids().map(get_member_status).collect(),
@@ -363,9 +363,7 @@ impl Replica {
     }
 
     fn store_batches(&mut self, sender: NodeId) {
-        if !self.is_disk_full
-            && self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err()
-        {
+        if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
             self.handle_fault(sender);
         }
     }
@@ -373,8 +371,6 @@ impl Replica {
     fn run_repair(&mut self, now: Duration, step: impl FnOnce(&mut Repair, View, &mut Outbox)) {
         let Self { state, tally, peers, pacer, .. } = self;
         let view = View { now, ack_interval: pacer.ack_interval(), state, tally, peers };
-        if !self.is_disk_full {
-            step(&mut self.repair, view, &mut self.outbox);
-        }
+        step(&mut self.repair, view, &mut self.outbox);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::space::DiskSpace;
 use crate::counters::Counters;
 use crate::ids::LogIndex;
 use crate::output::Output;
@@ -26,6 +27,7 @@ pub(super) struct Outbox {
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
     pub(super) counters: Counters,
+    pub(super) space: DiskSpace,
 }
 
 impl Outbox {
@@ -37,6 +39,7 @@ impl Outbox {
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
             counters: Counters::default(),
+            space: DiskSpace::new(),
         }
     }
 
@@ -46,6 +49,7 @@ impl Outbox {
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;
+        self.space.add_record(size_bytes);
         self.records.push_back((state.last_index(), record));
         state.last_index()
     }

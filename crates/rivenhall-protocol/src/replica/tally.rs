@@ -88,6 +88,24 @@ impl Tally {
         queue.push_back(QueuedAck { ack, index });
     }
 
+    /// The acks in the log that a later quorum may refer to.
+    pub(super) fn list_pinned_indexes(&self) -> impl Iterator<Item = LogIndex> {
+        self.queues.iter().flatten().filter_map(|queued| queued.index)
+    }
+
+    /// Unpins the acks up to `last_index`. A peer's ack is written again if a quorum needs it. An
+    /// ack of `own_node` is a decision and is written once, so the newest one stays pinned.
+    pub(super) fn forget_indexes(&mut self, own_node: NodeId, last_index: LogIndex) {
+        let is_old = |queued: &QueuedAck| queued.index.is_some_and(|index| index <= last_index);
+        for (signer_index, queue) in self.queues.iter_mut().enumerate() {
+            if signer_index == own_node.index() {
+                while queue.len() > 1 && queue.pop_front_if(|queued| is_old(queued)).is_some() {}
+            } else {
+                queue.iter_mut().filter(|it| is_old(it)).for_each(|queued| queued.index = None);
+            }
+        }
+    }
+
     /// Notes heights that `node` reports as delivered or depends on (R2).
     pub(super) fn insert_delivered(&mut self, node: NodeId, heights: &[Height]) {
         for (claims, &height) in self.claims.iter_mut().zip(heights) {

@@ -64,6 +64,8 @@ pub(crate) struct Chain {
     pub(super) new_searches: Vec<CopySearch>,
     pub(crate) evidence: Option<Evidence>,
     pub(crate) conflict_count: u64,
+    /// G4
+    pub(super) is_sender_abandoned: bool,
 }
 
 impl Chain {
@@ -172,6 +174,11 @@ impl Chain {
         let kept_count =
             self.uncertified_batches().position(|batch| batch.header.tip().slot() > parent_slot)?;
         Some(self.certified_height() + kept_count)
+    }
+
+    pub(super) fn list_pinned_indexes(&self) -> impl Iterator<Item = LogIndex> {
+        let proofs = self.certified.iter().map(|batch| batch.proof);
+        self.pending.iter().map(|batch| batch.index).chain(proofs)
     }
 
     pub(crate) fn uncertified_batches(&self) -> impl Iterator<Item = &PendingBatch> {

@@ -152,6 +152,9 @@ impl DurableState {
             Record::Evidence(evidence) => {
                 self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
             }
+            Record::Abandonment { node, is_abandoned } => {
+                self.chains[node.index()].is_sender_abandoned = *is_abandoned;
+            }
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
             Record::Hold(change) => self.release.apply_change(change),
             Record::DiskLoss => self.recovery.is_recovering = true,
@@ -210,6 +213,16 @@ impl DurableState {
     /// The highest height that `certificate` certifies and this node has room for.
     pub(crate) fn get_last_certifiable_height(&self, certificate: &VerifiedCertificate) -> Height {
         certificate.certified_height().min(self.get_max_pending_height(certificate.chain()))
+    }
+
+    /// The records that this state refers to.
+    pub fn list_pinned_indexes(&self) -> impl Iterator<Item = LogIndex> {
+        self.chains.iter().flat_map(Chain::list_pinned_indexes)
+    }
+
+    /// G4: whether an operator has given up retaining data for `node`.
+    pub fn is_abandoned(&self, node: NodeId) -> bool {
+        self.get_chain(node).is_sender_abandoned
     }
 
     pub(crate) fn chains(&self) -> &[Chain] {

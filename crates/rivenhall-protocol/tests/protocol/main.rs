@@ -15,5 +15,6 @@ mod random;
 mod ranges;
 mod recovery;
 mod repair;
+mod retention;
 mod sending;
 mod sessions;

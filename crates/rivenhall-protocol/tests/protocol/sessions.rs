@@ -183,7 +183,10 @@ fn full_disk_refuses_publishes() {
     let (_, mut node) = create_sender();
     node.replica.handle_disk_full(true);
     node.submit_numbers(1, 1..=1, "a");
-    assert_eq!(node.take_events(1), create_refusal(1, 1, RefusalReason::DiskFull));
+    assert_eq!(
+        node.take_events(1),
+        create_refusal(1, 1, RefusalReason::DiskFull { holders: Vec::new() })
+    );
 }
 
 #[test]

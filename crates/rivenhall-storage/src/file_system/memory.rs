@@ -47,6 +47,7 @@ struct Disk {
     capacity_bytes: Option<u64>,
     sync_count: u64,
     read_bytes: u64,
+    peak_used_bytes: u64,
 }
 
 type SharedInode = Arc<Mutex<Inode>>;
@@ -149,6 +150,11 @@ impl MemoryFileSystem {
         self.disk.lock().get_used_bytes()
     }
 
+    /// The highest total file size so far.
+    pub fn get_peak_used_bytes(&self) -> u64 {
+        self.disk.lock().update_peak()
+    }
+
     /// The number of successful file and directory syncs so far.
     pub fn get_sync_count(&self) -> u64 {
         self.disk.lock().sync_count
@@ -169,6 +175,16 @@ impl Disk {
         self.entries.values().map(|inode| inode.lock().cached.len() as u64).sum()
     }
 
+    /// Runs before every operation that can lower the total size.
+    fn update_peak(&mut self) -> u64 {
+        self.peak_used_bytes = self.peak_used_bytes.max(self.get_used_bytes());
+        self.peak_used_bytes
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(u64::MAX, |limit| limit.saturating_sub(self.get_used_bytes()))
+    }
+
     fn begin_operation(&mut self) -> io::Result<()> {
         if let Some(count) = &mut self.operations_until_failure {
             *count = count.checked_sub(1).ok_or_else(|| io::Error::other("injected I/O error"))?;
@@ -178,6 +194,7 @@ impl Disk {
 
     fn modify_directory(&mut self, operation: DirectoryOperation) -> io::Result<()> {
         self.begin_operation()?;
+        self.update_peak();
         operation.apply(&mut self.entries);
         self.unsynced_operations.push(operation);
         Ok(())
@@ -279,6 +296,10 @@ impl FileSystem for MemoryFileSystem {
         disk.durable_entries = disk.entries.clone();
         Ok(())
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(self.disk.lock().get_free_bytes())
+    }
 }
 
 struct MemoryFile {
@@ -315,9 +336,7 @@ impl File for MemoryFile {
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
         let mut disk = self.lock_disk()?;
         disk.begin_operation()?;
-        let free_bytes = disk
-            .capacity_bytes
-            .map_or(u64::MAX, |limit| limit.saturating_sub(disk.get_used_bytes()));
+        let free_bytes = disk.get_free_bytes();
         let mut inode = self.inode.lock();
         let max_size_bytes = free_bytes.saturating_add(inode.cached.len() as u64);
         for slice in slices {
@@ -332,7 +351,9 @@ impl File for MemoryFile {
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
-        self.lock_disk()?.begin_operation()?;
+        let mut disk = self.lock_disk()?;
+        disk.begin_operation()?;
+        disk.update_peak();
         self.inode.lock().cached.truncate(size_bytes as usize);
         Ok(())
     }

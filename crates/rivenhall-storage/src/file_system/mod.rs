@@ -2,6 +2,7 @@
 
 #[cfg(feature = "simulation")]
 mod memory;
+mod metered;
 mod os;
 
 use std::io::{self, IoSlice};
@@ -9,6 +10,7 @@ use std::path::Path;
 
 #[cfg(feature = "simulation")]
 pub use memory::{MemoryFileSystem, UnsyncedChange};
+pub(crate) use metered::MeteredFileSystem;
 pub use os::OsFileSystem;
 
 /// One flat directory. A created, renamed or removed name is durable only after `sync_directory`.
@@ -24,6 +26,10 @@ pub trait FileSystem: Send + Sync {
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+    /// How much the files can still grow.
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// An open file. Its content and size are durable only after `sync_data`.

@@ -93,6 +93,13 @@ impl FileSystem for OsFileSystem {
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        // A file system without a size, such as ramfs, reports no blocks at all.
+        let block_count = if statistics.f_blocks == 0 { u64::MAX } else { statistics.f_bavail };
+        Ok(block_count.saturating_mul(statistics.f_frsize))
+    }
 }
 
 struct OsFile(fs::File);

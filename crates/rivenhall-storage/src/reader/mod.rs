@@ -18,7 +18,7 @@ use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::index::SegmentIndex;
 use crate::scan::{Scanner, decode_record};
-use crate::segment::{Position, SegmentReader};
+use crate::segment::{Position, Segment, SegmentReader};
 use crate::store::Store;
 use crate::summary::{ChainProgress, LogProgress, SegmentSummary};
 
@@ -34,9 +34,17 @@ impl StoreReader {
         self.store.catalog.read().progress.to_cursor()
     }
 
+    /// The lowest cursor from which every later message is retained. It is causally closed.
+    pub fn get_earliest_cursor(&self) -> Cursor {
+        let catalog = self.store.catalog.read();
+        let mut cursor = catalog.progress.get_snapshot_cursor();
+        cursor.merge(&catalog.retired.to_cursor());
+        cursor
+    }
+
     /// The total size of the store's files.
     pub fn get_size_bytes(&self) -> u64 {
-        self.store.catalog.read().get_size_bytes()
+        self.store.files.get_used_bytes()
     }
 
     /// Returns the batch at `index` if it is in memory.
@@ -56,7 +64,7 @@ impl StoreReader {
     }
 
     /// Loads the header of the batch at `index` without its payload.
-    fn load_header(&self, index: LogIndex) -> Result<Header> {
+    pub(crate) fn load_header(&self, index: LogIndex) -> Result<Header> {
         Ok(self.read_signed_header(index)?.content)
     }
 
@@ -64,20 +72,43 @@ impl StoreReader {
         if let Some(batch) = self.get_cached_batch(index) {
             return Ok(batch.signed_header().clone());
         }
-        let (mut reader, position) = self.open_record(index)?;
-        let (_, metadata) = reader.read_metadata(position)?;
+        let (_, metadata) = self.read_stored(index, SegmentReader::read_metadata)?;
         Record::decode_signed_header(&metadata)
             .map_err(|fault| StorageError::from_record(index, fault))
     }
 
-    fn load_record(&self, index: LogIndex) -> Result<Record> {
-        let (mut reader, position) = self.open_record(index)?;
-        let (_, encoded) = reader.read_record(position)?;
+    pub(crate) fn load_record(&self, index: LogIndex) -> Result<Record> {
+        let (_, encoded) = self.read_stored(index, SegmentReader::read_record)?;
         decode_record(index, encoded, &self.store.committee)
+    }
+
+    /// Maintenance may recycle a file during a read, which then fails its checksums. Such a read
+    /// is repeated at the record's new location.
+    pub(crate) fn read_stored<T>(
+        &self,
+        index: LogIndex,
+        read: fn(&mut SegmentReader, Position) -> Result<T>,
+    ) -> Result<T> {
+        let get_generation = || self.store.catalog.read().manifest.generation;
+        loop {
+            let generation = get_generation();
+            let result = self
+                .open_record(index)
+                .and_then(|(mut reader, position)| read(&mut reader, position));
+            if result.is_ok() || generation == get_generation() {
+                return result;
+            }
+        }
     }
 
     /// Opens the segment for each read, so that the number of open files does not grow with the log.
     fn open_record(&self, index: LogIndex) -> Result<(SegmentReader, Position)> {
+        let carried = self.store.catalog.read().manifest.carried.get(&index).copied();
+        if let Some(record) = carried {
+            let (directory, salt) = (&self.store.directory, self.store.identity.salt);
+            let file = Segment::open_carry_file(directory, record.file_number, salt)?;
+            return Ok((SegmentReader::new(file)?, Position { index, offset: record.offset }));
+        }
         let (first_index, position) = self
             .query_index_at(index, |segment| (segment.first_index(), segment.find_record(index)))?;
         let position =
@@ -91,21 +122,25 @@ impl StoreReader {
         chain: NodeId,
         is_reached: impl Fn(ChainProgress) -> bool,
     ) -> Result<Option<Arc<Delivery>>> {
-        self.query_index(
+        let result = self.query_index(
             |progress| is_reached(progress.get_chain(chain)),
             |segment| segment.find_delivery(chain, &is_reached).map(|entry| entry.delivery.clone()),
-        )
+        );
+        result.or_else(|error| {
+            let kept = self.store.catalog.read().manifest.find_kept_delivery(chain, &is_reached);
+            kept.map(Some).ok_or(error)
+        })
     }
 
     /// The first indexes of the sealed segments that pass `filter`, then of the active segment.
-    fn list_segments(&self, filter: impl Fn(&SegmentSummary) -> bool) -> Vec<LogIndex> {
+    pub(crate) fn list_segments(&self, filter: impl Fn(&SegmentSummary) -> bool) -> Vec<LogIndex> {
         let catalog = self.store.catalog.read();
         let sealed = catalog.sealed.iter().filter(|summary| filter(summary));
         sealed.map(|summary| summary.first_index).chain([catalog.active.first_index()]).collect()
     }
 
     /// Like `query_index`, for the segment that holds or will hold the record at `index`.
-    fn query_index_at<T>(
+    pub(crate) fn query_index_at<T>(
         &self,
         index: LogIndex,
         query: impl FnOnce(&SegmentIndex) -> T,
@@ -122,6 +157,10 @@ impl StoreReader {
         query: impl FnOnce(&SegmentIndex) -> T,
     ) -> Result<T> {
         let catalog = self.store.catalog.read();
+        let deleted = &catalog.manifest.deleted;
+        if deleted.last_index > LogIndex(0) && is_reached(deleted) {
+            return Err(StorageError::Deleted);
+        }
         let skipped_count =
             catalog.sealed.partition_point(|summary| !is_reached(&summary.progress));
         let Some(summary) = catalog.sealed.get(skipped_count).cloned() else {
@@ -131,14 +170,18 @@ impl StoreReader {
         Ok(query(self.load_index(&summary)?.as_ref()))
     }
 
-    fn load_index(&self, summary: &SegmentSummary) -> Result<Arc<SegmentIndex>> {
+    pub(crate) fn load_index(&self, summary: &SegmentSummary) -> Result<Arc<SegmentIndex>> {
         let (store, first_index) = (&self.store, summary.first_index);
-        if let Some(index) = store.indexes.get(first_index) {
+        let unfinished = store.catalog.read().unfinished.get(&first_index).cloned();
+        if let Some(index) = unfinished.or_else(|| store.indexes.get(first_index)) {
             return Ok(index);
         }
         let index = Arc::new(
             match SegmentIndex::read_file(&store.directory, first_index, &store.identity.salt)? {
                 Some(index) => index,
+                None if first_index < store.catalog.read().manifest.first_index() => {
+                    return Err(StorageError::Deleted);
+                }
                 None => self.rebuild_index(summary)?,
             },
         );

@@ -8,7 +8,8 @@ use rivenhall_protocol::{
 };
 
 use super::StoreReader;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_deleted};
+use crate::segment::SegmentReader;
 
 impl StoreReader {
     /// Returns the frames to send, in order. The records that `outgoing` names must be committed.
@@ -16,15 +17,18 @@ impl StoreReader {
     pub fn load_outgoing(&self, outgoing: Outgoing) -> Result<Vec<Encoded>> {
         match outgoing {
             Outgoing::Message(message) => Ok(vec![message.encode()]),
-            Outgoing::Batch(index) => Ok(vec![self.load_batch_frame(index)?]),
             Outgoing::Range(request) => Ok(vec![self.load_range_response(request)?]),
+            Outgoing::Batch(index) => {
+                Ok(Vec::from_iter(ignore_deleted(self.load_batch_frame(index))?))
+            }
             Outgoing::Response(response) => {
-                let mut frames = match response.request.kind {
-                    FetchKind::Batches => self.load_batch_range(&response)?,
+                let result = match response.request.kind {
+                    FetchKind::Batches => self.load_batch_range(&response),
                     FetchKind::Certificate => {
-                        Vec::from_iter(self.load_range_certificate(&response)?)
+                        self.load_range_certificate(&response).map(Vec::from_iter)
                     }
                 };
+                let mut frames = ignore_deleted(result)?.unwrap_or_default();
                 frames.push(PeerMessage::FetchDone(response.request).encode());
                 Ok(frames)
             }
@@ -36,8 +40,8 @@ impl StoreReader {
         if let Some(batch) = self.get_cached_batch(index) {
             return Ok(batch.to_batch());
         }
-        let (mut reader, position) = self.open_record(index)?;
-        let (_, Encoded { metadata, payload }) = reader.read_record(position)?;
+        let (_, Encoded { metadata, payload }) =
+            self.read_stored(index, SegmentReader::read_record)?;
         let header = Record::decode_signed_header(&metadata)
             .map_err(|fault| StorageError::from_record(index, fault))?;
         Ok(Batch { header, body: payload })

@@ -1,11 +1,14 @@
 //! D1: the receipts of messages that a producer publishes again.
 
+use std::ops::RangeInclusive;
+
 use rivenhall_protocol::{
-    Comparison, LogIndex, MessageId, ProducerRun, Receipt, Refusal, RefusalReason,
+    Comparison, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason,
+    VerifiedBatch,
 };
 
 use super::StoreReader;
-use crate::error::Result;
+use crate::error::{Result, ignore_deleted};
 use crate::summary::ProducerHash;
 
 impl StoreReader {
@@ -16,70 +19,86 @@ impl StoreReader {
         comparison: &Comparison,
     ) -> Result<(Vec<Receipt>, Option<Refusal>)> {
         let receipts = self.find_receipts(comparison)?;
-        let number = comparison.first_number + receipts.len() as u64;
-        let refusal = (receipts.len() < comparison.fingerprints.len()).then(|| Refusal {
-            first_number: number,
-            next_number: comparison.next_number,
-            reason: RefusalReason::SequenceConflict {
-                producer: comparison.producer.clone(),
-                number,
-            },
-        });
-        Ok((receipts, refusal))
+        if receipts.len() == comparison.fingerprints.len() {
+            return Ok((receipts, None));
+        }
+        let (producer, number) =
+            (comparison.producer.clone(), comparison.first_number + receipts.len() as u64);
+        let is_retained = self.search_runs(&producer, number..=number, |_, _| true)?;
+        let reason = if is_retained {
+            RefusalReason::SequenceConflict { producer, number }
+        } else {
+            RefusalReason::TooOldToCompare { producer, number }
+        };
+        let refusal = Refusal { first_number: number, next_number: comparison.next_number, reason };
+        Ok((receipts, Some(refusal)))
     }
 
     /// Returns receipts for the longest prefix of `comparison.fingerprints` in which each equals
-    /// the fingerprint of a delivered message with that number.
+    /// the fingerprint of a retained message with that number.
     pub fn find_receipts(&self, comparison: &Comparison) -> Result<Vec<Receipt>> {
         let Some(last_offset) = (comparison.fingerprints.len() as u64).checked_sub(1) else {
             return Ok(Vec::new());
         };
         let numbers = comparison.first_number..=comparison.first_number.saturating_add(last_offset);
-        let producer = ProducerHash::new(&self.store.identity.salt, comparison.producer.to_key());
-        let segments =
-            self.list_segments(|summary| summary.producers.may_contain(producer, &numbers));
         let mut receipts = vec![None; comparison.fingerprints.len()];
-        // Newest first, because most retries repeat a recent publish.
-        for first_index in segments.into_iter().rev() {
-            for (batch, run) in
-                self.query_index_at(first_index, |segment| segment.find_runs(producer, &numbers))?
-            {
-                self.compare_run(comparison, batch, &run, &mut receipts)?;
-            }
-            if receipts.iter().all(Option::is_some) {
-                break;
-            }
-        }
+        self.search_runs(&comparison.producer, numbers, |batch, run| {
+            compare_run(comparison, batch, run, &mut receipts);
+            receipts.iter().all(Option::is_some)
+        })?;
         Ok(receipts.into_iter().map_while(|receipt| receipt).collect())
     }
 
-    /// Fills the missing `receipts` for which `run` has an equal fingerprint.
-    fn compare_run(
+    /// Visits the retained runs that overlap `numbers` until `visit` returns true, and returns
+    /// whether it did.
+    fn search_runs(
         &self,
-        comparison: &Comparison,
-        batch: LogIndex,
-        run: &ProducerRun,
-        receipts: &mut [Option<Receipt>],
-    ) -> Result<()> {
-        let batch = self.load_batch(batch)?;
-        let header = batch.header();
-        let first_number = run.first_number.max(comparison.first_number);
-        let skipped_count = (first_number - comparison.first_number) as usize;
-        let slots = receipts.iter_mut().zip(&comparison.fingerprints).skip(skipped_count);
-        for (number, (receipt, &fingerprint)) in (first_number..=run.last_number()).zip(slots) {
-            let sequence = run.get_sequence(number);
-            let stored =
-                header.find_message_index(sequence).map(|index| batch.fingerprints()[index]);
-            if stored == Some(fingerprint) {
-                let id = MessageId { sender: header.sender, sequence };
-                receipt.get_or_insert(Receipt {
-                    id,
-                    producer_sequence: number,
-                    fingerprint,
-                    duplicate: true,
-                });
+        producer: &ProducerName,
+        numbers: RangeInclusive<u64>,
+        mut visit: impl FnMut(&VerifiedBatch, &ProducerRun) -> bool,
+    ) -> Result<bool> {
+        let key = producer.to_key();
+        let hash = ProducerHash::new(&self.store.identity.salt, key);
+        let segments = self.list_segments(|summary| summary.producers.may_contain(hash, &numbers));
+        // Newest first, because most retries repeat a recent publish.
+        for first_index in segments.into_iter().rev() {
+            let runs =
+                self.query_index_at(first_index, |segment| segment.find_runs(hash, &numbers));
+            for (batch, run) in ignore_deleted(runs)?.unwrap_or_default() {
+                if run.producer == key
+                    && let Some(batch) = ignore_deleted(self.load_batch(batch))?
+                    && visit(&batch, &run)
+                {
+                    return Ok(true);
+                }
             }
         }
-        Ok(())
+        Ok(false)
+    }
+}
+
+/// Fills the missing `receipts` for which `run` has an equal fingerprint.
+fn compare_run(
+    comparison: &Comparison,
+    batch: &VerifiedBatch,
+    run: &ProducerRun,
+    receipts: &mut [Option<Receipt>],
+) {
+    let header = batch.header();
+    let first_number = run.first_number.max(comparison.first_number);
+    let skipped_count = (first_number - comparison.first_number) as usize;
+    let slots = receipts.iter_mut().zip(&comparison.fingerprints).skip(skipped_count);
+    for (number, (receipt, &fingerprint)) in (first_number..=run.last_number()).zip(slots) {
+        let sequence = run.get_sequence(number);
+        let stored = header.find_message_index(sequence).map(|index| batch.fingerprints()[index]);
+        if stored == Some(fingerprint) {
+            let id = MessageId { sender: header.sender, sequence };
+            receipt.get_or_insert(Receipt {
+                id,
+                producer_sequence: number,
+                fingerprint,
+                duplicate: true,
+            });
+        }
     }
 }

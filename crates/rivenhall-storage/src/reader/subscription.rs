@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence, VerifiedBatch};
 
 use super::StoreReader;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
 
@@ -48,7 +48,8 @@ pub struct Subscription {
 
 impl StoreReader {
     /// Returns `None` until everything that `cursor` covers is delivered, since only then are the
-    /// duplicates of those messages known (D3).
+    /// duplicates of those messages known (D3). If a later message is deleted, this or a read
+    /// fails with [`StorageError::Deleted`](crate::StorageError).
     pub fn subscribe(&self, cursor: Cursor) -> Result<Option<Subscription>> {
         // G5: duplicates within a snapshot are not linked.
         if !cursor.includes(&self.store.catalog.read().progress.get_snapshot_cursor()) {
@@ -131,7 +132,11 @@ impl Subscription {
         let last_index = self.reader.store.catalog.read().progress.last_index;
         let mut body_bytes = 0;
         while self.next_index <= last_index {
-            let (entries, end_index) = self.list_next_deliveries()?;
+            let Some((entries, end_index)) = ignore_deleted(self.list_next_deliveries())? else {
+                // This fails unless the cursor covers every message of the deleted segments.
+                self.next_index = self.reader.find_first_uncovered(&self.cursor)?;
+                continue;
+            };
             for IndexedDelivery { index, delivery } in entries {
                 self.next_index = index;
                 let sequence = ChainProgress::from(delivery.as_ref()).sequence;

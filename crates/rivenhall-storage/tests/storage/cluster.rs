@@ -8,7 +8,7 @@ use rivenhall_protocol::{
     Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica, Sequence,
     SessionId, Settings, SigningKey, SubmissionBuilder,
 };
-use rivenhall_storage::{MemoryFileSystem, StoreOptions, StoreReader, StoreWriter};
+use rivenhall_storage::{Maintainer, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter};
 
 use crate::fixture::{Group, SMALL_OPTIONS, format_node, open_node};
 
@@ -32,8 +32,9 @@ pub(crate) fn create_payload(number: u64) -> Vec<u8> {
 }
 
 pub(crate) struct Node {
-    replica: Replica,
+    pub(crate) replica: Replica,
     writer: StoreWriter,
+    maintainer: Maintainer,
     pub(crate) reader: StoreReader,
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
@@ -50,12 +51,17 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn new(options: StoreOptions) -> Self {
+        Self::with_options(|_| options)
+    }
+
+    pub(crate) fn with_options(get_options: impl Fn(NodeId) -> StoreOptions) -> Self {
         let nodes = COMMITTEE.node_ids().map(|id| {
             let file_system = format_node(id);
-            let (state, writer, reader) = open_node(&file_system, id, options).unwrap();
+            let (state, writer, reader) = open_node(&file_system, id, get_options(id)).unwrap();
             let mut replica = Replica::new(state, create_key(id), Settings::default(), 0);
             list_peers(id).for_each(|peer| replica.handle_connected(peer));
-            Node { replica, writer, reader, file_system, groups: Vec::new() }
+            let maintainer = Maintainer::new(&reader).unwrap();
+            Node { replica, writer, maintainer, reader, file_system, groups: Vec::new() }
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -150,7 +156,7 @@ impl Cluster {
         }
     }
 
-    fn run_step(&mut self) {
+    pub(crate) fn run_step(&mut self) {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
         for (sender, node) in COMMITTEE.node_ids().zip(&mut self.nodes) {
@@ -165,6 +171,13 @@ impl Cluster {
                         continue;
                     }
                     Output::Session(..) | Output::Committed(_) => continue,
+                    Output::Maintain(request) => {
+                        let report =
+                            node.maintainer.run_step(&request, self.now.as_millis() as u64);
+                        node.replica.handle_maintenance(self.now, report.unwrap());
+                        node.replica.advance(self.now);
+                        continue;
+                    }
                 };
                 for encoded in node.reader.load_outgoing(outgoing).unwrap() {
                     let frame = encoded.to_frame();
@@ -192,11 +205,6 @@ impl Node {
         let group: Group = std::iter::from_fn(|| self.replica.poll_record()).collect();
         let Some(&(last_index, _)) = group.last() else { return };
         self.writer.commit(group.clone()).unwrap();
-        if self.writer.is_checkpoint_due() {
-            self.writer
-                .write_checkpoint(last_index, &self.replica.durable_state().encode())
-                .unwrap();
-        }
         self.groups.push(group);
         self.replica.handle_durable(last_index);
     }

@@ -41,7 +41,7 @@ fn damaged_payload_before_the_checkpoint_is_neither_served_nor_skipped() {
 #[test]
 fn each_metadata_file_can_be_damaged_removed_or_foreign() {
     let file_system = store_history(SMALL_OPTIONS, Some(HISTORY.len() / 2));
-    let foreign = Cluster::with_traffic(SMALL_OPTIONS, 3).nodes.swap_remove(1).file_system;
+    let foreign = Cluster::with_traffic(SMALL_OPTIONS, 6).nodes.swap_remove(1).file_system;
     for name in list_files(&file_system, "").iter().filter(|name| !name.ends_with(".log")) {
         let content = read_file(&file_system, name);
         let check_repair = || {

@@ -2,10 +2,14 @@
 
 use std::io::IoSlice;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use rivenhall_protocol::{Cursor, DurableState, LogIndex, MessageId, NodeId, Record, Sequence};
+use rivenhall_protocol::{
+    Cursor, DurableState, LogIndex, MaintenanceReport, MaintenanceRequest, MessageId, NodeId,
+    Record, Sequence,
+};
 use rivenhall_storage::{
-    FileSystem, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter,
+    FileSystem, Maintainer, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter,
     Subscription, format_store, open_store,
 };
 
@@ -21,6 +25,8 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 40;
 
 /// Limits that a short test reaches many times. Each cache holds one entry.
 pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
+    disk_budget_bytes: 1 << 30,
+    replay_retention: Duration::MAX,
     segment_bytes: 4 << 10,
     checkpoint_interval_bytes: 6 << 10,
     batch_cache_bytes: 0,
@@ -52,6 +58,8 @@ pub(crate) struct HistoryStore {
     pub(crate) state: DurableState,
     pub(crate) writer: StoreWriter,
     pub(crate) reader: StoreReader,
+    pub(crate) maintainer: Maintainer,
+    pub(crate) unix_ms: u64,
 }
 
 impl HistoryStore {
@@ -61,7 +69,7 @@ impl HistoryStore {
     ) -> Result<Self, StorageError> {
         let (state, writer, reader) =
             open_store(Arc::new(file_system), COMMITTEE.clone(), NODE, options)?;
-        Ok(Self { state, writer, reader })
+        Ok(Self { state, writer, maintainer: Maintainer::new(&reader)?, reader, unix_ms: 0 })
     }
 
     /// The remainder of the first group that is not completely committed.
@@ -77,24 +85,44 @@ impl HistoryStore {
             let Some(group) = self.get_next_group() else { break };
             self.writer.commit(group.clone())?;
             group.iter().for_each(|(_, record)| self.state.apply(record));
+            while let report = self.run_maintenance()?
+                && report.has_more_work
+                && report.retired_index == LogIndex(0)
+            {}
         }
         Ok(())
     }
 
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StorageError> {
-        self.writer.write_checkpoint(self.state.last_index(), &self.state.encode())
+        self.maintainer.write_checkpoint(self.state.last_index(), &self.state.encode())
     }
 
-    /// Asserts that the state and the reader reflect exactly a prefix of `HISTORY`.
-    pub(crate) fn assert_prefix(&self) {
-        let records = || HISTORY.iter().flatten().take(self.state.last_index().0 as usize);
+    /// Runs one step in which nothing is stable.
+    pub(crate) fn run_maintenance(&mut self) -> Result<MaintenanceReport, StorageError> {
+        let last_index = self.state.last_index();
+        let pinned = self.state.list_pinned_indexes().collect();
+        self.maintainer.run_step(
+            &MaintenanceRequest { last_index, pinned, ..Default::default() },
+            self.unix_ms,
+        )
+    }
+
+    /// Asserts that the state reflects exactly a prefix of `HISTORY`.
+    pub(crate) fn assert_state(&self) {
         let mut expected = DurableState::new(COMMITTEE.clone(), NODE);
-        records().for_each(|(_, record)| expected.apply(record));
+        self.list_records().for_each(|(_, record)| expected.apply(record));
         assert_eq!(self.state.encode(), expected.encode());
-        assert_eq!(
-            read_from_cursor(&self.reader, Cursor::default()),
-            list_delivered_ids(records())
-        );
+    }
+
+    /// Like `assert_state`, and the reader reflects the same prefix.
+    pub(crate) fn assert_prefix(&self) {
+        self.assert_state();
+        let expected = list_delivered_ids(self.list_records());
+        assert_eq!(read_from_cursor(&self.reader, Cursor::default()), expected);
+    }
+
+    pub(crate) fn list_records(&self) -> impl Iterator<Item = &'static (LogIndex, Record)> {
+        HISTORY.iter().flatten().take(self.state.last_index().0 as usize)
     }
 
     pub(crate) fn assert_complete(&self) {

@@ -1,7 +1,9 @@
 //! Tests of the store through its public API, on records that real replicas produce.
 
+mod budget;
 mod cluster;
 mod damage;
+mod deletion;
 mod directory;
 mod disk_loss;
 mod fixture;

@@ -1,7 +1,5 @@
 //! Group commit, write failures and checkpoints.
 
-use std::io::ErrorKind;
-
 use rivenhall_protocol::{LogIndex, Record};
 use rivenhall_storage::{StorageError, StoreOptions};
 
@@ -34,32 +32,35 @@ fn failed_write_or_sync_is_invisible_and_disables_the_writer() {
         );
         file_system.clear_faults();
         assert!(matches!(store.commit_groups(1), Err(StorageError::WriterFailed)));
-        assert!(matches!(store.write_checkpoint(), Err(StorageError::WriterFailed)));
         store.assert_prefix();
     }
 }
 
 #[test]
-fn store_continues_after_a_full_disk_gets_space() {
-    let file_system = format_node(NODE);
-    file_system.set_capacity_bytes(10_000);
-    let result =
-        HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap().commit_groups(usize::MAX);
-    assert!(
-        matches!(result, Err(StorageError::Io { error, .. }) if error.kind() == ErrorKind::StorageFull)
-    );
-    file_system.clear_faults();
-    let mut store = HistoryStore::open(file_system, SMALL_OPTIONS).unwrap();
-    store.commit_groups(usize::MAX).unwrap();
-    store.assert_complete();
+fn commit_that_found_the_disk_full_completes_once_there_is_space() {
+    for capacity_bytes in (200..20_000).step_by(331) {
+        let file_system = format_node(NODE);
+        let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+        file_system.set_capacity_bytes(capacity_bytes);
+        let mut groups = HISTORY.iter().cloned();
+        let error = groups.find_map(|group| store.writer.commit(group).err()).unwrap();
+        assert!(error.is_disk_full(), "{error}");
+        assert!(store.writer.commit(Vec::new()).unwrap_err().is_disk_full());
+
+        file_system.clear_faults();
+        store.writer.commit(Vec::new()).unwrap();
+        groups.for_each(|group| store.writer.commit(group).unwrap());
+        file_system.lose_power(|_| false);
+        HistoryStore::open(file_system, SMALL_OPTIONS).unwrap().assert_complete();
+    }
 }
 
 #[test]
 fn writer_refuses_a_gap_and_a_checkpoint_ahead_of_the_log() {
-    let create_writer = || HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap().writer;
-    let result = create_writer().commit(vec![(LogIndex(2), Record::ProducerExpiry(1))]);
+    let create_store = || HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
+    let result = create_store().writer.commit(vec![(LogIndex(2), Record::ProducerExpiry(1))]);
     assert!(matches!(result, Err(StorageError::InvalidRecord { index: LogIndex(2), .. })));
-    let result = create_writer().write_checkpoint(LogIndex(1), &[]);
+    let result = create_store().maintainer.write_checkpoint(LogIndex(1), &[]);
     assert!(matches!(result, Err(StorageError::InvalidRecord { index: LogIndex(1), .. })));
 }
 
@@ -73,24 +74,27 @@ fn checkpoints_are_due_by_log_bytes_and_less_often_when_large() {
             StoreOptions { segment_bytes: u64::MAX, ..SMALL_OPTIONS },
         )
         .unwrap();
-        store.writer.write_checkpoint(LogIndex(0), &vec![0; state_bytes]).unwrap();
+        store.maintainer.write_checkpoint(LogIndex(0), &vec![0; state_bytes]).unwrap();
         let initial_bytes = store.reader.get_size_bytes();
         for index in 1..500 {
             store.writer.commit(vec![(LogIndex(index), Record::ProducerExpiry(1))]).unwrap();
             let log_bytes = store.reader.get_size_bytes() - initial_bytes;
-            assert_eq!(store.writer.is_checkpoint_due(), log_bytes >= expected_bytes);
+            assert_eq!(
+                store.run_maintenance().unwrap().is_checkpoint_due,
+                log_bytes >= expected_bytes
+            );
         }
-        assert!(store.writer.is_checkpoint_due());
+        assert!(store.run_maintenance().unwrap().is_checkpoint_due);
     }
 }
 
 #[test]
 fn replayed_records_count_toward_the_next_checkpoint() {
     for (checkpoint_after, expected) in [(None, true), (Some(usize::MAX), false)] {
-        let store =
+        let mut store =
             HistoryStore::open(store_history(SMALL_OPTIONS, checkpoint_after), SMALL_OPTIONS)
                 .unwrap();
-        assert_eq!(store.writer.is_checkpoint_due(), expected);
+        assert_eq!(store.run_maintenance().unwrap().is_checkpoint_due, expected);
     }
 }
 

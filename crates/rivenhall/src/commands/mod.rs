@@ -9,6 +9,7 @@ mod dev;
 mod evidence;
 mod node;
 mod publish;
+mod retention;
 mod status;
 mod subscribe;
 
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Subscribe(subscribe::Arguments),
     Status(status::Arguments),
     #[command(subcommand)]
+    Retention(retention::Command),
+    #[command(subcommand)]
     Consumer(consumer::Command),
     #[command(subcommand)]
     Cursor(cursor::Command),
@@ -54,6 +57,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments).await,
             Self::Consumer(command) => consumer::run(command).await,
             Self::Cursor(command) => cursor::run(command),
+            Self::Retention(command) => retention::run(command).await,
             Self::Certificate(command) => certificate::run(command).await,
             Self::Evidence(command) => evidence::run(command).await,
             Self::Committee(command) => committee::run(command),

@@ -42,6 +42,11 @@ struct StatusReport {
     cursor: String,
     queued_bytes: u64,
     store_size_bytes: u64,
+    disk_budget_bytes: u64,
+    disk_free_bytes: u64,
+    earliest_cursor: String,
+    retention_holders: Vec<String>,
+    abandoned_nodes: Vec<u32>,
     members: Vec<MemberReport>,
 }
 
@@ -73,6 +78,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 impl StatusReport {
     fn new(status: NodeStatus, committee: &Committee) -> Result<Self> {
         let delivered = decode_cursor(&status.delivered)?;
+        let retention = status.retention.clone().unwrap_or_default();
         let members =
             committee.node_ids().zip(&status.members).map(|(node, member)| MemberReport {
                 node,
@@ -108,12 +114,20 @@ impl StatusReport {
             cursor: delivered.to_token(committee),
             queued_bytes: status.queued_bytes,
             store_size_bytes: status.store_size_bytes,
+            disk_budget_bytes: retention.budget_bytes,
+            disk_free_bytes: retention.free_bytes,
+            earliest_cursor: decode_cursor(&retention.earliest)?.to_token(committee),
+            retention_holders: retention.holders,
+            abandoned_nodes: retention.abandoned_nodes,
         })
     }
 
     fn format_summary(&self) -> String {
         let Self { node, firm, version, committee_size, quorum, .. } = self;
         let reachable_count = self.connected_peer_count + 1;
+        let [used, budget, free] =
+            [self.store_size_bytes, self.disk_budget_bytes, self.disk_free_bytes].map(ByteSize);
+        let abandoned = self.abandoned_nodes.iter().map(|node| format!("node {node}"));
         format_table([
             format!("Node:\t{node} of {firm}, version {version}"),
             match &self.not_ready_reason {
@@ -129,7 +143,10 @@ impl StatusReport {
             format!("Delivered:\t{}", self.delivered_count),
             format!("Cursor:\t{}", self.cursor),
             format!("Queued:\t{}", ByteSize(self.queued_bytes)),
-            format!("On disk:\t{}", ByteSize(self.store_size_bytes)),
+            format!("On disk:\t{used} of {budget}, with room for {free}"),
+            format!("Earliest:\t{}", self.earliest_cursor),
+            format!("Held by:\t{}", format_list(self.retention_holders.iter().cloned())),
+            format!("Abandoned:\t{}", format_list(abandoned)),
         ])
     }
 
@@ -157,6 +174,10 @@ impl MemberReport {
         ]
         .join("\t")
     }
+}
+
+fn format_list(items: impl Iterator<Item = String>) -> String {
+    items.reduce(|list, item| format!("{list}, {item}")).unwrap_or("-".to_owned())
 }
 
 fn describe_connection(status: &NodeStatus, node: u32) -> &'static str {

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use futures::future::OptionFuture;
 use rivenhall_api::decode_cursor;
-use rivenhall_client::{Client, Consumer, DeliveredMessage, SubscribeOptions, Subscriber};
+use rivenhall_client::{Client, Consumer, DeliveredMessage, Error, SubscribeOptions, Subscriber};
 use rivenhall_node::register_stop_signals;
 use rivenhall_protocol::{
     ConsumerName, Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern,
@@ -36,6 +36,9 @@ pub(crate) struct Arguments {
     /// nodes keep every message until it is committed; node.toml must declare the name
     #[arg(long, value_name = "NAME")]
     consumer: Option<ConsumerName>,
+    /// Skip the messages that are already deleted, instead of failing
+    #[arg(long, value_name = "POSITION")]
+    from: Option<StartPosition>,
     /// Print only matching subjects: * matches one token, a final > one or more (repeatable)
     #[arg(long = "subject", value_name = "PATTERN")]
     subjects: Vec<SubjectPattern>,
@@ -45,6 +48,11 @@ pub(crate) struct Arguments {
     /// Exit once no message has arrived for this long, such as 2s
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     idle_timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum StartPosition {
+    Earliest,
 }
 
 #[derive(Serialize)]
@@ -97,7 +105,8 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
         None => None,
     };
     let cursor = cursor.or_else(|| consumer.as_ref().map(Consumer::get_cursor)).unwrap_or_default();
-    let subscriber = client.subscribe(SubscribeOptions { cursor, ..options })?;
+    let from_earliest = arguments.from == Some(StartPosition::Earliest);
+    let subscriber = client.subscribe(SubscribeOptions { cursor, from_earliest, ..options })?;
 
     // Without a consumer there is nothing to commit, so a signal ends the process as usual.
     let stop_signal = consumer.is_some().then(register_stop_signals).transpose()?;
@@ -169,7 +178,7 @@ impl Printer {
             }
             let read = self.output.flush_if_pending(self.subscriber.read_message());
             if let Ok(message) = timeout_at(self.commit_time, read).await {
-                return Ok(message??);
+                return message?.map_err(explain_error);
             }
         }
     }
@@ -184,5 +193,12 @@ impl Printer {
         }
         self.commit_time = Instant::now() + COMMIT_INTERVAL;
         Ok(())
+    }
+}
+
+fn explain_error(error: Error) -> anyhow::Error {
+    match error {
+        Error::Deleted(_) => anyhow!("{error}; pass --from earliest to skip what is deleted"),
+        _ => error.into(),
     }
 }

@@ -10,5 +10,6 @@ mod evidence;
 mod node;
 mod process;
 mod publish;
+mod retention;
 mod status;
 mod subscribe;

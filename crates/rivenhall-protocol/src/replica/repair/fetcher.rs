@@ -134,7 +134,12 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
-        if self.detector.height > chain.delivered_height() + limits.window_batches
+        let has_disk_space = match self.kind {
+            FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
+            FetchKind::Certificate => outbox.space.can_store_certificate(self.chain, view.state),
+        };
+        if !has_disk_space
+            || self.detector.height > chain.delivered_height() + limits.window_batches
             || (self.kind == FetchKind::Batches && chain.pending_bytes() > limits.window_bytes)
         {
             return;

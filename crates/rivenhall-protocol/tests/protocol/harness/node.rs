@@ -36,6 +36,7 @@ pub(crate) struct Node {
     pub(crate) is_twin: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
+    pub(crate) maintenance_request: Option<MaintenanceRequest>,
     settings: Settings,
     fixture: Fixture,
 }
@@ -65,6 +66,7 @@ impl Node {
             now: Duration::ZERO,
             commits: Vec::new(),
             events: Vec::new(),
+            maintenance_request: None,
             settings,
             fixture: fixture.clone(),
         };
@@ -113,6 +115,10 @@ impl Node {
                     let answer = self.log.answer_query(query, &self.fixture.committee);
                     self.replica.handle_answer(self.now, answer);
                     return self.advance_replica();
+                }
+                Output::Maintain(request) => {
+                    self.maintenance_request = Some(*request);
+                    continue;
                 }
                 Output::Session(session, event) => {
                     self.events.push((session, event));

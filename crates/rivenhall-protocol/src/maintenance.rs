@@ -1,0 +1,99 @@
+//! What a [`Replica`](crate::Replica) and the background maintenance of its store tell each other.
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::consumer::ConsumerName;
+use crate::ids::{Height, LogIndex, NodeId};
+
+/// The input of one maintenance step. Everything that it states is durable. Heights are indexed
+/// by chain.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceRequest {
+    /// The replica's time.
+    pub now: Duration,
+    /// The request describes the state after this record.
+    pub last_index: LogIndex,
+    /// What this node has released.
+    pub released: Vec<Height>,
+    /// G1: what every node has released, except abandoned ones.
+    pub stable: Vec<Height>,
+    /// G2: what a quorum reports as delivered.
+    pub quorum_delivered: Vec<Height>,
+    /// The records up to `last_index` that later records may refer to.
+    pub pinned: Vec<LogIndex>,
+    /// The encoded [`DurableState`](crate::DurableState), if the last report asked for it.
+    pub checkpoint: Option<Vec<u8>>,
+}
+
+/// The result of one maintenance step.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceReport {
+    /// Whether the next step is due at once.
+    pub has_more_work: bool,
+    pub is_checkpoint_due: bool,
+    pub disk: DiskUsage,
+    /// The records up to this index are about to be deleted, or copied if they are pinned.
+    pub retired_index: LogIndex,
+    /// G4: space is short, and maintenance cannot free any until these heights are stable.
+    pub awaited: Option<Vec<Height>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// The configured budget, or what the file system has room for if that is less.
+    pub budget_bytes: u64,
+    /// The size of all files.
+    pub used_bytes: u64,
+    /// The budget without the space that maintenance reserves for itself.
+    pub capacity_bytes: u64,
+    /// The part of the capacity that holds no data. It includes preallocated space.
+    pub free_bytes: u64,
+}
+
+/// G4: who keeps a node from deleting data.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Node(NodeId),
+    /// One of this node's named consumers.
+    Consumer(ConsumerName),
+    /// This node's archive.
+    Archive,
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Consumer(name) => write!(formatter, "consumer {name}"),
+            Self::Archive => formatter.write_str("the archive"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RetentionStatus {
+    pub disk: DiskUsage,
+    /// Who has not released the oldest data. Empty while the disk has room.
+    pub holders: Vec<Holder>,
+    pub abandoned_nodes: Vec<NodeId>,
+}
+
+/// Whether `heights` is at least `required` on every chain. A missing entry is height 0.
+pub fn covers_heights(heights: &[Height], required: &[Height]) -> bool {
+    (required.iter().enumerate())
+        .all(|(chain, &height)| height <= heights.get(chain).copied().unwrap_or_default())
+}
+
+/// What an operator can do about a full disk.
+pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
+    if holders.is_empty() {
+        return "raise the budget or free space on the file system".to_owned();
+    }
+    let holders: Vec<_> = holders.iter().map(Holder::to_string).collect();
+    format!(
+        "the data is retained for {}; let each catch up, raise the budget or run `rivenhall \
+         retention abandon`",
+        holders.join(", ")
+    )
+}

@@ -1,0 +1,131 @@
+//! G4: which records the disk has room for.
+//!
+//! As free space shrinks, the node gives up work in the order of the limits below, which are in
+//! sixteenths of the capacity. The last sixteenth is for acks, deliveries and other control
+//! records, so that a full node still finishes what it has acked.
+
+use crate::batch::VerifiedBatch;
+use crate::ids::NodeId;
+use crate::maintenance::DiskUsage;
+use crate::state::DurableState;
+
+/// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
+/// 7 s at 100 MB/s with a budget of 6 GiB.
+const PRESSURE_LIMIT: u64 = 5;
+/// Certificates for heights above the next one to deliver.
+const CERTIFICATE_LIMIT: u64 = 4;
+const PUBLISH_LIMIT: u64 = 3;
+/// Peers' non-empty batches. It is lower, so that what all nodes have accepted still completes.
+const ACK_LIMIT: u64 = 2;
+/// Empty batches, and batches that are delivered as soon as they are stored.
+const DRAIN_LIMIT: u64 = 1;
+
+/// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
+/// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
+const PENDING_QUOTA: u64 = 4;
+
+impl DiskUsage {
+    /// G1, G2: whether the budget needs the space of data that could otherwise stay.
+    pub fn is_under_pressure(&self) -> bool {
+        self.get_bytes_above(PRESSURE_LIMIT) == 0
+    }
+
+    fn get_bytes_above(&self, limit: u64) -> u64 {
+        self.free_bytes.saturating_sub(self.capacity_bytes / 16 * limit)
+    }
+}
+
+/// A lower bound of the free space: the last measurement, less every record since. The budget
+/// therefore holds however late the next measurement is.
+#[derive(Clone, Debug)]
+pub(super) struct DiskSpace {
+    usage: DiskUsage,
+    /// The records after the maintenance request that is outstanding or was answered last.
+    unmeasured_bytes: u64,
+    /// The file system has refused a write.
+    pub(super) is_write_blocked: bool,
+}
+
+impl DiskSpace {
+    /// There is no limit before the first measurement.
+    pub(super) fn new() -> Self {
+        let usage =
+            DiskUsage { capacity_bytes: u64::MAX, free_bytes: u64::MAX, ..DiskUsage::default() };
+        Self { usage, unmeasured_bytes: 0, is_write_blocked: false }
+    }
+
+    pub(super) fn unmeasured_bytes(&self) -> u64 {
+        self.unmeasured_bytes
+    }
+
+    pub(super) fn add_record(&mut self, size_bytes: usize) {
+        self.unmeasured_bytes += size_bytes as u64;
+        self.usage.free_bytes = self.usage.free_bytes.saturating_sub(size_bytes as u64);
+    }
+
+    /// The next measurement will include every record so far.
+    pub(super) fn start_measurement(&mut self) {
+        self.unmeasured_bytes = 0;
+    }
+
+    pub(super) fn finish_measurement(&mut self, usage: DiskUsage) {
+        let free_bytes = usage.free_bytes.saturating_sub(self.unmeasured_bytes);
+        self.usage = DiskUsage { free_bytes, ..usage };
+    }
+
+    /// Whether a batch of the largest size might be more than this node may publish.
+    pub(super) fn is_low(&self, state: &DurableState) -> bool {
+        self.get_bytes_above(PUBLISH_LIMIT) < state.committee().limits().max_batch_bytes
+    }
+
+    /// The largest body of this node's next batch.
+    pub(super) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
+        if self.is_within_quota(state.node(), state) {
+            self.get_bytes_above(PUBLISH_LIMIT)
+        } else {
+            0
+        }
+    }
+
+    pub(super) fn can_store_batch(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let header = batch.header();
+        // Exempt from the quota, so that batches that wait for this one cannot keep it out.
+        let is_deliverable = is_next_delivery_missing(header.sender, state)
+            && header.dependencies.iter().zip(state.delivered_heights()).all(|it| *it.0 <= it.1);
+        let is_draining = is_deliverable || header.message_count == 0;
+        (is_deliverable || self.is_within_quota(header.sender, state))
+            && self.get_bytes_above(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT })
+                > batch.body().len()
+    }
+
+    /// Whether the next batch of `sender` might be stored, and so is worth fetching.
+    pub(super) fn can_fetch_batches(&self, sender: NodeId, state: &DurableState) -> bool {
+        self.get_bytes_above(DRAIN_LIMIT) > 0
+            && (is_next_delivery_missing(sender, state) || self.is_within_quota(sender, state))
+    }
+
+    pub(super) fn can_store_certificate(&self, sender: NodeId, state: &DurableState) -> bool {
+        let chain = state.get_chain(sender);
+        if chain.certified_height() > chain.delivered_height() {
+            return self.get_bytes_above(CERTIFICATE_LIMIT) > 0;
+        }
+        chain.pending_count() > 0 || self.get_bytes_above(DRAIN_LIMIT) > 0
+    }
+
+    fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
+        let quota_bytes = (self.usage.capacity_bytes / 16 * PENDING_QUOTA) as usize;
+        let chains = state.chains();
+        state.get_chain(sender).pending_bytes() <= quota_bytes / chains.len()
+            || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
+    }
+
+    fn get_bytes_above(&self, limit: u64) -> usize {
+        if self.is_write_blocked { 0 } else { self.usage.get_bytes_above(limit) as usize }
+    }
+}
+
+/// Whether the batch above the delivered tip of `sender` is certified and not stored.
+fn is_next_delivery_missing(sender: NodeId, state: &DurableState) -> bool {
+    let chain = state.get_chain(sender);
+    chain.pending_count() == 0 && chain.certified_height() > chain.delivered_height()
+}

@@ -1,0 +1,116 @@
+//! G1 and G4 in one replica: what is stable, and what a nearly full disk still takes.
+
+use crate::harness::*;
+
+const CAPACITY_BYTES: u64 = 16 << 30;
+
+/// Answers the outstanding maintenance request, and returns the next one.
+fn report_disk(
+    node: &mut Node,
+    capacity_bytes: u64,
+    free_bytes: u64,
+    awaited: Option<[u64; 4]>,
+) -> MaintenanceRequest {
+    let report = MaintenanceReport {
+        has_more_work: true,
+        disk: DiskUsage { capacity_bytes, free_bytes, ..DiskUsage::default() },
+        awaited: awaited.map(|heights| heights.map(Height).into()),
+        ..MaintenanceReport::default()
+    };
+    node.replica.handle_maintenance(node.now, report);
+    node.advance_replica();
+    node.maintenance_request.take().unwrap()
+}
+
+/// `signer` reports `height` of chain 1 as delivered and released.
+fn receive_release(node: &mut Node, fixture: &Fixture, signer: u16, counter: u64, height: u64) {
+    let released = [0, height, 0, 0].map(Height).to_vec();
+    let progress = Progress { delivered: released.clone(), released };
+    let (tips, key) = (vec![Tip::default(); 4], create_key(signer));
+    node.receive_frame(
+        signer,
+        &Ack::sign(
+            NodeId(signer),
+            counter,
+            Knowledge::default(),
+            tips,
+            progress,
+            &fixture.committee,
+            &key,
+        ),
+    );
+}
+
+#[test]
+fn stability_needs_every_node_that_is_not_abandoned_whatever_one_claims() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 5, "payload"));
+    let get_heights = |node: &mut Node| {
+        let request = report_disk(node, CAPACITY_BYTES, CAPACITY_BYTES, None);
+        (request.stable[1].0, request.quorum_delivered[1].0)
+    };
+    receive_release(&mut node, &fixture, 1, 1, 4);
+    receive_release(&mut node, &fixture, 2, 1, 3);
+    assert_eq!(get_heights(&mut node), (0, 3));
+    receive_release(&mut node, &fixture, 3, 1, u64::MAX);
+    assert_eq!(get_heights(&mut node), (3, 4));
+    receive_release(&mut node, &fixture, 3, 2, 1);
+    assert_eq!(get_heights(&mut node).0, 1);
+    assert_eq!(node.replica.find_outage(), None);
+
+    node.replica.set_abandoned(CommitId(7), &Holder::Node(NodeId(3)), true).unwrap();
+    assert_eq!(get_heights(&mut node).0, 3);
+    assert_eq!(node.commits, [CommitId(7)]);
+    for restart in Restart::ALL {
+        assert!(node.rebuild_state(restart).is_abandoned(NodeId(3)));
+    }
+}
+
+#[test]
+fn publish_waits_while_maintenance_frees_space_and_is_refused_once_it_cannot() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "payload"));
+    for (signer, height) in [(1, 2), (2, 1), (3, 2)] {
+        receive_release(&mut node, &fixture, signer, 1, height);
+    }
+    report_disk(&mut node, CAPACITY_BYTES, 3 << 30, None);
+    node.submit_messages(1, &[create_message("payments", 1, "order")], Cursor::default());
+    assert_eq!((node.take_events(1), node.get_member(0).stored_height), (Vec::new(), Height(0)));
+
+    report_disk(&mut node, CAPACITY_BYTES, 3 << 30, Some([0, 2, 0, 0]));
+    node.run_for(100 * MILLISECOND);
+    let reason = RefusalReason::DiskFull { holders: vec![Holder::Node(NodeId(2))] };
+    let refusal = Refusal { first_number: 1, next_number: 1, reason };
+    assert_eq!(node.take_events(1), [SessionEvent::Refused(refusal)]);
+}
+
+#[test]
+fn full_node_acks_only_empty_batches_and_still_delivers() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let chain = fixture.create_chain(1, 3, "payload");
+    node.receive_batches(&chain[..1]);
+    report_disk(&mut node, CAPACITY_BYTES, 2 << 30, Some([0; 4]));
+    node.receive_batches(chain[1..].iter().chain([&fixture.draft_first(2).sign()]));
+    assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [1, 1]);
+    node.receive_certificate(&chain[..2]);
+    assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
+
+    report_disk(&mut node, CAPACITY_BYTES, 3 << 30, None);
+    node.run_for(SECOND);
+    assert_eq!(node.get_acked_tip(1).height, Height(3));
+}
+
+#[test]
+fn undeliverable_batches_cannot_take_the_space_of_other_chains() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    let payload = "x".repeat(30_000);
+    node.receive_batches(&fixture.create_chain(1, 40, &payload));
+    node.receive_batches(&fixture.create_chain(2, 40, &payload));
+    // A quarter of the capacity, and then a sixteenth.
+    assert_eq!([1, 2].map(|chain| node.get_member(chain).stored_height.0), [9, 3]);
+}

@@ -1,0 +1,71 @@
+//! How the disk budget is divided: the segment size, the reserve of maintenance and the free space.
+
+use std::sync::atomic::Ordering;
+
+use rivenhall_protocol::DiskUsage;
+
+use super::Maintainer;
+use crate::error::Result;
+use crate::store::StoreOptions;
+
+/// Space is freed a segment at a time, so a segment is a small part of the budget.
+const MIN_SEGMENT_COUNT: u64 = 32;
+/// Finishing and deleting a segment take about ten syncs: 15 a second at 100 MB/s.
+const PREFERRED_SEGMENT_BYTES: u64 = 64 << 20;
+/// Each segment has a resident summary, which a restart reads. Larger budgets get larger segments.
+const MAX_SEGMENT_COUNT: u64 = 4096;
+const MIN_SEGMENT_BYTES: u64 = 1 << 10;
+
+/// One each for a compaction, a carry file, and the unwritten end and index of a sealed segment.
+const RESERVED_SEGMENT_COUNT: u64 = 3;
+/// One for the temporary file, and one for the growth of the state.
+const RESERVED_CHECKPOINT_COUNT: u64 = 2;
+
+/// A power of two, so that the size is steady while the file system's free space fluctuates.
+pub(crate) fn derive_segment_bytes(budget_bytes: u64, options: &StoreOptions) -> u64 {
+    let size_bytes = PREFERRED_SEGMENT_BYTES
+        .clamp(budget_bytes / MAX_SEGMENT_COUNT, budget_bytes / MIN_SEGMENT_COUNT)
+        .max(MIN_SEGMENT_BYTES);
+    options.segment_bytes.min(1 << size_bytes.ilog2())
+}
+
+impl Maintainer {
+    /// A file system with less room than the budget counts as a smaller budget, so the same early
+    /// deletions and refusals apply. Also adapts the segment size to that.
+    pub(super) fn measure_disk(&self) -> Result<DiskUsage> {
+        let store = &self.store;
+        // In this order, a concurrent commit can only make the result too low.
+        let catalog = store.catalog.read();
+        let (unwritten_bytes, checkpoint_bytes) =
+            (catalog.get_unwritten_bytes(), catalog.checkpoint_bytes);
+        drop(catalog);
+        let preallocated_bytes = unwritten_bytes + self.spares.get_size_bytes(store);
+        let used_bytes = store.files.get_used_bytes();
+
+        let room_bytes = used_bytes.saturating_add(store.directory.get_available_bytes()?);
+        let budget_bytes = store.options.disk_budget_bytes.min(room_bytes);
+        let segment_bytes = derive_segment_bytes(budget_bytes, &store.options);
+        store.segment_bytes.store(segment_bytes, Ordering::Relaxed);
+        let capacity_bytes = budget_bytes.saturating_sub(
+            RESERVED_SEGMENT_COUNT * segment_bytes + RESERVED_CHECKPOINT_COUNT * checkpoint_bytes,
+        );
+        let free_bytes =
+            capacity_bytes.saturating_sub(used_bytes.saturating_sub(preallocated_bytes));
+        Ok(DiskUsage { budget_bytes, used_bytes, capacity_bytes, free_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segment_size_follows_the_budget() {
+        let budgets = [0, 64 << 10, 64 << 20, 6 << 30, 1 << 40, u64::MAX];
+        assert_eq!(
+            budgets
+                .map(|budget_bytes| derive_segment_bytes(budget_bytes, &StoreOptions::default())),
+            [1 << 10, 2 << 10, 2 << 20, 64 << 20, 256 << 20, 1 << 30]
+        );
+    }
+}

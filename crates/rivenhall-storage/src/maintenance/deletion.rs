@@ -1,0 +1,191 @@
+//! Deletion of a retired segment. Its records that are still referenced move to a carry file, so
+//! that no undelivered batch or slow chain can keep a whole segment, and all later ones, on disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rivenhall_protocol::{Delivery, LogIndex, NodeId, covers_heights};
+
+use super::{Maintainer, Step};
+use crate::directory::FileName;
+use crate::error::{Result, StorageError};
+use crate::identity::Identity;
+use crate::manifest::{CarriedRecord, Manifest};
+use crate::segment::{Position, Segment, SegmentReader};
+use crate::summary::SegmentSummary;
+
+type DeliveriesByChain = BTreeMap<NodeId, Vec<Arc<Delivery>>>;
+
+impl Maintainer {
+    /// Deletes `segment`, which is the oldest, and the carried records that are no longer
+    /// referenced. Returns whether there was anything to delete.
+    pub(super) fn delete_records(
+        &mut self,
+        step: &Step,
+        segment: Option<&SegmentSummary>,
+    ) -> Result<bool> {
+        let store = self.store.clone();
+        let old = store.catalog.read().manifest.clone();
+        if segment.is_none() && old.carried.is_empty() {
+            return Ok(false);
+        }
+        let mut kept = self.list_kept_deliveries(step, &old)?;
+        let live = self.collect_live_indexes(step, &kept)?;
+        let mut carried = old.carried.clone();
+        carried.retain(|index, _| live.contains(index));
+        if segment.is_none() && carried.len() == old.carried.len() {
+            return Ok(false);
+        }
+
+        let deleted = segment.map_or(&old.deleted, |segment| &segment.progress).clone();
+        for (&chain, deliveries) in &mut kept {
+            deliveries.retain(|delivery| delivery.height <= deleted.get_chain(chain).height);
+        }
+        let retired = store.catalog.read().retired.clone();
+        let (generation, stable) = (old.generation + 1, step.stable.to_vec());
+        let mut manifest = Manifest { generation, deleted, retired, stable, carried, kept };
+        let mut moved = self.select_sparse_records(&manifest)?;
+        if let Some(segment) = segment {
+            let records = step.reader.load_index(segment)?;
+            let indexes = live.range(segment.first_index..=segment.progress.last_index);
+            moved.extend(indexes.map(|&index| (index, records.get_record_bytes(index))));
+        }
+        self.write_carry_file(step, &moved, &mut manifest)?;
+        self.replace_manifest(&old, manifest)?;
+
+        if let Some(segment) = segment {
+            self.spares.recycle_segment(&store, segment)?;
+            store.directory.remove_file(FileName::Index(segment.first_index))?;
+        }
+        store.directory.sync_entries()?;
+        Ok(true)
+    }
+
+    /// G2: the retired deliveries that peers may still fetch.
+    fn list_kept_deliveries(&self, step: &Step, manifest: &Manifest) -> Result<DeliveriesByChain> {
+        let discardable = self.get_discardable_heights(step);
+        let catalog = self.store.catalog.read();
+        let retired = catalog.sealed[..catalog.count_retired()].to_vec();
+        drop(catalog);
+        let mut kept = DeliveriesByChain::new();
+        let mut keep_delivery = |delivery: &Arc<Delivery>| {
+            if delivery.height > discardable[delivery.chain.index()] && !delivery.is_skip() {
+                kept.entry(delivery.chain).or_default().push(delivery.clone());
+            }
+        };
+        manifest.kept.values().flatten().for_each(&mut keep_delivery);
+        for segment in retired {
+            if !covers_heights(&discardable, &segment.progress.to_heights()) {
+                for entry in step.reader.load_index(&segment)?.list_deliveries(segment.first_index)
+                {
+                    keep_delivery(&entry.delivery);
+                }
+            }
+        }
+        Ok(kept)
+    }
+
+    /// The retired records that the replica, an unretired record or a kept delivery refers to.
+    fn collect_live_indexes(
+        &self,
+        step: &Step,
+        kept: &DeliveriesByChain,
+    ) -> Result<BTreeSet<LogIndex>> {
+        let (reader, retired_index) = (step.reader, self.store.catalog.read().retired.last_index);
+        let mut live = BTreeSet::from_iter(step.request.pinned.iter().copied());
+        for first_index in reader.list_segments(|segment| {
+            segment.first_index > retired_index
+                && segment.oldest_reference.is_some_and(|index| index <= retired_index)
+        }) {
+            live.append(&mut reader.query_index_at(first_index, |it| it.references().clone())?);
+        }
+        // A certificate covers the ancestors of its batch, and one per batch would take more space
+        // than the batches.
+        live.extend(kept.values().filter_map(|deliveries| Some(deliveries.last()?.proof)));
+        live.retain(|&index| index <= retired_index);
+
+        for index in live.clone() {
+            // Only a proof refers to other records, and those refer to none.
+            let metadata =
+                ignore_unreadable(reader.read_stored(index, SegmentReader::read_metadata))?;
+            if metadata.is_some_and(|(header, _)| !header.has_payload())
+                && let Some(record) = ignore_unreadable(reader.load_record(index))?
+            {
+                live.extend(record.list_references());
+            }
+        }
+        live.extend(kept.values().flatten().map(|delivery| delivery.batch));
+        Ok(live)
+    }
+
+    /// The records, with their sizes, of carry files that are mostly unreferenced. Moving them
+    /// frees more than it writes.
+    fn select_sparse_records(&self, manifest: &Manifest) -> Result<BTreeMap<LogIndex, u64>> {
+        let mut remaining_bytes = self.store.get_segment_bytes() / 2;
+        let mut sparse_files = BTreeSet::new();
+        for (number, live_bytes) in manifest.sum_carried_bytes() {
+            if remaining_bytes > 0
+                && let Some(file) = self.store.directory.open_file(FileName::Carry(number))?
+                && 2 * (Identity::ENCODED_BYTES + live_bytes) < file.get_size_bytes()?
+            {
+                remaining_bytes = remaining_bytes.saturating_sub(live_bytes);
+                sparse_files.insert(number);
+            }
+        }
+        let records = manifest.carried.iter().filter(|it| sparse_files.contains(&it.1.file_number));
+        Ok(records.map(|(&index, record)| (index, record.size_bytes)).collect())
+    }
+
+    /// Copies `records` to a new carry file, and enters them in `manifest`.
+    fn write_carry_file(
+        &self,
+        step: &Step,
+        records: &BTreeMap<LogIndex, u64>,
+        manifest: &mut Manifest,
+    ) -> Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let (store, file_number) = (&self.store, manifest.generation);
+        store.identity.create_file(&store.directory, FileName::Carry(file_number))?;
+        let carry = Segment::open_carry_file(&store.directory, file_number, store.identity.salt)?;
+        let mut offset = Identity::ENCODED_BYTES;
+        for (&index, &size_bytes) in records {
+            match ignore_unreadable(step.reader.read_stored(index, SegmentReader::read_record))? {
+                Some((_, record)) => {
+                    drop(carry.write_records(Position { index, offset }, &[record])?)
+                }
+                // A damaged record stays damaged, with room for its repair.
+                None => carry.file.write_at([&vec![0; size_bytes as usize][..]], offset)?,
+            }
+            manifest.carried.insert(index, CarriedRecord { file_number, offset, size_bytes });
+            offset += size_bytes;
+        }
+        carry.file.sync_data()
+    }
+
+    /// Durably switches readers to `new`, and removes the carry files that only `old` lists.
+    fn replace_manifest(&self, old: &Manifest, new: Manifest) -> Result<()> {
+        let store = &self.store;
+        new.write_file(&store.directory, &store.identity.salt)?;
+        let carry_files = new.sum_carried_bytes();
+        // An attempt that ran out of space may have left a file with the new number.
+        let old_numbers = old.sum_carried_bytes().into_keys().chain([new.generation]);
+        let mut catalog = store.catalog.write();
+        let deleted_count = catalog.sealed.partition_point(|it| it.first_index < new.first_index());
+        catalog.sealed.drain(..deleted_count);
+        catalog.manifest = Arc::new(new);
+        drop(catalog);
+        (old_numbers.filter(|number| !carry_files.contains_key(number)))
+            .try_for_each(|number| store.directory.remove_file(FileName::Carry(number)))
+    }
+}
+
+/// One lost record must not stop all deletion.
+fn ignore_unreadable<T>(result: Result<T>) -> Result<Option<T>> {
+    use StorageError::{Damaged, Deleted, MissingSegment};
+    match result {
+        Err(Damaged { .. } | Deleted | MissingSegment { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,152 @@
+//! All file work that a commit must not wait for: checkpoints, index files, spare segments and
+//! the deletion of old segments.
+//!
+//! A segment is *active*, *sealed* by the writer, *finished* once its index file is written,
+//! *retired* once its deliveries are below the retention floor, and then *deleted* or recycled.
+
+mod budget;
+mod checkpoints;
+mod deletion;
+mod retirement;
+mod spares;
+mod startup;
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
+
+pub(crate) use self::budget::derive_segment_bytes;
+use self::checkpoints::Checkpoints;
+pub(crate) use self::spares::Spare;
+use self::spares::SparePool;
+pub(crate) use self::startup::prepare_directory;
+use crate::directory::FileName;
+use crate::error::Result;
+use crate::reader::StoreReader;
+use crate::store::Store;
+use crate::summary::SegmentSummary;
+
+/// The inputs of one step.
+pub(crate) struct Step<'a> {
+    pub(crate) request: &'a MaintenanceRequest,
+    pub(crate) reader: &'a StoreReader,
+    /// G1. Unlike `request.stable`, these heights never decrease.
+    pub(crate) stable: &'a [Height],
+    pub(crate) unix_ms: u64,
+    pub(crate) is_under_pressure: bool,
+}
+
+/// Runs a store's maintenance in steps of bounded size. A store has at most one.
+pub struct Maintainer {
+    store: Arc<Store>,
+    stable: Vec<Height>,
+    spares: SparePool,
+    checkpoints: Checkpoints,
+}
+
+impl Maintainer {
+    pub fn new(reader: &StoreReader) -> Result<Self> {
+        let store = reader.store.clone();
+        let mut stable = store.catalog.read().manifest.stable.clone();
+        stable.resize(store.committee.size(), Height(0));
+        Ok(Self {
+            stable,
+            spares: SparePool::default(),
+            checkpoints: Checkpoints::default(),
+            store,
+        })
+    }
+
+    /// Blocks for at most one unit of each kind of work. `unix_ms` is the wall clock, which decides
+    /// only when the replay retention has passed. A full file system is not an error.
+    pub fn run_step(
+        &mut self,
+        request: &MaintenanceRequest,
+        unix_ms: u64,
+    ) -> Result<MaintenanceReport> {
+        for (stable, &height) in self.stable.iter_mut().zip(&request.stable) {
+            *stable = height.max(*stable);
+        }
+        let step = Step {
+            request,
+            reader: &StoreReader { store: self.store.clone() },
+            stable: &self.stable.clone(),
+            unix_ms,
+            is_under_pressure: self.measure_disk()?.is_under_pressure(),
+        };
+        let mut report = MaintenanceReport::default();
+        let is_reclaiming = match self.run_tasks(&step, &mut report) {
+            Err(error) if error.is_disk_full() => self.spares.remove_spare(&self.store)?,
+            result => result?,
+        };
+        report.has_more_work |= is_reclaiming;
+        report.disk = self.measure_disk()?;
+        report.retired_index = self.store.catalog.read().retired.last_index;
+        report.awaited =
+            (step.is_under_pressure && !is_reclaiming).then(|| self.get_awaited_heights());
+        Ok(report)
+    }
+
+    /// Frees what `last_request` still allows. A log that waits for space on the file system holds
+    /// back the next request, so a driver calls this when none arrives.
+    pub fn free_space(&mut self, last_request: &MaintenanceRequest, unix_ms: u64) -> Result<()> {
+        let disk = self.measure_disk()?;
+        if disk.used_bytes <= disk.capacity_bytes || self.spares.remove_spare(&self.store)? {
+            return Ok(());
+        }
+        let (reader, stable) = (&StoreReader { store: self.store.clone() }, &self.stable.clone());
+        let step = Step { request: last_request, reader, stable, unix_ms, is_under_pressure: true };
+        match self.reclaim_space(&step) {
+            Err(error) if !error.is_disk_full() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// The report that a replica needs before its first input.
+    pub fn create_initial_report(&self) -> Result<MaintenanceReport> {
+        Ok(MaintenanceReport {
+            has_more_work: true,
+            disk: self.measure_disk()?,
+            ..Default::default()
+        })
+    }
+
+    /// Returns whether the step came closer to freeing space.
+    fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
+        report.has_more_work |= self.finish_segment(step.unix_ms)?;
+        self.advance_checkpoint(step.request)?;
+        let is_reclaiming = self.reclaim_space(step)?;
+        let disk = self.measure_disk()?;
+        report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
+        report.is_checkpoint_due = self.is_checkpoint_due();
+        Ok(is_reclaiming)
+    }
+
+    /// Truncates the oldest unfinished segment to its records, and writes its index file. Returns
+    /// whether there was one.
+    fn finish_segment(&self, unix_ms: u64) -> Result<bool> {
+        let store = &self.store;
+        let catalog = store.catalog.read();
+        let Some(index) = catalog.unfinished.values().next().cloned() else { return Ok(false) };
+        let position = catalog.list_finished().len();
+        let summary = SegmentSummary {
+            finished_unix_ms: unix_ms.try_into().ok(),
+            ..(*catalog.sealed[position]).clone()
+        };
+        drop(catalog);
+
+        let file = store.open_segment(summary.first_index)?.file;
+        file.truncate(summary.segment_bytes)?;
+        file.sync_data()?;
+        // Recovery takes an index file as proof that the next segment exists.
+        store.directory.sync_entries()?;
+        let name = FileName::Index(summary.first_index);
+        store.directory.replace_file(name, &[&index.encode_file(&summary)])?;
+
+        store.indexes.insert(summary.first_index, index);
+        let mut catalog = store.catalog.write();
+        catalog.unfinished.remove(&summary.first_index);
+        catalog.sealed[position] = Arc::new(summary);
+        Ok(true)
+    }
+}

@@ -1,0 +1,79 @@
+//! G1 to G3: when the retention floor passes a segment, and when its file is deleted.
+
+use std::sync::Arc;
+
+use rivenhall_protocol::{Height, covers_heights};
+
+use super::{Maintainer, Step};
+use crate::error::Result;
+use crate::summary::SegmentSummary;
+
+impl Maintainer {
+    /// Retires or deletes at most one segment. Returns whether it did any work.
+    pub(super) fn reclaim_space(&mut self, step: &Step) -> Result<bool> {
+        let catalog = self.store.catalog.read();
+        let (retired, unretired) = catalog.list_finished().split_at(catalog.count_retired());
+        let (oldest, next) = (retired.first().cloned(), unretired.first().cloned());
+        // A rebuilt index has no time, and is at least as old as any later one.
+        let finished_unix_ms = unretired.iter().find_map(|segment| segment.finished_unix_ms);
+        drop(catalog);
+
+        if let Some(oldest) = &oldest {
+            if oldest.progress.last_index > self.store.catalog.read().checkpoint_index {
+                // The report asks for a checkpoint.
+                return Ok(true);
+            }
+            // Batches in flight are delivered in the next segment. Retiring that one first saves
+            // copying them.
+            if !is_referenced(step, oldest, next.as_ref())? {
+                return self.delete_records(step, Some(oldest));
+            }
+        }
+        let age_ms =
+            finished_unix_ms.map(|unix_ms| step.unix_ms.saturating_sub(unix_ms.get()).into());
+        let is_expired = age_ms >= Some(self.store.options.replay_retention.as_millis());
+        if let Some(next) = next.filter(|_| is_expired || step.is_under_pressure)
+            && self.retire_segment(step, &next)?
+        {
+            return Ok(true);
+        }
+        Ok(step.is_under_pressure && self.delete_records(step, oldest.as_deref())?)
+    }
+
+    /// Moves the floor to the end of `segment`, or works towards that. Returns false if blocked.
+    fn retire_segment(&mut self, step: &Step, segment: &SegmentSummary) -> Result<bool> {
+        let heights = segment.progress.to_heights();
+        // The request's pins say nothing about later records.
+        if segment.progress.last_index > step.request.last_index
+            || !covers_heights(&step.request.released, &heights)
+            || !covers_heights(step.stable, &heights)
+        {
+            return Ok(false);
+        }
+        self.store.catalog.write().retired = segment.progress.clone();
+        Ok(true)
+    }
+
+    /// The retired deliveries up to these heights are of no use to any peer.
+    pub(super) fn get_discardable_heights(&self, step: &Step) -> Vec<Height> {
+        step.stable.to_vec()
+    }
+
+    /// What has to be stable before the oldest data can go.
+    pub(super) fn get_awaited_heights(&self) -> Vec<Height> {
+        let catalog = self.store.catalog.read();
+        let next = catalog.sealed.get(catalog.count_retired());
+        next.map_or(&catalog.retired, |segment| &segment.progress).to_heights()
+    }
+}
+
+fn is_referenced(
+    step: &Step,
+    target: &SegmentSummary,
+    source: Option<&Arc<SegmentSummary>>,
+) -> Result<bool> {
+    let Some(source) = source else { return Ok(false) };
+    let indexes = target.first_index..=target.progress.last_index;
+    Ok(source.oldest_reference.is_some_and(|index| index <= *indexes.end())
+        && step.reader.load_index(source)?.references().range(indexes).next().is_some())
+}

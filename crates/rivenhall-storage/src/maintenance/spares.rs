@@ -1,0 +1,140 @@
+//! Spare segments: files whose blocks are already written, so that a commit's sync has no
+//! allocation to journal. They are deleted segments, or are filled with zeros before the log has
+//! wrapped. Record tags make their old content invalid.
+
+use std::time::Duration;
+
+use rivenhall_protocol::DiskUsage;
+
+use crate::directory::FileName;
+use crate::error::{Result, StorageError};
+use crate::identity::Identity;
+use crate::store::Store;
+use crate::summary::SegmentSummary;
+
+/// With fewer, a busy log gets a new one. The second covers a step that is a segment late.
+const MIN_SPARE_COUNT: usize = 2;
+/// Deletions come in bursts. With no room for them, files would be removed and then created.
+const MAX_SPARE_COUNT: usize = 6;
+/// Large enough for the allocation's cost to be small, and small enough that a commit that shares
+/// the disk with it waits for a few milliseconds at most.
+const FILL_STEP_BYTES: u64 = 2 << 20;
+/// The log is busy if it grows by this much, or an eighth of a segment, per [`BUSY_INTERVAL`]. A
+/// slower one is not worth writing twice.
+const BUSY_BYTES: u64 = 8 << 20;
+const BUSY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A synced file with a segment's header.
+#[derive(Clone, Copy)]
+pub(crate) struct Spare {
+    pub(crate) number: u64,
+    pub(crate) size_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct SparePool {
+    /// Those that do not have the segment size yet. The others are in `Store::spares`.
+    incomplete: Vec<Spare>,
+    last_number: u64,
+    is_log_busy: bool,
+    sampled_at: Duration,
+    sampled_bytes: u64,
+}
+
+impl SparePool {
+    pub(super) fn get_size_bytes(&self, store: &Store) -> u64 {
+        store.spares.lock().iter().chain(&self.incomplete).map(|spare| spare.size_bytes).sum()
+    }
+
+    /// Returns whether it did any work.
+    pub(super) fn run_step(
+        &mut self,
+        store: &Store,
+        disk: DiskUsage,
+        now: Duration,
+    ) -> Result<bool> {
+        self.sample_log_growth(store, now);
+        let Some(unused_bytes) = disk.capacity_bytes.checked_sub(disk.used_bytes) else {
+            return self.remove_spare(store);
+        };
+        if unused_bytes < 2 * store.get_segment_bytes() {
+            // The writer cannot use an incomplete spare, so the log needs its space.
+            return Ok(!self.incomplete.is_empty() && self.remove_spare(store)?);
+        }
+        if self.incomplete.is_empty()
+            && self.is_log_busy
+            && self.count_spares(store) < MIN_SPARE_COUNT
+        {
+            self.last_number += 1;
+            store.identity.create_file(&store.directory, FileName::Spare(self.last_number))?;
+            self.incomplete
+                .push(Spare { number: self.last_number, size_bytes: Identity::ENCODED_BYTES });
+        }
+        self.fill_spare(store)
+    }
+
+    /// Turns the file of a deleted segment into a spare, or removes it.
+    pub(super) fn recycle_segment(
+        &mut self,
+        store: &Store,
+        segment: &SegmentSummary,
+    ) -> Result<()> {
+        let (directory, name) = (&store.directory, FileName::Segment(segment.first_index));
+        if self.count_spares(store) >= MAX_SPARE_COUNT
+            || segment.segment_bytes < store.get_segment_bytes() / 2
+            || Identity::read(directory, name)? != Some(store.identity)
+        {
+            return directory.remove_file(name);
+        }
+        self.last_number += 1;
+        directory.rename_file(name, FileName::Spare(self.last_number))?;
+        directory.sync_entries()?;
+        self.incomplete.push(Spare { number: self.last_number, size_bytes: segment.segment_bytes });
+        Ok(())
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn remove_spare(&mut self, store: &Store) -> Result<bool> {
+        let Some(spare) = self.incomplete.pop().or_else(|| store.spares.lock().pop()) else {
+            return Ok(false);
+        };
+        store.directory.remove_file(FileName::Spare(spare.number))?;
+        store.directory.sync_entries()?;
+        Ok(true)
+    }
+
+    /// Brings an incomplete spare closer to the segment size, and returns whether there was one.
+    fn fill_spare(&mut self, store: &Store) -> Result<bool> {
+        let Some(spare) = self.incomplete.last_mut() else { return Ok(false) };
+        let (name, segment_bytes) = (FileName::Spare(spare.number), store.get_segment_bytes());
+        let file = (store.directory.open_file(name)?).ok_or_else(|| {
+            StorageError::MissingSegment { path: store.directory.get_file_path(name) }
+        })?;
+        let size_bytes = segment_bytes.min(spare.size_bytes + FILL_STEP_BYTES);
+        match size_bytes.checked_sub(spare.size_bytes) {
+            Some(fill_bytes) => {
+                file.write_at([&vec![0; fill_bytes as usize][..]], spare.size_bytes)?
+            }
+            None => file.truncate(size_bytes)?,
+        }
+        file.sync_data()?;
+        spare.size_bytes = size_bytes;
+        if size_bytes == segment_bytes {
+            store.spares.lock().extend(self.incomplete.pop());
+        }
+        Ok(true)
+    }
+
+    fn sample_log_growth(&mut self, store: &Store, now: Duration) {
+        let logged_bytes = store.catalog.read().logged_bytes;
+        let is_busy =
+            logged_bytes - self.sampled_bytes >= BUSY_BYTES.min(store.get_segment_bytes() / 8);
+        if is_busy || now >= self.sampled_at + BUSY_INTERVAL {
+            (self.is_log_busy, self.sampled_at, self.sampled_bytes) = (is_busy, now, logged_bytes);
+        }
+    }
+
+    fn count_spares(&self, store: &Store) -> usize {
+        store.spares.lock().len() + self.incomplete.len()
+    }
+}

@@ -1,0 +1,126 @@
+//! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
+
+use rivenhall_protocol::{CommitId, Holder, NodeId, RefusalReason};
+use rivenhall_storage::StoreOptions;
+
+use crate::cluster::Cluster;
+use crate::fixture::{list_files, read_from_cursor};
+
+const BUDGET_BYTES: u64 = 1 << 20;
+const PAYLOAD_BYTES: u64 = 4 << 10;
+const ROUNDS_PER_BUDGET: u64 = BUDGET_BYTES / (3 * PAYLOAD_BYTES);
+
+fn create_options(disk_budget_bytes: u64) -> StoreOptions {
+    StoreOptions { disk_budget_bytes, batch_cache_bytes: 0, ..StoreOptions::default() }
+}
+
+impl Cluster {
+    /// Nodes 0 to 2 publish one message each.
+    fn run_round(&mut self) {
+        for node in [0, 1, 2].map(NodeId) {
+            let number = self.published.get(node).0 + 1;
+            let create_payload = |_| vec![7; PAYLOAD_BYTES as usize];
+            self.publish(node, &format!("producer-{node}"), number..=number, create_payload);
+        }
+        self.run_until_delivered();
+    }
+
+    fn run_rounds_within_budget(&mut self, round_count: u64) {
+        for _ in 0..round_count {
+            self.run_round();
+            self.assert_within_budget(0);
+        }
+    }
+
+    /// Returns the first refusal that any of nodes 0 to 2 would give.
+    fn run_until_refusal(&mut self) -> RefusalReason {
+        for _ in 0..10 * ROUNDS_PER_BUDGET {
+            self.run_rounds_within_budget(1);
+            self.run_idle_steps();
+            if let Some(reason) = self.nodes[..3].iter().find_map(|it| it.replica.find_outage()) {
+                return reason;
+            }
+        }
+        panic!("no node refuses publishes");
+    }
+
+    /// Longer than the interval of maintenance.
+    fn run_idle_steps(&mut self) {
+        (0..60).for_each(|_| self.run_step());
+    }
+
+    fn assert_within_budget(&self, node_index: usize) {
+        let used_bytes = self.nodes[node_index].file_system.get_peak_used_bytes();
+        assert!(used_bytes <= BUDGET_BYTES, "node {node_index} has used {used_bytes} bytes");
+    }
+}
+
+#[test]
+fn ten_budgets_pass_through_and_a_restart_reads_less_than_one() {
+    let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+    cluster.run_rounds_within_budget(10 * ROUNDS_PER_BUDGET);
+    let file_system = &cluster.nodes[0].file_system;
+    assert!(list_files(file_system, "").len() < 100);
+    assert_eq!(cluster.nodes[0].reader.get_size_bytes(), file_system.get_used_bytes());
+
+    let initial_bytes = file_system.get_read_bytes();
+    let reader = cluster.reopen_reader(NodeId(0));
+    assert!(file_system.get_read_bytes() - initial_bytes < BUDGET_BYTES);
+    let retained_count = read_from_cursor(&reader, reader.get_earliest_cursor()).len() as u64;
+    assert!(retained_count * PAYLOAD_BYTES > BUDGET_BYTES / 4, "{retained_count} are retained");
+}
+
+#[test]
+fn full_cluster_names_the_absent_node_and_resumes_when_it_returns_or_is_abandoned() {
+    let holder = Holder::Node(NodeId(3));
+    for is_abandoned in [false, true] {
+        let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+        cluster.isolate_node(NodeId(3));
+        assert_eq!(
+            cluster.run_until_refusal(),
+            RefusalReason::DiskFull { holders: vec![holder.clone()] }
+        );
+        if is_abandoned {
+            for node in &mut cluster.nodes[..3] {
+                node.replica.set_abandoned(CommitId(0), &holder, true).unwrap();
+            }
+        } else {
+            cluster.reconnect_node();
+            cluster.run_until_delivered();
+        }
+        cluster.run_idle_steps();
+        cluster.run_rounds_within_budget(ROUNDS_PER_BUDGET);
+    }
+}
+
+#[test]
+fn returning_node_delivers_a_backlog_larger_than_its_budget() {
+    let mut cluster = Cluster::with_options(|node| {
+        create_options(if node == NodeId(3) { BUDGET_BYTES } else { 64 * BUDGET_BYTES })
+    });
+    cluster.isolate_node(NodeId(3));
+    // One window of these batches is more than the budget, and each depends on other chains.
+    for number in 1..=40 {
+        for node in [0, 1, 2].map(NodeId) {
+            cluster
+                .publish(node, &format!("producer-{node}"), number..=number, |_| vec![7; 30_000]);
+            cluster.run_until_delivered();
+        }
+    }
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    cluster.assert_within_budget(3);
+}
+
+#[test]
+fn file_system_smaller_than_the_budget_acts_as_the_budget() {
+    let mut cluster = Cluster::new(StoreOptions::default());
+    cluster.nodes[0].file_system.set_capacity_bytes(BUDGET_BYTES);
+    cluster.run_rounds_within_budget(2 * ROUNDS_PER_BUDGET);
+
+    cluster.isolate_node(NodeId(3));
+    assert!(matches!(cluster.run_until_refusal(), RefusalReason::DiskFull { .. }));
+    cluster.nodes[0].file_system.clear_faults();
+    cluster.run_idle_steps();
+    cluster.run_round();
+}

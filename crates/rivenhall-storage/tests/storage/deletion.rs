@@ -1,0 +1,216 @@
+//! Deletion and recycling in one store whose history is all stable, through crashes and damage.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest};
+use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
+
+use crate::cluster::COMMITTEE;
+use crate::fixture::{
+    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
+    list_files, read_file, read_from_cursor, read_visible_ids,
+};
+
+const OPTIONS: StoreOptions =
+    StoreOptions { replay_retention: Duration::ZERO, segment_bytes: 2 << 10, ..SMALL_OPTIONS };
+
+fn open_store(
+    file_system: MemoryFileSystem,
+    options: StoreOptions,
+) -> Result<HistoryStore, StorageError> {
+    Ok(HistoryStore { unix_ms: 1, ..HistoryStore::open(file_system, options)? })
+}
+
+impl HistoryStore {
+    /// Runs maintenance until it is idle, with everything that is delivered stable.
+    fn delete_stable(&mut self, unix_ms: u64) -> Result<(), StorageError> {
+        let (last_index, heights) = (self.state.last_index(), self.state.released_heights());
+        let later_records = HISTORY.iter().flatten().skip(last_index.0 as usize);
+        let mut request = MaintenanceRequest {
+            last_index,
+            released: heights.to_vec(),
+            stable: heights.to_vec(),
+            pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
+            ..Default::default()
+        };
+        loop {
+            let report = self.maintainer.run_step(&request, unix_ms)?;
+            request.checkpoint = report.is_checkpoint_due.then(|| self.state.encode());
+            if !report.has_more_work && !report.is_checkpoint_due {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Asserts that every delivered message after the earliest cursor has its batch and its proof.
+    fn assert_retained(&self) {
+        let earliest = self.reader.get_earliest_cursor();
+        let mut expected = list_delivered_ids(self.list_records());
+        expected.retain(|&id| !earliest.covers(id));
+        assert_eq!(read_from_cursor(&self.reader, earliest), expected);
+        for id in expected.into_iter().step_by(3) {
+            assert_eq!(
+                self.reader.get_certificate(id).unwrap().unwrap().verify(&COMMITTEE),
+                Ok(())
+            );
+        }
+    }
+}
+
+/// Opens the store and continues `HISTORY`. `durable_index` follows what the store has confirmed.
+fn run_store(
+    file_system: &MemoryFileSystem,
+    durable_index: &mut LogIndex,
+) -> Result<HistoryStore, StorageError> {
+    let mut store = open_store(file_system.clone(), OPTIONS)?;
+    assert!(store.state.last_index() >= *durable_index, "record {durable_index} is lost");
+    store.assert_retained();
+    loop {
+        *durable_index = store.state.last_index();
+        store.delete_stable(1)?;
+        if store.get_next_group().is_none() {
+            store.assert_state();
+            return Ok(store);
+        }
+        store.commit_groups(1)?;
+    }
+}
+
+fn store_pruned_history() -> (MemoryFileSystem, HistoryStore) {
+    let file_system = format_node(NODE);
+    let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
+    store.commit_groups(HISTORY.len() / 2).unwrap();
+    store.delete_stable(1).unwrap();
+    store.commit_groups(usize::MAX).unwrap();
+    (file_system, store)
+}
+
+#[test]
+fn deleted_message_is_an_error_and_every_later_one_is_readable() {
+    let (_, store) = store_pruned_history();
+    store.assert_retained();
+    assert!(matches!(store.reader.subscribe(Cursor::default()), Err(StorageError::Deleted)));
+    assert!(matches!(store.reader.get_certificate(create_id(0, 1)), Err(StorageError::Deleted)));
+}
+
+#[test]
+fn subscription_fails_if_deletion_overtakes_it_and_only_then() {
+    let mut store = open_store(format_node(NODE), OPTIONS).unwrap();
+    let [mut stalled, mut current] =
+        [(); 2].map(|()| store.reader.subscribe(Cursor::default()).unwrap().unwrap());
+    let mut ids = Vec::new();
+    while store.get_next_group().is_some() {
+        store.commit_groups(1).unwrap();
+        ids.extend(read_visible_ids(&mut current).unwrap());
+        store.delete_stable(1).unwrap();
+    }
+    assert_eq!(ids, list_delivered_ids(HISTORY.iter().flatten()));
+    assert!(matches!(read_visible_ids(&mut stalled), Err(StorageError::Deleted)));
+}
+
+#[test]
+fn stable_data_stays_for_the_replay_retention_across_a_restart() {
+    let options = StoreOptions { replay_retention: Duration::from_secs(60), ..OPTIONS };
+    let file_system = format_node(NODE);
+    open_store(file_system.clone(), options).unwrap().commit_groups(usize::MAX).unwrap();
+    let mut store = open_store(file_system, options).unwrap();
+    store.delete_stable(60_000).unwrap();
+    store.assert_complete();
+    store.delete_stable(60_001).unwrap();
+    assert_ne!(store.reader.get_earliest_cursor(), Cursor::default());
+}
+
+#[test]
+fn commit_that_switches_to_a_spare_syncs_once_and_grows_no_file() {
+    let file_system = format_node(NODE);
+    let options = StoreOptions { segment_bytes: 4 << 10, ..OPTIONS };
+    let mut store = open_store(file_system.clone(), options).unwrap();
+    store.commit_groups(1).unwrap();
+    let measure = || (file_system.get_sync_count(), file_system.get_used_bytes());
+    while let Some(group) = store.get_next_group() {
+        store.delete_stable(1).unwrap();
+        group.iter().for_each(|(_, record)| store.state.apply(record));
+        let (sync_count, used_bytes) = measure();
+        store.writer.commit(group).unwrap();
+        assert_eq!(measure(), (sync_count + 1, used_bytes));
+    }
+    assert_ne!(store.reader.get_earliest_cursor(), Cursor::default());
+}
+
+#[test]
+fn kill_or_power_loss_at_each_file_operation_loses_nothing_that_is_retained() {
+    for operation_count in 0.. {
+        let mut random = StdRng::seed_from_u64(operation_count);
+        for keep_probability in [None, Some(0.0), Some(0.5)] {
+            let (file_system, mut durable_index) = (format_node(NODE), LogIndex(0));
+            let mut run_until_failure = |operation_count| {
+                file_system.fail_after_operations(operation_count);
+                let error = run_store(&file_system, &mut durable_index).err();
+                assert!(matches!(error, None | Some(StorageError::Io { .. })), "{error:?}");
+                file_system.clear_faults();
+                error.is_none()
+            };
+            if run_until_failure(operation_count) {
+                return;
+            }
+            if keep_probability.is_none() {
+                // A kill, and then a power loss during or soon after the restart.
+                run_until_failure(random.random_range(0..24));
+            }
+            file_system.lose_power(|_| random.random_bool(keep_probability.unwrap_or(0.5)));
+            assert!(run_until_failure(u64::MAX));
+        }
+    }
+}
+
+#[test]
+fn each_damaged_or_missing_metadata_file_is_restored_after_deletions() {
+    for name in ["identity", "checkpoint", "checkpoint.copy", "manifest", "manifest.copy", ".index"]
+    {
+        for is_removed in [false, true] {
+            let (file_system, _) = store_pruned_history();
+            let earliest =
+                open_store(file_system.clone(), OPTIONS).unwrap().reader.get_earliest_cursor();
+            let name = &list_files(&file_system, name)[0];
+            let files = file_system.list_files().unwrap();
+            file_system.flip_bit(name, 8 * 30).unwrap();
+            let damaged_content = read_file(&file_system, name);
+            if is_removed {
+                file_system.remove_file(name).unwrap();
+            }
+            let store = open_store(file_system.clone(), OPTIONS).unwrap();
+            assert!(store.get_next_group().is_none(), "{name}");
+            store.assert_state();
+            store.assert_retained();
+            assert_eq!(store.reader.get_earliest_cursor(), earliest, "{name}");
+            assert_eq!(file_system.list_files().unwrap(), files, "{name}");
+            assert_ne!(read_file(&file_system, name), damaged_content, "{name}");
+        }
+    }
+}
+
+#[test]
+fn read_that_races_with_recycling_never_reports_damage() {
+    for _ in 0..20 {
+        let mut store = open_store(format_node(NODE), OPTIONS).unwrap();
+        let (reader, is_done) = (store.reader.clone(), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    let subscription = reader.subscribe(reader.get_earliest_cursor());
+                    let result = subscription.and_then(|it| read_visible_ids(&mut it.unwrap()));
+                    assert!(matches!(result, Ok(_) | Err(StorageError::Deleted)), "{result:?}");
+                }
+            });
+            let result = HISTORY.iter().try_for_each(|_| {
+                store.commit_groups(1)?;
+                store.delete_stable(1)
+            });
+            is_done.store(true, Ordering::Relaxed);
+            result.unwrap();
+        });
+    }
+}

@@ -1,0 +1,63 @@
+//! `rivenhall retention`: gives up on a node or consumer that holds data, or reverts that.
+
+use anyhow::{Result, ensure};
+use clap::{ArgGroup, Subcommand};
+use rivenhall_protocol::{ConsumerName, NodeId};
+
+use crate::arguments::ProfileArgument;
+use crate::output::print_line;
+
+/// Decide whom the profile's nodes retain messages for
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Let the profile's nodes delete messages that a node or a consumer has not read
+    ///
+    /// This frees a full disk at the holder's expense: what is deleted, the holder can no longer
+    /// read. `rivenhall status` names the holders. The decision survives restarts.
+    #[command(group = ArgGroup::new("holder").required(true))]
+    Abandon {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// Another node of the committee; it stays abandoned until it is reinstated
+        #[arg(long, value_name = "ID", group = "holder")]
+        node: Option<u16>,
+        /// A named consumer; it stays abandoned until it has caught up
+        #[arg(long, value_name = "NAME", group = "holder")]
+        consumer: Option<ConsumerName>,
+    },
+    /// Retain messages for an abandoned node again
+    Reinstate {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// The abandoned node
+        #[arg(long, value_name = "ID")]
+        node: u16,
+    },
+}
+
+pub(super) async fn run(command: Command) -> Result<()> {
+    let (Command::Abandon { profile, .. } | Command::Reinstate { profile, .. }) = &command;
+    let client = profile.connect_client().await?;
+    let (change, results) = match command {
+        Command::Abandon { node: Some(node), .. } => {
+            (format!("abandoned node {node}"), client.set_node_abandoned(NodeId(node), true).await)
+        }
+        Command::Abandon { consumer, .. } => {
+            let name = consumer.expect("the argument group requires a holder");
+            (format!("abandoned consumer {name}"), client.abandon_consumer(name).await)
+        }
+        Command::Reinstate { node, .. } => (
+            format!("reinstated node {node}"),
+            client.set_node_abandoned(NodeId(node), false).await,
+        ),
+    };
+    let mut errors = Vec::new();
+    for (node, result) in results {
+        match result {
+            Ok(()) => print_line(format_args!("node {node} has {change}"))?,
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    ensure!(errors.is_empty(), errors.join("; "));
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! A full disk, `retention abandon`, and every command's answer for deleted messages.
+
+use serde_json::json;
+
+use crate::cluster::{Cluster, Workspace};
+use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, get_column};
+
+const PROFILE: &str = "--profile node-0/client.toml";
+
+#[tokio::test]
+async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
+    let workspace = Workspace::generate().await;
+    let config = workspace.read_file("node-0/node.toml").replace("20GiB", "16MiB");
+    workspace.write_file(
+        "node-0/node.toml",
+        config.replace("consumers = []", "consumers = [\"ledger\"]"),
+    );
+    let cluster = Cluster::start_in(workspace).await;
+    let line = "x".repeat(200_000) + "\n";
+    cluster.write_file("input", line.repeat(160));
+    let mut publisher =
+        cluster.spawn_publisher("node-0", "--producer payments --timeout 1h --lines input");
+
+    cluster.wait_for_status(0, "ready", false).await;
+    cluster.wait_for_status(0, "retention_holders", json!(["consumer ledger"])).await;
+    let refused = cluster.publish("node-0", "--timeout 2s", "refused").await;
+    refused.expect_failure(REFUSED, &["DISK_FULL", "consumer ledger", "retention abandon"]);
+
+    let abandon = cluster.run(&format!("retention abandon {PROFILE} --consumer ledger")).await;
+    abandon.expect_output(&["node 0 has abandoned consumer ledger"]);
+    assert_eq!(publisher.wait_for_exit().await.expect_json_lines().len(), 160);
+
+    let subscribe = format!("subscribe {PROFILE} --idle-timeout 300ms");
+    cluster.run(&subscribe).await.expect_failure(FAILED, &["deleted", "--from earliest"]);
+    cluster
+        .run(&format!("certificate get {PROFILE} 0:1"))
+        .await
+        .expect_failure(FAILED, &["deleted"]);
+    let retry = cluster.publish("node-0", "--producer payments --lines", &line).await;
+    retry.expect_failure(UNKNOWN, &["TOO_OLD_TO_COMPARE", "next free number is 161"]);
+    let lines = cluster.run(&format!("{subscribe} --from earliest")).await.expect_json_lines();
+    assert!((20..80).contains(&lines.len()), "{} messages are retained", lines.len());
+    assert_eq!(get_column(&lines, "sequence"), Vec::from_iter(161 - lines.len()..=160));
+
+    // Node 1 has the default budget.
+    let failover = cluster.run("subscribe --profile firm-0/client.toml --count 1").await;
+    assert_eq!(get_column(&failover.expect_json_lines(), "sequence"), [1]);
+}
+
+#[tokio::test]
+async fn abandoned_node_stays_abandoned_across_a_restart_until_it_is_reinstated() {
+    let cluster = Cluster::start().await;
+    let result = cluster.run("retention abandon --profile firm-0/client.toml --node 3").await;
+    result.expect_output(&["node 0 has abandoned node 3", "node 1 has abandoned node 3"]);
+    cluster.kill_node(0).await;
+    let _node = cluster.spawn_node(0);
+    cluster.wait_for_status(0, "abandoned_nodes", json!([3])).await;
+    cluster.run(&format!("retention reinstate {PROFILE} --node 3")).await.expect_success();
+    cluster.wait_for_status(0, "abandoned_nodes", json!([])).await;
+
+    for (flags, status, expected) in [
+        ("--node 0", FAILED, "own ID"),
+        ("--node 4", FAILED, "expected 0 to 3"),
+        ("--consumer ledger", FAILED, "does not declare"),
+        ("", INVALID_ARGUMENTS, "--consumer"),
+        ("--node 3 --consumer ledger", INVALID_ARGUMENTS, "--consumer"),
+    ] {
+        let result = cluster.run(&format!("retention abandon {PROFILE} {flags}")).await;
+        result.expect_failure(status, &[expected]);
+    }
+}
