@@ -13,4 +13,6 @@ One file per design decision: the problem, the options with their numbers, and w
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
 | [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
+| [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |
+| [many-machines](many-machines.md) | No coordinator; records that survive their machine |
 | [baseline](baseline.md) | The commit that later versions are measured against |
