@@ -104,6 +104,8 @@ pub struct Committee {
 impl Committee {
     pub const MIN_SIZE: usize = 4;
     pub const MAX_SIZE: usize = 1024;
+    /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
+    pub(crate) const MAX_OPENING_COUNT: usize = 8;
 
     /// A member's index is its [`NodeId`].
     pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
@@ -236,9 +238,9 @@ impl Committee {
         2 * self.limits.window_bytes
     }
 
-    /// A fetched range, and the links from its last header to the acked tips.
+    /// A fetched range, and the links from its last header to the acked tips, openings included.
     pub(crate) fn max_certificate_headers(&self) -> usize {
-        2 * self.max_pending_batches()
+        2 * self.max_pending_batches() + Self::MAX_OPENING_COUNT
     }
 
     pub(crate) fn check_member(&self, node: NodeId) -> Result<(), PeerFault> {

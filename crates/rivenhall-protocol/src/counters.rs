@@ -22,6 +22,16 @@ macro_rules! define_counters {
 }
 
 define_counters! {
+    AckExceedsWindow => "B2: no ack, above the window",
+    AckLacksDependency => "B3: no ack, dependency not delivered",
+    LinkRejected => "B3: batch does not continue its parent",
+    DeliveryLacksDependency => "B5: no delivery, dependency not delivered",
+    AckFindsReuse => "D2: no ack, number possibly reused",
+    AckLacksRequirement => "D5: no ack, requirement not delivered",
+    DeliveryLacksRequirement => "D5: no delivery, requirement not delivered",
+    AckLacksReportedTip => "S5: no ack, opening omits a reported tip",
+    FetchUnanswered => "R3: request ends without a response",
+    BatchDropped => "R4: batch dropped, too far ahead",
     ForkProbed => "R1: request probes for a fork",
     RangeRebuilt => "G2: range rebuilt from shards",
     RebuildFailed => "G2: decoding exposes a liar",
@@ -41,6 +51,12 @@ impl Default for Counters {
 impl Counters {
     pub fn get(&self, counter: Counter) -> u64 {
         self.0[counter as usize]
+    }
+
+    /// Returns `condition`, and increments `failures` if it is false.
+    pub(crate) fn check(&mut self, condition: bool, failures: Counter) -> bool {
+        self.0[failures as usize] += u64::from(!condition);
+        condition
     }
 
     pub(crate) fn increment(&mut self, counter: Counter) {

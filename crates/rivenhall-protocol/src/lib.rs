@@ -84,7 +84,7 @@ pub use range::{
 };
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
-pub use replica::{Replica, Settings};
+pub use replica::{BufferUsage, Replica, Settings};
 pub use signed::{Hashed, Signed};
 pub use snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart};

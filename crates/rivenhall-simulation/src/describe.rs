@@ -2,7 +2,10 @@
 
 use std::fmt::Debug;
 
-use rivenhall_protocol::{Ack, Header, Height, PeerMessage, Record, Tip, VerifiedCertificate};
+use rivenhall_protocol::{
+    Ack, Announcement, Header, Height, PeerMessage, Record, RecoveryMessage, RecoveryRecord, Tip,
+    VerifiedCertificate,
+};
 
 const MAX_DESCRIPTION_CHARS: usize = 240;
 
@@ -13,6 +16,12 @@ pub(crate) fn describe_record(record: &Record) -> String {
         Record::Certificate(certificate) => describe_certificate(certificate),
         Record::Quorum(quorum) => format!("quorum {}/{}", quorum.chain, quorum.height),
         Record::Delivery(delivery) => format!("delivery {}/{}", delivery.chain, delivery.height),
+        Record::Recovery(RecoveryRecord::Announcement(announcement)) => {
+            describe_announcement(announcement)
+        }
+        Record::Recovery(RecoveryRecord::Adoption(tips)) => {
+            format!("adoption of {}", describe_tips(tips))
+        }
         Record::Evidence(evidence) => format!("evidence against {}", evidence.sender()),
         other => abbreviate_debug(other),
     }
@@ -23,6 +32,9 @@ pub(crate) fn describe_message(message: &PeerMessage) -> String {
         PeerMessage::Batch(batch) => describe_batch(batch.header()),
         PeerMessage::Ack(ack) => describe_ack(ack),
         PeerMessage::Certificate(certificate) => describe_certificate(certificate),
+        PeerMessage::Recovery(RecoveryMessage::Announcement(announcement)) => {
+            describe_announcement(announcement)
+        }
         PeerMessage::Evidence(evidence) => format!("evidence against {}", evidence.sender()),
         other => abbreviate_debug(other),
     }
@@ -43,10 +55,18 @@ pub(crate) fn describe_tip(tip: &Tip) -> String {
     format!("{}.{}#{:.4}", tip.height, tip.incarnation.count(), tip.digest)
 }
 
+fn describe_tips(tips: &[Tip]) -> String {
+    Vec::from_iter(tips.iter().map(describe_tip)).join(" ")
+}
+
+fn describe_announcement(&Announcement { node, incarnation, .. }: &Announcement) -> String {
+    format!("announcement of {node}.{} ({incarnation})", incarnation.count())
+}
+
 fn describe_ack(ack: &Ack) -> String {
     let (signer, counter) = (ack.signer(), ack.statement.counter);
     let incarnation = ack.statement.knowledge.get_incarnation(signer).count();
-    let tips = Vec::from_iter(ack.tips.iter().map(describe_tip)).join(" ");
+    let tips = describe_tips(&ack.tips);
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);
     format!(

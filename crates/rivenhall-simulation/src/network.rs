@@ -162,6 +162,7 @@ fn schedule_arrival(
 
 fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
     let Ok(message) = frame else {
+        world.coverage.count("B6: frame rejected");
         return world.pass_input(id, |replica, _| replica.handle_fault(peer));
     };
     trace!(world, "machine {} receives from {peer}: {}", id.machine, describe_message(&message));

@@ -41,7 +41,7 @@ impl Acker {
             self.timeout = extended_at + interval;
             return;
         }
-        state.extend_acked_tips();
+        state.extend_acked_tips(&mut outbox.counters);
         let newest = tally.get_newest_ack(state.node());
         let newest = newest.filter(|ack| {
             state.acked_tips().eq(ack.tips.iter().copied())

@@ -7,6 +7,7 @@ use super::outbox::Outbox;
 use crate::batch::VerifiedBatch;
 use crate::certificate::VerifiedCertificate;
 use crate::committee::Committee;
+use crate::counters::Counter;
 use crate::error::PeerFault;
 use crate::header::{Evidence, Header};
 use crate::ids::{Height, NodeId};
@@ -63,6 +64,10 @@ impl Intake {
         }
     }
 
+    pub(super) fn count_buffered(&self, sender: NodeId) -> usize {
+        self.buffers[sender.index()].batches.len()
+    }
+
     /// Buffers a batch from a peer, unless it is old or far ahead.
     pub(super) fn buffer_batch(
         &mut self,
@@ -82,6 +87,8 @@ impl Intake {
         let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
         if (1..=state.committee().max_pending_batches()).contains(&distance) {
             buffer.insert(batch, self.max_buffer_bytes);
+        } else if distance > 0 {
+            outbox.counters.increment(Counter::BatchDropped);
         }
         if let Some(evidence) = evidence {
             store_evidence(evidence, state, outbox);

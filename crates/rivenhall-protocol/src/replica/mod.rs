@@ -22,6 +22,7 @@ mod session;
 mod snapshots;
 mod space;
 mod tally;
+mod usage;
 
 use std::time::Duration;
 
@@ -38,7 +39,8 @@ use self::repair::{Repair, View};
 use self::retention::Retention;
 use self::snapshots::Snapshots;
 use self::tally::Tally;
-use crate::counters::Counters;
+pub use self::usage::BufferUsage;
+use crate::counters::{Counter, Counters};
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
 use crate::output::{MemberStatus, Outgoing, Output, Phase, RefusalReason, SessionId, Status};
@@ -353,7 +355,9 @@ impl Replica {
                 self.store_ranges(now, sender);
                 self.store_batches(sender);
                 self.tally.certify_chain(sender, &mut self.state, &mut self.outbox);
-                while let Some(delivery) = self.state.prepare_delivery(sender) {
+                while let Some(delivery) =
+                    self.state.prepare_delivery(sender, &mut self.outbox.counters)
+                {
                     self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
                     has_delivered = true;
                 }
@@ -364,6 +368,7 @@ impl Replica {
 
     fn store_batches(&mut self, sender: NodeId) {
         if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
+            self.outbox.counters.increment(Counter::LinkRejected);
             self.handle_fault(sender);
         }
     }

@@ -62,6 +62,10 @@ impl Tally {
         &self.claims[chain.index()]
     }
 
+    pub(super) fn count_acks(&self, signer: NodeId) -> usize {
+        self.queues[signer.index()].len()
+    }
+
     pub(super) fn get_newest_ack(&self, signer: NodeId) -> Option<&Arc<VerifiedAck>> {
         self.queues[signer.index()].back().map(|queued| &queued.ack)
     }

@@ -201,11 +201,9 @@ impl DurableState {
 
     /// R4: the highest height of the chain of `sender` that this node has room for.
     pub(crate) fn get_max_pending_height(&self, sender: NodeId) -> Height {
-        /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
-        const MAX_OPENING_COUNT: usize = 8;
         let delivered = Tip::from_header(self.get_chain(sender).delivered_header());
         let is_opening_due = delivered.incarnation < self.get_incarnation(sender);
-        let opening_count = if is_opening_due { MAX_OPENING_COUNT } else { 0 };
+        let opening_count = if is_opening_due { Committee::MAX_OPENING_COUNT } else { 0 };
         let window_batches = self.committee.limits().window_batches;
         delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
     }

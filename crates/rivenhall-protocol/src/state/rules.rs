@@ -2,6 +2,8 @@
 
 use super::DurableState;
 use super::chain::PendingBatch;
+use crate::counters::Counter::*;
+use crate::counters::Counters;
 use crate::ids::{Height, NodeId};
 use crate::record::Delivery;
 use crate::summary::{ProducerRun, RequiredNumber};
@@ -9,10 +11,10 @@ use crate::summary::{ProducerRun, RequiredNumber};
 impl DurableState {
     /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next
     /// record must then hold the new tips: that record is the decision.
-    pub(crate) fn extend_acked_tips(&mut self) -> bool {
+    pub(crate) fn extend_acked_tips(&mut self, counters: &mut Counters) -> bool {
         let mut has_moved = false;
         for sender in self.committee.node_ids() {
-            while self.can_ack_next(sender) {
+            while self.can_ack_next(sender, counters) {
                 self.chains[sender.index()].ack_next();
                 has_moved = true;
             }
@@ -22,26 +24,32 @@ impl DurableState {
 
     /// B3. A stored batch is already known to be well formed, by itself and against its parent,
     /// and the outbox holds the ack back until the batch and the decision are durable.
-    fn can_ack_next(&mut self, sender: NodeId) -> bool {
+    fn can_ack_next(&mut self, sender: NodeId, counters: &mut Counters) -> bool {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
         let height = batch.header.height;
         // S5: an opening covers the tips that it reports, and is exempt from the window.
-        batch.reported_tips.iter().all(|&tip| chain.covers(tip))
-            && (batch.header.is_opening() || self.is_within_window(batch))
-            && self.has_delivered_dependencies(batch)
-            && self.check_requirements(sender, height)
+        let is_covering = batch.reported_tips.iter().all(|&tip| chain.covers(tip));
+        let is_within_window = batch.header.is_opening() || self.is_within_window(batch);
+        counters.check(is_covering, AckLacksReportedTip)
+            && counters.check(is_within_window, AckExceedsWindow)
+            && counters.check(self.has_delivered_dependencies(batch), AckLacksDependency)
+            && counters.check(self.check_requirements(sender, height), AckLacksRequirement)
             && self.check_limits(sender, height)
-            && self.check_producer_numbers(sender, height)
+            && counters.check(self.check_producer_numbers(sender, height), AckFindsReuse)
     }
 
     /// B5: the delivery of the chain's next batch, if the node has its body and a certificate,
     /// and has delivered its dependencies and what its messages require.
-    pub(crate) fn prepare_delivery(&mut self, sender: NodeId) -> Option<Delivery> {
+    pub(crate) fn prepare_delivery(
+        &mut self,
+        sender: NodeId,
+        counters: &mut Counters,
+    ) -> Option<Delivery> {
         let (batch, _) = self.get_chain(sender).get_next_certified()?;
         let height = batch.header.height;
-        if !(self.has_delivered_dependencies(batch)
-            && self.check_requirements(sender, height)
+        if !(counters.check(self.has_delivered_dependencies(batch), DeliveryLacksDependency)
+            && counters.check(self.check_requirements(sender, height), DeliveryLacksRequirement)
             && self.check_copies(sender, height))
         {
             return None;

@@ -68,9 +68,11 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
         }
         return;
     }
-    if world.random.random_ratio(1, 8) {
-        let status = world.get_process(id).replica.get_status();
-        memory::check_memory(world, &status);
+    if world.random.random_ratio(1, 8)
+        && let Some(process) = &world.machines[id.machine].process
+    {
+        let status = process.replica.get_status();
+        memory::check_memory(world, &process.replica, &status);
         statements::check_accusations(world, &status);
     }
     recovery::check_phase(world, id.machine, &phase);
@@ -113,6 +115,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             history.insert_batch(batch);
             if batch.header().sender == log.node() && !log.replayed_state.is_recovering() {
                 batches::check_own_batch(history, log, batch);
+                coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {

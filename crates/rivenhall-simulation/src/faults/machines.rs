@@ -14,7 +14,10 @@ pub(super) fn crash_process(world: &mut World) -> Option<()> {
 
 pub(super) fn pause_process(world: &mut World) -> Option<()> {
     let (index, duration) = (draw_machine(world), draw_fault_duration(world));
-    world.machines[index].process.as_mut()?.paused_until = world.now + duration;
+    // Moving the end of a pause would reorder the tasks that wait for it.
+    let process =
+        world.machines[index].process.as_mut().filter(|it| it.paused_until < world.now)?;
+    process.paused_until = world.now + duration;
     trace!(world, "machine {index} pauses for {duration:?}");
     Some(())
 }

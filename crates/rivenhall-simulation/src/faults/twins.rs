@@ -5,6 +5,8 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::clients::start_faulty_producer;
+use crate::config::create_key;
+use crate::liar::{Coalition, Liar};
 use crate::machine::{self, Machine};
 use crate::network::schedule_reconnection;
 use crate::random::MILLISECOND;
@@ -17,6 +19,10 @@ pub(super) fn start_twin(world: &mut World) -> Option<()> {
     let (original, twin) = (node.index(), world.machines.len());
     let mut machine = Machine::new(&world.committee, node, true, &mut world.random);
     machine.disk = world.machines[original].disk.copy_disk();
+    // It only hides the other twin's statements, at which the replica would halt (S2).
+    let members = world.config.faulty_nodes.iter().copied().collect();
+    let coalition = Coalition { members, ..Coalition::default() };
+    machine.liar = Some(Liar::new(world.committee.clone(), node, create_key(node), coalition));
     world.machines.push(machine);
     world.network.twin_machines[original] = Some(twin);
     world.network.sides[twin] = true;

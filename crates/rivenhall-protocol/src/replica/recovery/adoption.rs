@@ -74,7 +74,7 @@ impl Adoption {
         }
         self.scan_at = now + SCAN_INTERVAL;
         let announcement = self.announce_incarnation(now, key, tally, state, outbox);
-        if state.extend_acked_tips() {
+        if state.extend_acked_tips(&mut outbox.counters) {
             let record = RecoveryRecord::Adoption(state.acked_tips().collect());
             outbox.append_record(state, Record::Recovery(record));
         }

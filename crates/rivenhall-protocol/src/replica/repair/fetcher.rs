@@ -71,6 +71,7 @@ impl Fetcher {
             if view.peers[request.peer].is_connected && view.now < deadline {
                 return true;
             }
+            outbox.counters.increment(Counter::FetchUnanswered);
             self.finish_request(view, sources);
         }
         let mut offers: Vec<_> =
