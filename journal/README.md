@@ -11,6 +11,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | [log-index](log-index.md) | One immutable index per segment |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
+| [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
+| [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
 | [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
 | [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |

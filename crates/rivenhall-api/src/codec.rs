@@ -3,7 +3,7 @@
 
 use std::marker::PhantomData;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use prost::Message;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder};
@@ -18,10 +18,16 @@ const MAX_PUBLISH_ENTRIES: usize = 65_536;
 /// About four times the size of the most and longest subject patterns.
 const MAX_SUBSCRIBE_REQUEST_BYTES: usize = 256 << 10;
 
-pub(crate) trait BoundedMessage: Message + Default + 'static {
+pub trait BoundedMessage: Message + Default + 'static {
     /// The default suits requests without a list, and responses: a client trusts its firm's nodes.
     fn check_encoding(_encoding: &[u8]) -> Result<(), Status> {
         Ok(())
+    }
+
+    fn decode_bounded(encoding: Bytes) -> Result<Self, Status> {
+        Self::check_encoding(&encoding)?;
+        // gRPC specifies INTERNAL for a message that cannot be parsed.
+        Self::decode(encoding).map_err(|error| Status::internal(error.to_string()))
     }
 }
 
@@ -121,9 +127,6 @@ impl<Sent, Received: BoundedMessage> Decoder for BoundedCodec<Sent, Received> {
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Received>, Status> {
-        let encoding = buffer.copy_to_bytes(buffer.remaining());
-        Received::check_encoding(&encoding)?;
-        // gRPC specifies INTERNAL for a message that cannot be parsed.
-        Received::decode(encoding).map(Some).map_err(|error| Status::internal(error.to_string()))
+        Received::decode_bounded(buffer.copy_to_bytes(buffer.remaining())).map(Some)
     }
 }

@@ -11,6 +11,7 @@ pub mod tls;
 mod transport;
 
 pub use address::{InvalidAddress, validate_address};
+pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
 pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};

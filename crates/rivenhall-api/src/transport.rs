@@ -17,8 +17,8 @@ pub const MAX_SUBJECT_PATTERNS: usize = 256;
 /// carries 100 MB/s at a round-trip time of 20 ms.
 pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 
-/// At 100 MB/s, a frame delays the connection's other streams by 2.6 ms. HTTP/2's default of
-/// 16 KiB would take 6,000 frames a second.
+/// The largest frame that a client accepts. At 100 MB/s, it delays the connection's other streams
+/// by 2.6 ms. A node keeps HTTP/2's default of 16 KiB, since each connection buffers one frame.
 pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
 /// The limit on one encoded request, which no response exceeds either. With the default payload

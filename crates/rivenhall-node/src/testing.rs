@@ -9,7 +9,8 @@ use rivenhall_protocol::{Committee, Limits, NodeId};
 use tempfile::TempDir;
 
 use crate::provision::{
-    ClusterLayout, ClusterPlan, PORTS_PER_NODE, PortReservation, generate_cluster, reserve_ports,
+    ClusterLayout, ClusterPlan, PORTS_PER_NODE, PortReservation, add_client, generate_cluster,
+    reserve_ports,
 };
 use crate::{Node, NodeConfig};
 
@@ -95,6 +96,14 @@ impl Cluster {
 
     pub fn load_connector(&self, node: u16) -> Connector {
         Connector::load(self.layout.node_profile_path(NodeId(node))).unwrap()
+    }
+
+    /// Connects under a new client name, which has its own share of the node's quotas.
+    pub async fn connect_new_client(&self, node: u16, name: &str) -> GrpcClient {
+        let connector = self.load_connector(node);
+        let endpoint = &connector.endpoints()[0];
+        let path = add_client(&self.layout, connector.firm(), name, endpoint.clone()).unwrap();
+        Connector::load(path).unwrap().connect(endpoint).await.unwrap()
     }
 
     pub async fn connect_client(&self, node: u16) -> GrpcClient {

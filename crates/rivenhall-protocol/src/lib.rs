@@ -74,7 +74,7 @@ pub use names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};
 pub use opening::Opening;
 pub use outline::{HeightRanges, History, Outline, OutlineSet};
 pub use output::{
-    Comparison, FetchResponse, MemberStatus, Outgoing, Output, Phase, Receipt, Refusal,
+    ClientId, Comparison, FetchResponse, MemberStatus, Outgoing, Output, Phase, Receipt, Refusal,
     RefusalReason, SessionEvent, SessionId, Status,
 };
 pub use query::{Answer, Query};
@@ -84,7 +84,7 @@ pub use range::{
 };
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
-pub use replica::{BufferUsage, Replica, Settings};
+pub use replica::{BufferUsage, OVERLOAD_TIMEOUT, Replica, Settings};
 pub use signed::{Hashed, Signed};
 pub use snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart};

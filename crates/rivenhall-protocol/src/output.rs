@@ -63,6 +63,10 @@ impl FetchResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
 
+/// One application. All of its sessions together get one share of the node's window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SessionEvent {
     /// The receipts of the session's next messages, in order.
@@ -104,7 +108,9 @@ pub struct Refusal {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefusalReason {
-    #[error("the node is overloaded: its publish queue is full or not draining")]
+    #[error(
+        "the node is overloaded: this client's share of the publish queue is full or not draining"
+    )]
     Overloaded,
     #[error("no quorum: {reachable_count} nodes are reachable, and {quorum} are needed")]
     NoQuorum { reachable_count: usize, quorum: usize },

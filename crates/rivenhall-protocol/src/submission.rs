@@ -13,6 +13,7 @@ use crate::error::InvalidInput;
 use crate::ids::NodeId;
 use crate::message::Message;
 use crate::names::{ProducerName, Requirement};
+use crate::output::ClientId;
 
 pub struct SubmissionBuilder<'a> {
     committee: &'a Committee,
@@ -34,6 +35,7 @@ impl<'a> SubmissionBuilder<'a> {
     ) -> Result<Self, InvalidInput> {
         after.validate(committee)?;
         let submission = Submission {
+            client: ClientId::default(),
             producer,
             first_number,
             after,
@@ -89,6 +91,7 @@ impl<'a> SubmissionBuilder<'a> {
 /// Consecutive messages of one producer.
 #[derive(Clone, Debug)]
 pub struct Submission {
+    pub(crate) client: ClientId,
     pub(crate) producer: ProducerName,
     pub(crate) first_number: u64,
     pub(crate) after: Cursor,
@@ -106,6 +109,11 @@ pub(crate) struct SubmittedMessage {
 }
 
 impl Submission {
+    /// A session belongs to the client of its first submission.
+    pub fn with_client(self, client: ClientId) -> Self {
+        Self { client, ..self }
+    }
+
     pub fn message_count(&self) -> usize {
         self.messages.len()
     }

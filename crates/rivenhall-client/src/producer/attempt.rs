@@ -79,7 +79,7 @@ impl Attempt<'_> {
                 if let Some(refusal) = refusal.take_if(|_| window.in_flight_count() == 0) {
                     return Ok(AttemptEnd::Refused(refusal));
                 }
-                (window.is_empty(), refusal.is_none() && window.has_unsent_messages())
+                (window.is_empty(), refusal.is_none() && window.can_send())
             };
             let wait_start_time = start_time.max(self.progress.time);
             let deadline = self.compute_stall_deadline(start_time, wait_start_time);

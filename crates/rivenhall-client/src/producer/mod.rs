@@ -2,6 +2,7 @@
 //! where and whether to send again, and `attempt` runs one Publish stream.
 
 mod attempt;
+mod congestion;
 mod options;
 mod retry;
 mod window;

@@ -9,6 +9,7 @@ use rivenhall_api::{encode_cursor, proto};
 use rivenhall_protocol::{Committee, Cursor, Digest, ProducerName};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::congestion::CongestionWindow;
 use super::{ProducerCounters, ProducerOptions};
 use crate::{Certified, Failure, FailureReason, Outcome, PendingOutcome, Publication};
 
@@ -35,6 +36,7 @@ pub(super) struct Window {
     first_sequence: u64,
     /// How many of the first entries the current attempt has sent and not had refused.
     in_flight_count: usize,
+    congestion: CongestionWindow,
     /// How many of the first entries any attempt has sent.
     sent_count: usize,
     /// Numbers below this may be delivered whatever the current attempt is told.
@@ -70,6 +72,7 @@ impl Window {
             entries: VecDeque::new(),
             first_sequence: options.first_sequence,
             in_flight_count: 0,
+            congestion: CongestionWindow::new(),
             sent_count: 0,
             unknown_below: 0,
             reserved_fingerprints: VecDeque::new(),
@@ -101,8 +104,8 @@ impl Window {
         self.in_flight_count
     }
 
-    pub(super) fn has_unsent_messages(&self) -> bool {
-        self.in_flight_count < self.entries.len()
+    pub(super) fn can_send(&self) -> bool {
+        self.in_flight_count < self.entries.len() && self.congestion.get_free_bytes() > 0
     }
 
     /// In order, from `first_sequence` on.
@@ -179,17 +182,19 @@ impl Window {
     ) -> proto::PublishRequest {
         let mut after = if attach_observed { observed.clone() } else { Cursor::default() };
         let (mut messages, mut size_bytes) = (Vec::new(), 0);
+        let max_bytes = TARGET_REQUEST_BYTES.min(self.congestion.get_free_bytes());
         for Entry { publication, .. } in self.entries.range(self.in_flight_count..) {
             size_bytes += publication.estimate_size_bytes();
             // `after` applies to a whole request, and an ID that may never exist must not get the
             // preceding messages refused.
             let can_share_after =
                 publication.after.iter().all(|&id| observed.covers(id) || after.covers(id));
-            if !messages.is_empty() && (size_bytes > TARGET_REQUEST_BYTES || !can_share_after) {
+            if !messages.is_empty() && (size_bytes > max_bytes || !can_share_after) {
                 break;
             }
             after.extend(publication.after.iter().copied());
             messages.push(publication.to_proto());
+            self.congestion.handle_sent(publication.estimate_size_bytes());
         }
         let start_index = self.in_flight_count;
         self.in_flight_count += messages.len();
@@ -211,18 +216,26 @@ impl Window {
         self.sent_count -= results.len();
         for certified in results {
             let entry = self.entries.pop_front().expect("each message in flight has an entry");
+            self.congestion.handle_certified(entry.publication.estimate_size_bytes());
             self.report_outcome(entry.outcome, Outcome::Certified(certified));
         }
     }
 
     /// Takes the messages that `refusal` covers out of flight.
     pub(super) fn handle_refusal(&mut self, refusal: &proto::Refusal) -> Result<(), String> {
-        use proto::RefusalReason::{InvalidInput, SequenceConflict};
-        let sequence = refusal.first_producer_sequence;
+        use proto::RefusalReason::{InvalidInput, Overloaded, SequenceConflict};
+        let sequence = match refusal.first_producer_sequence {
+            // The node has decoded no request of the stream.
+            0 if refusal.reason() == Overloaded => self.first_sequence,
+            sequence => sequence,
+        };
         let accepted_count = (sequence.checked_sub(self.first_sequence))
             .filter(|&count| count < self.in_flight_count as u64)
             .ok_or_else(|| format!("refused producer sequence {sequence} is not in flight"))?;
         self.in_flight_count = accepted_count as usize;
+        if refusal.retry_delay_ms.is_some() {
+            self.congestion.handle_temporary_refusal(refusal.reason() == Overloaded);
+        }
         // The node knows that the numbers below its next one are used, perhaps by an earlier
         // process with the same content, and it refused without comparing them.
         if !matches!(refusal.reason(), InvalidInput | SequenceConflict) {
@@ -235,6 +248,7 @@ impl Window {
     pub(super) fn end_attempt(&mut self) {
         let end_sequence = self.first_sequence + std::mem::take(&mut self.in_flight_count) as u64;
         self.unknown_below = self.unknown_below.max(end_sequence);
+        self.congestion.end_stream();
     }
 
     /// Gives up on all messages, between attempts, and stops the producer. `next_free_sequence` is

@@ -67,6 +67,31 @@ fn request_holds_everything_queued_up_to_the_target_size() {
     assert_eq!(counts, [3, 1, 1]);
 }
 
+#[test]
+fn refused_producer_probes_with_one_request_and_then_sends_half_as_much() {
+    let mut window = create_window(&ProducerOptions::default());
+    (0..100).for_each(|_| drop(push_payload(&mut window, vec![0; 40_000], Duration::ZERO)));
+    let send_all = |window: &mut Window| {
+        while window.can_send() {
+            window.take_request(&Cursor::default(), true);
+        }
+        window.in_flight_count()
+    };
+    let refusal = proto::Refusal {
+        reason: proto::RefusalReason::Overloaded.into(),
+        retry_delay_ms: Some(100),
+        ..Default::default()
+    };
+    assert_eq!(send_all(&mut window), 100);
+    for _ in 0..5 {
+        window.handle_refusal(&refusal).unwrap();
+        window.end_attempt();
+        assert_eq!(send_all(&mut window), 1);
+    }
+    certify_first(&mut window);
+    assert_eq!(send_all(&mut window), 51);
+}
+
 /// The model's node may deliver every message that it is sent and does not refuse.
 #[test]
 fn number_never_has_two_contents_and_refused_message_is_never_deliverable() {
@@ -86,7 +111,7 @@ fn number_never_has_two_contents_and_refused_message_is_never_deliverable() {
                     let key = outcome.producer_sequence.map(|n| (window.name().to_string(), n));
                     pending.extend(key.map(|key| (key, outcome.receiver)));
                 }
-                3..5 if window.has_unsent_messages() => {
+                3..5 if window.can_send() => {
                     let request = window.take_request(&Cursor::default(), true);
                     for (number, message) in
                         (request.first_producer_sequence..).zip(request.messages)

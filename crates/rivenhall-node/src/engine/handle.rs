@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    Evidence, NodeId, RefusalReason, SessionEvent, SessionId, Status, Submission,
+    Evidence, NodeId, ProducerName, RefusalReason, SessionEvent, SessionId, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::consumers::ConsumerRequest;
 
-/// A submission holds at most one Publish request, so this also bounds the queued payload.
+/// The clients' quotas bound the bytes in this queue.
 const REQUEST_QUEUE_LENGTH: usize = 64;
 
 /// Four times the submissions that a Publish stream keeps unresolved. The channel allocates on
@@ -56,6 +56,7 @@ pub(super) enum Request {
         events: Option<mpsc::Sender<SessionEvent>>,
         submission: Submission,
     },
+    Overflow(SessionId, ProducerName, u64),
     GetStatus(oneshot::Sender<Status>),
     GetEvidence(NodeId, oneshot::Sender<Option<Evidence>>),
     Consumer(ConsumerRequest),
@@ -182,6 +183,16 @@ impl Session {
         let events = self.event_sender.take();
         permit.send(Request::Submit { session: self.id, events, submission });
         Ok(())
+    }
+
+    /// Has the messages from `first_number` on refused. The session must have had a submission.
+    pub(crate) async fn report_overflow(
+        &self,
+        producer: ProducerName,
+        first_number: u64,
+    ) -> Result<(), EngineStopped> {
+        let request = Request::Overflow(self.id, producer, first_number);
+        self.requests.send(request).await.map_err(|_| EngineStopped)
     }
 
     /// Continues after a [`SessionEvent::Compare`] whose fingerprints were all equal.

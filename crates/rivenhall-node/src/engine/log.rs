@@ -32,13 +32,10 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub(super) fn new(
-        writer: StoreWriter,
-        durable_index: LogIndex,
-        deliveries: watch::Sender<()>,
-    ) -> (Self, LogThread) {
+    pub(super) fn new(writer: StoreWriter, deliveries: watch::Sender<()>) -> (Self, LogThread) {
         let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
-        let reported = Progress { durable_index, is_disk_full: false };
+        // Not the replica's last index, which may include records that are still to be written.
+        let reported = Progress { durable_index: LogIndex(0), is_disk_full: false };
         let (progress_sender, progress) = watch::channel(reported);
         let log = Self { writes, progress, reported };
         (log, LogThread { writer, writes: write_receiver, progress: progress_sender, deliveries })

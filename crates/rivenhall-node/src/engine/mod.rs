@@ -10,16 +10,18 @@ mod maintenance;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rivenhall_protocol::{Answer, Output, Phase, RefusalReason, Replica, SessionEvent, SessionId};
+use rivenhall_protocol::{
+    Answer, LogIndex, Output, Phase, RefusalReason, Replica, SessionEvent, SessionId,
+};
 use rivenhall_storage::{StoreReader, StoreWriter};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
@@ -52,6 +54,8 @@ pub(crate) struct Engine {
     sessions: HashMap<SessionId, mpsc::Sender<SessionEvent>>,
     commits: PendingCommits,
     peer_inputs: PeerInputs,
+    /// While the log is busy, a frame counts against its peer's byte share until it is durable.
+    unsynced_frames: VecDeque<(LogIndex, OwnedSemaphorePermit)>,
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
     received_bytes: Arc<[AtomicU64]>,
@@ -73,7 +77,7 @@ impl Engine {
         let node_count = replica.durable_state().committee().size();
         let (handle, client_inputs) =
             EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
-        let (log, log_thread) = Log::new(writer, replica.durable_state().last_index(), deliveries);
+        let (log, log_thread) = Log::new(writer, deliveries);
         let engine = Self {
             replica,
             clock_origin: Instant::now(),
@@ -87,6 +91,7 @@ impl Engine {
             sessions: HashMap::new(),
             commits: PendingCommits::default(),
             peer_inputs,
+            unsynced_frames: VecDeque::new(),
             peers,
             received_bytes: handle.received_bytes.clone(),
         };
@@ -144,6 +149,7 @@ impl Engine {
         if let Some(progress) = self.log.poll_progress() {
             self.replica.handle_durable(progress.durable_index);
             self.replica.handle_disk_full(progress.is_disk_full);
+            self.unsynced_frames.retain(|&(index, _)| index > progress.durable_index);
             // What this commit released need not wait for the rest of the iteration.
             self.route_outputs();
         }
@@ -169,7 +175,12 @@ impl Engine {
         for received in messages.drain(..) {
             let size_bytes = received.byte_permit.num_permits() as u64;
             self.received_bytes[received.peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
+            let old_index = self.replica.durable_state().last_index();
             self.replica.handle_message(now, received.peer, received.message);
+            let index = self.replica.durable_state().last_index();
+            if index > old_index && self.replica.is_log_busy() {
+                self.unsynced_frames.push_back((index, received.byte_permit));
+            }
         }
     }
 
@@ -197,6 +208,9 @@ impl Engine {
             }
             Request::GetEvidence(node, reply) => {
                 let _ = reply.send(self.replica.durable_state().get_evidence(node).cloned());
+            }
+            Request::Overflow(session, producer, first_number) => {
+                self.replica.handle_overflow(session, producer, first_number);
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
             Request::GetStatus(reply) => {

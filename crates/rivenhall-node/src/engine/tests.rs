@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Fetch, FetchKind, Height, Limits, Member, MessageId, NodeId, PeerMessage,
-    RecoveryMessage, Settings, SigningKey, Status, SubmissionBuilder,
+    BatchBuilder, Committee, Cursor, Fetch, FetchKind, HeaderFields, Height, Limits, Member,
+    Message, MessageId, NodeId, PeerMessage, RecoveryMessage, Settings, SigningKey, Status,
+    SubmissionBuilder, encode_batch,
 };
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StoreOptions, format_store, open_store,
@@ -15,7 +16,7 @@ use tokio::sync::Semaphore;
 use super::*;
 use crate::NodeError;
 use crate::supervisor::Supervisor;
-use crate::testing::wait_until;
+use crate::testing::{run_with_timeout, wait_until};
 
 const NODE: NodeId = NodeId(0);
 
@@ -35,13 +36,7 @@ impl Fixture {
             firm: format!("firm-{index}"),
             public_key: create_key(index).public_key(),
         });
-        let committee = Arc::new(
-            Committee::new(
-                members.collect(),
-                Limits { window_bytes: 64 << 20, ..Limits::default() },
-            )
-            .unwrap(),
-        );
+        let committee = Arc::new(Committee::new(members.collect(), Limits::default()).unwrap());
         let disk = Arc::new(MemoryFileSystem::new());
         format_store(disk.clone(), &committee, NODE, [0; 32]).unwrap();
         let options = StoreOptions { checkpoint_interval_bytes: 1 << 20, ..Default::default() };
@@ -102,25 +97,66 @@ async fn dropped_session_releases_its_queued_messages() {
 #[tokio::test]
 async fn backlog_holds_peer_messages_but_not_client_requests() {
     let (fixture, log_thread) = Fixture::start_stalled();
-    let mut session = fixture.engine.open_session();
-    for number in 1..=32 {
-        fixture.submit_message(&mut session, number, Cursor::default()).await;
-    }
-    fixture.wait_until(|status| status.members[0].stored_height == Height(32)).await;
-
+    // The answers wait for the log, and 8,192 of them are a backlog.
     let request =
         Fetch { kind: FetchKind::Batches, chain: NODE, first: Height(1), last: Height(1) };
-    let message = ReceivedMessage {
-        peer: NodeId(1),
-        message: PeerMessage::Fetch(request),
-        byte_permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
-    };
-    fixture.peer_messages.send(message).await.unwrap();
-    fixture.engine.get_status().await.unwrap();
+    let byte_share = Arc::new(Semaphore::new(2));
+    for _ in 0..10_000 {
+        let byte_permit = byte_share.clone().try_acquire_owned().unwrap();
+        let message =
+            ReceivedMessage { peer: NodeId(1), message: PeerMessage::Fetch(request), byte_permit };
+        let _ = fixture.peer_messages.try_send(message);
+        fixture.engine.get_status().await.unwrap();
+    }
     assert_eq!(fixture.peer_messages.capacity(), 0, "a backlogged engine took a peer message");
 
     fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
     fixture.wait_until(|_| fixture.peer_messages.capacity() == 1).await;
+}
+
+#[tokio::test]
+async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
+    let (fixture, log_thread) = Fixture::start_stalled();
+    // Each peer's share is two frames. The flooder's eighth MiB makes the log busy.
+    let mut shares = Vec::new();
+    for (peer, batch_count) in [(NodeId(1), 9), (NodeId(2), 1)] {
+        let (byte_share, mut parent) = (Arc::new(Semaphore::new(2)), None);
+        for producer_sequence in 1..=batch_count {
+            let (payload, requires) = (&vec![0; 1 << 20], Vec::new().into());
+            let message =
+                Message { producer: "p", producer_sequence, subject: "order", requires, payload };
+            let mut builder = BatchBuilder::default();
+            builder.push(fixture.committee.firm_name(peer), &message);
+            let fields = HeaderFields::new_child(
+                &fixture.committee,
+                peer,
+                parent.as_ref(),
+                vec![Height(0); 4],
+            );
+            let batch = builder.sign(
+                fields,
+                &fixture.committee,
+                &SigningKey::from_seed([peer.0 as u8; 32]),
+            );
+            parent = Some(batch.header.content.clone());
+            let frame = encode_batch(&batch.header, &batch.body).to_frame();
+            let message = PeerMessage::decode(frame, &fixture.committee).unwrap();
+            let byte_permit = run_with_timeout(byte_share.clone().acquire_owned()).await.unwrap();
+            fixture
+                .peer_messages
+                .send(ReceivedMessage { peer, message, byte_permit })
+                .await
+                .unwrap();
+        }
+        fixture
+            .wait_until(|status| status.members[peer.index()].stored_height.0 == batch_count)
+            .await;
+        shares.push(byte_share);
+    }
+    let list_free_permits = || Vec::from_iter(shares.iter().map(|share| share.available_permits()));
+    assert_eq!(list_free_permits(), [0, 1]);
+    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+    fixture.wait_until(|_| list_free_permits() == [2, 2]).await;
 }
 
 #[tokio::test]

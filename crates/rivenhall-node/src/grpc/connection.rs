@@ -1,38 +1,42 @@
 //! Client connections: mutual TLS, the connection limit and HTTP/2 settings.
 //!
-//! This runs tonic's routes on hyper directly, because `tonic::transport::Server` can neither limit
-//! connections nor close them at shutdown.
+//! This uses h2 directly. The servers of tonic and hyper can neither limit connections nor tell how
+//! much memory a call holds.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future;
-use hyper::server::conn::http2;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
+use rivenhall_api::STREAM_WINDOW_BYTES;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
-use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
-use tonic::body::Body;
-use tonic::service::Routes;
+use tonic::codegen::http::Request;
 use tracing::{debug, warn};
 
+use super::TARGET_RESPONSE_BYTES;
+use super::quota::{ClientQuotas, NodeQuotas};
+use super::requests::RequestReceiver;
+use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
+use super::router::Call;
 use crate::listener::accept_connections;
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -59,8 +63,14 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each producer and each subscription is one stream.
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 
-/// Bounds a connection's unread requests. It takes 16 stalled streams to block the others.
-const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
+/// Large enough that paused streams do not block the others. The quotas bound the memory.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+
+/// gRPC's default limit on a call's metadata.
+const MAX_HEADER_BYTES: u32 = 8 << 10;
+
+type CallHandler = Box<dyn Fn(Call) -> BoxFuture<'static, ()> + Send + Sync>;
+type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Returns a TLS configuration that requires a certificate issued under `firm_roots`.
 pub(crate) fn create_tls_config(
@@ -81,18 +91,12 @@ pub(crate) fn create_tls_config(
     Ok(config.into())
 }
 
-/// hyper runs each call in a task. The supervisor cancels those too, so that none outlives the node
-/// and keeps its data directory locked.
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Supervisor {
-    fn execute(&self, call: F) {
-        self.spawn_service("gRPC call", call);
-    }
-}
-
 pub(super) struct ConnectionServer {
     tls: TlsAcceptor,
-    http2: http2::Builder<Supervisor>,
-    routes: Routes,
+    http2: h2::server::Builder,
+    handler: CallHandler,
+    quotas: NodeQuotas,
+    max_request_bytes: usize,
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
     connection_permits: Arc<Semaphore>,
@@ -102,23 +106,24 @@ pub(super) struct ConnectionServer {
 impl ConnectionServer {
     pub(super) fn new(
         tls: Arc<ServerConfig>,
-        routes: Routes,
+        handler: CallHandler,
         supervisor: Supervisor,
         max_connections: usize,
+        max_request_bytes: usize,
     ) -> Arc<Self> {
-        let mut http2 = http2::Builder::new(supervisor.clone());
+        let mut http2 = h2::server::Builder::new();
         http2
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_HTTP2_FRAME_BYTES)
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-            .keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_TIMEOUT);
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .max_send_buffer_size(MAX_UNSENT_RESPONSES * TARGET_RESPONSE_BYTES);
         Arc::new(Self {
             tls: tls.into(),
             http2,
-            routes,
+            handler,
+            quotas: NodeQuotas::new(),
+            max_request_bytes,
             supervisor,
             log_limiter: Mutex::default(),
             connection_permits: Semaphore::new(max_connections).into(),
@@ -149,13 +154,58 @@ impl ConnectionServer {
             }
         };
         debug!(%address, client, "client connected");
-        let service = TowerToHyperService::new(self.routes.clone());
-        let connection = self.http2.serve_connection(TokioIo::new(stream), service);
-        self.supervisor.spawn_service("gRPC connection", async move {
-            let result = connection.await;
+        self.supervisor.clone().spawn_service("gRPC connection", async move {
+            let result =
+                self.serve_connection(Box::new(stream), self.quotas.get_client(&client)).await;
             debug!(%address, client, ?result, "client disconnected");
             drop(permit);
         });
+    }
+
+    async fn serve_connection(
+        &self,
+        stream: Box<TlsStream<TcpStream>>,
+        client: Arc<ClientQuotas>,
+    ) -> Result<(), ConnectionError> {
+        let mut connection = timeout(HANDSHAKE_TIMEOUT, self.http2.handshake(stream)).await??;
+        let mut keepalive =
+            pin!(send_pings(connection.ping_pong().expect("it is taken once")).fuse());
+        let close_token = CancellationToken::new();
+        let mut closed = pin!(close_token.cancelled().fuse());
+        let mut request_readers = FuturesUnordered::new();
+        loop {
+            // Unlike Tokio's macro, this one ignores the cooperative budget, so the readers always
+            // take what the connection has just received.
+            futures::select_biased! {
+                call = connection.accept().fuse() => {
+                    let Some((request, response)) = call.transpose()? else { return Ok(()) };
+                    let (client, connection) = (client.clone(), close_token.clone());
+                    request_readers.extend(self.start_call(request, Responder { response, client, connection }));
+                }
+                () = request_readers.select_next_some() => {}
+                result = keepalive => return result,
+                () = closed => return Err("the client does not read from its socket".into()),
+            }
+        }
+    }
+
+    /// Runs the call in a new task, and returns the future that receives its requests.
+    fn start_call(
+        &self,
+        request: Request<RecvStream>,
+        responder: Responder,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let Some(charge) = responder.client.calls.try_charge(1) else {
+            let message = "this client has too many open calls; close some, or use another node";
+            responder.reject_call(Status::resource_exhausted(message));
+            return None;
+        };
+        let (head, body) = request.into_parts();
+        let account = responder.client.unread_bytes.open_subaccount();
+        let (requests, reader) = RequestReceiver::new(body, account, self.max_request_bytes);
+        let handler = (self.handler)(Call { head, requests, responder });
+        self.supervisor.spawn_service("gRPC call", handler.map(|()| drop(charge)));
+        Some(reader)
     }
 
     fn log_rejection(&self, address: SocketAddr, reason: &str) {
@@ -166,8 +216,6 @@ impl ConnectionServer {
 
     async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         socket.set_nodelay(true)?;
-        // Detects a client that dies before its HTTP/2 preface, when no PING is sent yet.
-        rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
         match timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket).into_fallible()).await? {
             Ok(stream) => Ok(stream),
             Err((error, mut socket)) => {
@@ -206,15 +254,28 @@ impl ConnectionServer {
 
     /// Answers every call with `status`, which unlike a TLS alert can name the cause.
     async fn reject_calls(&self, stream: TlsStream<TcpStream>, status: Status) {
-        let service =
-            service_fn(move |_| future::ok::<_, Infallible>(status.clone().into_http::<Body>()));
-        let connection = self.http2.serve_connection(TokioIo::new(stream), service);
-        let _ = timeout(REJECTION_DURATION, connection).await;
+        let reject_all = async {
+            let mut connection = self.http2.handshake(stream).await?;
+            while let Some((_, response)) = connection.accept().await.transpose()? {
+                send_rejection(response, status.clone());
+            }
+            Ok::<_, h2::Error>(())
+        };
+        let _ = timeout(REJECTION_DURATION, reject_all).await;
+    }
+}
+
+/// Returns only an error, once the client misses a PING.
+async fn send_pings(mut pings: PingPong) -> Result<(), ConnectionError> {
+    loop {
+        sleep(KEEPALIVE_INTERVAL).await;
+        timeout(KEEPALIVE_TIMEOUT, pings.ping(Ping::opaque())).await??;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::future;
     use rivenhall_api::proto::GetStatusRequest;
     use rivenhall_api::tls::{load_certificate_chain, load_private_key};
     use rivenhall_api::{CommitteeFile, Connector, NodeEndpoint};
@@ -240,8 +301,11 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = NodeEndpoint { node, address: listener.local_addr().unwrap().to_string() };
         let supervisor = Supervisor::default();
-        // Without routes, an admitted client gets UNIMPLEMENTED.
-        let server = ConnectionServer::new(tls.unwrap(), Routes::default(), supervisor, 1);
+        let handler: CallHandler = Box::new(|call| {
+            call.responder.reject_call(Status::unimplemented("admitted"));
+            Box::pin(async {})
+        });
+        let server = ConnectionServer::new(tls.unwrap(), handler, supervisor, 1, 1024);
         tokio::spawn(server.accept_clients(listener));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {

@@ -1,18 +1,23 @@
 //! The client API: gRPC over mutual TLS.
 //!
-//! A streaming call has no task or channel of its own. Its response stream does the work when
-//! HTTP/2 polls it, so a client that stops reading stops its call, and a reset drops it.
+//! `connection` accepts clients and their calls, and `router` passes each call to its handler.
+//! A call's `requests` and `responses` count against the limits in `quota`.
 
 mod connection;
 mod consumers;
 mod publish;
+mod quota;
+mod requests;
+mod responses;
 mod retention;
+mod router;
 mod service;
 mod submission;
 mod subscribe;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use rivenhall_api::proto::broadcast_service_server::{BroadcastServiceServer, SERVICE_NAME};
 use rivenhall_api::{get_max_request_bytes, proto};
 use rivenhall_protocol::{Committee, NodeId};
@@ -21,13 +26,13 @@ use rustls::ServerConfig;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tonic::service::Routes;
-use tonic::service::interceptor::InterceptedService;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
 pub(crate) use self::connection::create_tls_config;
 use self::connection::{ConnectionServer, MAX_CONNECTIONS};
-use self::service::{NodeService, check_committee};
+use self::router::Router;
+use self::service::NodeService;
 use crate::engine::{EngineHandle, Readiness};
 use crate::supervisor::Supervisor;
 
@@ -55,13 +60,16 @@ pub(crate) async fn serve(listener: TcpListener, context: GrpcContext, superviso
     supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
 
     let service = NodeService { committee, node, engine, store, supervisor: supervisor.clone() };
-    let routes = create_routes(service).add_service(health).prepare();
-    let server = ConnectionServer::new(tls, routes, supervisor, MAX_CONNECTIONS);
+    let max_request_bytes = get_max_request_bytes(&service.committee);
+    let routes = create_routes(service.clone()).add_service(health).prepare();
+    let router = Arc::new(Router { service, routes });
+    let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
+    let server =
+        ConnectionServer::new(tls, handler, supervisor, MAX_CONNECTIONS, max_request_bytes);
     server.accept_clients(listener).await;
 }
 
 fn create_routes(service: NodeService) -> Routes {
-    let digest = service.committee.digest().to_string();
     let max_request_bytes = get_max_request_bytes(&service.committee);
     let server = BroadcastServiceServer::new(service).max_decoding_message_size(max_request_bytes);
     let configure_reflection = || {
@@ -69,7 +77,7 @@ fn create_routes(service: NodeService) -> Routes {
             .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    Routes::new(InterceptedService::new(server, move |request| check_committee(request, &digest)))
+    Routes::new(server)
         .add_service(configure_reflection().build_v1().expect("the descriptors are generated"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are generated"))
 }

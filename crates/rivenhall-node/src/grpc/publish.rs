@@ -3,31 +3,32 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use futures::StreamExt;
 use futures::future::OptionFuture;
-use futures::stream::{self, BoxStream};
 use prost::Message;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
-use rivenhall_protocol::{Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
+use rivenhall_protocol::{
+    ClientId, Comparison, OVERLOAD_TIMEOUT, Receipt, Refusal, RefusalReason, SessionEvent,
+};
 use rivenhall_storage::{StorageError, StoreReader};
-use tonic::{Status, Streaming};
+use tokio::time::sleep;
+use tonic::{Code, Status};
 
 use super::TARGET_RESPONSE_BYTES;
+use super::quota::{Account, Charge, ClientQuotas};
+use super::requests::{EncodedRequest, RequestReceiver};
+use super::responses::ResponseSender;
 use super::service::NodeService;
 use super::submission::{DecodedRequest, RequestDecoder};
 use crate::engine::{EngineStopped, Session};
 
-/// A stream reads no request while this much has no receipt. It is 100 MB/s for the 300 ms that
-/// certification takes across regions.
-const MAX_UNRESOLVED_BYTES: usize = 32 << 20;
-
-/// The least that a request counts against `MAX_UNRESOLVED_BYTES`, for its `after` cursor and queue
+/// The least that a request counts against its client's quota, for its `after` cursor and queue
 /// entries. It limits a stream to 16,384 unresolved requests.
 const MIN_REQUEST_BYTES: usize = 2 << 10;
 
-/// A receipt without a certificate has at most 64 encoded bytes.
-const MAX_RECEIPTS_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / 64;
+/// The longest encoding of a receipt without a certificate.
+const RECEIPT_BYTES: usize = 64;
+const MAX_RECEIPTS_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / RECEIPT_BYTES;
 
 /// A certificate has about 16 KiB at 64 nodes.
 const MAX_CERTIFICATES_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / (16 << 10);
@@ -46,18 +47,23 @@ const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 /// A submitted request with messages whose receipts are not yet sent.
 struct UnresolvedRequest {
     numbers: Range<u64>,
-    size_bytes: usize,
     include_certificates: bool,
+    _charge: Charge,
 }
 
 pub(super) struct PublishStream {
     service: NodeService,
     session: Session,
+    client: ClientId,
     decoder: RequestDecoder,
     /// `None` once the client has finished or a message is refused.
-    requests: Option<Streaming<PublishRequest>>,
+    requests: Option<RequestReceiver>,
+    /// Waits for room in `unresolved_bytes`. It is not hashed until then.
+    next_request: Option<EncodedRequest>,
+    /// An overflow is reported to the engine, whose refusal is still to come.
+    is_refusal_pending: bool,
     unresolved: VecDeque<UnresolvedRequest>,
-    unresolved_bytes: usize,
+    unresolved_bytes: Account,
     /// Receipts of one session event that did not fit in the previous response.
     unsent_receipts: VecDeque<Receipt>,
     /// Sent once nothing is unresolved. Until then the engine may refuse an earlier message, and
@@ -66,55 +72,107 @@ pub(super) struct PublishStream {
 }
 
 impl PublishStream {
-    pub(super) fn new(service: NodeService, requests: Streaming<PublishRequest>) -> Self {
+    pub(super) fn new(
+        service: NodeService,
+        requests: RequestReceiver,
+        client: &ClientQuotas,
+    ) -> Self {
         Self {
             session: service.engine.open_session(),
             service,
+            client: client.id,
             decoder: RequestDecoder::default(),
             requests: Some(requests),
+            next_request: None,
+            is_refusal_pending: false,
             unresolved: VecDeque::new(),
-            unresolved_bytes: 0,
+            unresolved_bytes: client.unresolved_bytes.open_subaccount(),
             unsent_receipts: VecDeque::new(),
             last_response: None,
         }
     }
 
-    pub(super) fn into_responses(self) -> BoxStream<'static, Result<PublishResponse, Status>> {
-        stream::try_unfold(self, |mut stream| async {
-            let result = stream.wait_for_result().await?;
-            Ok(result.is_some().then_some((PublishResponse { result }, stream)))
-        })
-        .boxed()
+    pub(super) async fn run(mut self, responses: ResponseSender) -> Result<(), Status> {
+        while self.requests.is_some() || !self.unresolved.is_empty() || self.is_refusal_pending {
+            match self.wait_for_event().await? {
+                None => {}
+                Some(SessionEvent::Certified(receipts)) => self.unsent_receipts = receipts.into(),
+                Some(SessionEvent::Compare(comparison)) => {
+                    let _reservation = responses.reserve_bytes(self.service.get_read_bytes()).await;
+                    self.compare_retry(comparison).await?;
+                }
+                Some(SessionEvent::Refused(refusal)) => {
+                    self.end_before(refusal.first_number, None);
+                    send_refusal(&responses, encode_refusal(refusal)).await;
+                }
+            }
+            self.send_receipts(&responses).await?;
+        }
+        if let Some(refusal) = self.last_response.take().transpose()? {
+            send_refusal(&responses, refusal).await;
+        }
+        Ok(())
     }
 
-    /// Submits requests until there is something to send. `None` ends the stream.
-    async fn wait_for_result(&mut self) -> Result<Option<PublishResult>, Status> {
-        while self.unsent_receipts.is_empty() {
-            if self.requests.is_none() && self.unresolved.is_empty() {
-                return Ok(self.last_response.take().transpose()?.map(PublishResult::Refused));
-            }
-            let has_capacity = self.unresolved_bytes < MAX_UNRESOLVED_BYTES;
-            let next_request = OptionFuture::from(self.requests.as_mut().map(Streaming::message));
-            tokio::select! {
-                biased;
-                event = self.session.next_event() => match event.ok_or(EngineStopped)? {
-                    SessionEvent::Certified(receipts) => self.unsent_receipts = receipts.into(),
-                    SessionEvent::Compare(comparison) => self.compare_retry(comparison).await?,
-                    SessionEvent::Refused(refusal) => {
-                        self.end_before(refusal.first_number, None);
-                        return Ok(Some(PublishResult::Refused(encode_refusal(refusal))));
-                    }
-                },
-                Some(request) = next_request, if has_capacity => match request {
-                    Ok(Some(request)) => self.submit_request(request).await?,
-                    Ok(None) => self.requests = None,
-                    // An oversized or malformed request. The earlier ones still get their receipts.
-                    Err(status) => self.end_before(u64::MAX, Some(Err(status))),
-                },
-            }
+    /// Returns the session's next event, or `None` after a step in reading the requests.
+    async fn wait_for_event(&mut self) -> Result<Option<SessionEvent>, EngineStopped> {
+        let has_room = (self.next_request.as_ref()).map(|request| {
+            self.unresolved_bytes.has_room(request.frame.len().max(MIN_REQUEST_BYTES))
+        });
+        // A paused stream resumes at its own receipts. Without any to come, it is refused.
+        if has_room == Some(false) && self.unresolved.is_empty() {
+            return self.refuse_overflow().await.map(|()| None);
         }
-        let receipts = self.take_receipts().await?;
-        Ok(Some(PublishResult::Certified(proto::ReceiptBatch { receipts })))
+        let receive =
+            OptionFuture::from(self.requests.as_mut().map(RequestReceiver::receive_request));
+        tokio::select! {
+            biased;
+            event = self.session.next_event() => return event.ok_or(EngineStopped).map(Some),
+            Some(request) = async { self.next_request.take() }, if has_room == Some(true) => {
+                match request.decode() {
+                    Ok(request) => self.submit_request(request).await?,
+                    Err(status) => self.handle_request_error(status).await?,
+                }
+            }
+            () = sleep(OVERLOAD_TIMEOUT), if has_room == Some(false) => {
+                self.refuse_overflow().await?;
+            }
+            Some(request) = receive, if has_room.is_none() => match request {
+                Some(Ok(request)) => self.next_request = Some(request),
+                Some(Err(status)) => self.handle_request_error(status).await?,
+                None => self.requests = None,
+            },
+        }
+        Ok(None)
+    }
+
+    /// The earlier requests still get their receipts.
+    async fn handle_request_error(&mut self, status: Status) -> Result<(), EngineStopped> {
+        if status.code() == Code::ResourceExhausted {
+            return self.refuse_overflow().await;
+        }
+        self.end_before(u64::MAX, Some(Err(status)));
+        Ok(())
+    }
+
+    async fn send_receipts(&mut self, responses: &ResponseSender) -> Result<(), Status> {
+        while let Some(first) = self.unsent_receipts.front() {
+            let size_bytes = if self.needs_certificate(first) {
+                self.service.get_read_bytes()
+            } else {
+                self.unsent_receipts.len().min(MAX_RECEIPTS_PER_RESPONSE) * RECEIPT_BYTES
+            };
+            let reservation = responses.reserve_bytes(size_bytes).await;
+            let receipts = self.take_receipts().await?;
+            let result = Some(PublishResult::Certified(proto::ReceiptBatch { receipts }));
+            responses.send_message(reservation, &PublishResponse { result });
+        }
+        // An idle stream keeps no buffer.
+        self.unsent_receipts.shrink_to_fit();
+        if self.unresolved.is_empty() {
+            self.unresolved.shrink_to_fit();
+        }
+        Ok(())
     }
 
     async fn submit_request(&mut self, request: PublishRequest) -> Result<(), EngineStopped> {
@@ -124,15 +182,11 @@ impl PublishStream {
         let mut end_number = first_number;
         if let Some(submission) = submission {
             end_number += submission.message_count() as u64;
-            let size_bytes = submission.size_bytes().max(MIN_REQUEST_BYTES);
+            let _charge =
+                self.unresolved_bytes.add_charge(submission.size_bytes().max(MIN_REQUEST_BYTES));
             let numbers = first_number..end_number;
-            self.unresolved.push_back(UnresolvedRequest {
-                numbers,
-                size_bytes,
-                include_certificates,
-            });
-            self.unresolved_bytes += size_bytes;
-            self.session.submit(submission).await?;
+            self.unresolved.push_back(UnresolvedRequest { numbers, include_certificates, _charge });
+            self.session.submit(submission.with_client(self.client)).await?;
         }
         if let Some(error) = error {
             let refusal = proto::Refusal {
@@ -145,6 +199,19 @@ impl PublishStream {
             self.end_before(end_number, Some(Ok(refusal)));
         }
         Ok(())
+    }
+
+    /// Refuses every request that is not yet submitted, without decoding it.
+    async fn refuse_overflow(&mut self) -> Result<(), EngineStopped> {
+        let Some((producer, first_number)) = self.decoder.get_next_message() else {
+            let refusal =
+                Refusal { first_number: 0, next_number: 0, reason: RefusalReason::Overloaded };
+            self.end_before(0, Some(Ok(encode_refusal(refusal))));
+            return Ok(());
+        };
+        self.end_before(first_number, None);
+        self.is_refusal_pending = true;
+        self.session.report_overflow(producer, first_number).await
     }
 
     async fn compare_retry(&mut self, comparison: Comparison) -> Result<(), Status> {
@@ -166,7 +233,7 @@ impl PublishStream {
         end_number: u64,
         last_response: Option<Result<proto::Refusal, Status>>,
     ) {
-        self.requests = None;
+        (self.requests, self.next_request, self.is_refusal_pending) = (None, None, false);
         self.last_response = last_response;
         self.unresolved.retain_mut(|request| {
             request.numbers.end = request.numbers.end.min(end_number);
@@ -200,15 +267,16 @@ impl PublishStream {
     }
 
     fn resolve_before(&mut self, end_number: u64) {
-        while let Some(request) =
-            self.unresolved.pop_front_if(|request| request.numbers.end <= end_number)
-        {
-            self.unresolved_bytes -= request.size_bytes;
-        }
+        while self.unresolved.pop_front_if(|request| request.numbers.end <= end_number).is_some() {}
         if let Some(request) = self.unresolved.front_mut() {
             request.numbers.start = end_number;
         }
     }
+}
+
+async fn send_refusal(responses: &ResponseSender, refusal: proto::Refusal) {
+    let result = Some(PublishResult::Refused(refusal));
+    responses.send_small_message(&PublishResponse { result }).await;
 }
 
 /// Encodes the leading `receipts` that are adjacent in one batch, with their certificates.

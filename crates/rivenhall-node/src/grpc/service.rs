@@ -1,22 +1,17 @@
-//! The entry point of each call, and the unary calls.
+//! What the handlers of all calls share, and the unary calls.
 
 use std::sync::Arc;
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
-use rivenhall_api::{
-    COMMITTEE_DIGEST_KEY, decode_cursor, encode_cursor, get_max_request_bytes, proto,
-};
+use rivenhall_api::{decode_cursor, encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
     Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId, Phase,
 };
 use rivenhall_storage::{StorageError, StoreReader};
-use tonic::codegen::BoxStream;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Response, Status};
 use tracing::error;
 
-use super::publish::PublishStream;
-use super::subscribe::SubscribeStream;
-use super::{consumers, retention};
+use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::supervisor::Supervisor;
 
@@ -46,6 +41,11 @@ impl NodeService {
         })
     }
 
+    /// What a call reserves before it reads the store: the largest response that it can build.
+    pub(super) fn get_read_bytes(&self) -> usize {
+        TARGET_RESPONSE_BYTES + self.committee.limits().max_payload_bytes
+    }
+
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
         let cursor = decode_cursor(ids)?;
         let result = cursor.validate(&self.committee);
@@ -70,21 +70,6 @@ impl NodeService {
 
 #[tonic::async_trait]
 impl BroadcastService for NodeService {
-    async fn publish(
-        &self,
-        request: Request<Streaming<proto::PublishRequest>>,
-    ) -> Result<Response<BoxStream<proto::PublishResponse>>, Status> {
-        Ok(Response::new(PublishStream::new(self.clone(), request.into_inner()).into_responses()))
-    }
-
-    async fn subscribe(
-        &self,
-        request: Request<proto::SubscribeRequest>,
-    ) -> Result<Response<BoxStream<proto::SubscribeResponse>>, Status> {
-        let stream = SubscribeStream::new(self.clone(), request.get_ref()).map_err(reject_input)?;
-        Ok(Response::new(stream.into_responses()))
-    }
-
     async fn commit_cursor(
         &self,
         request: Request<proto::CommitCursorRequest>,
@@ -189,22 +174,6 @@ impl BroadcastService for NodeService {
             certificate_json: serde_json::to_string(&certificate)
                 .map_err(|error| Status::internal(error.to_string()))?,
         }))
-    }
-}
-
-/// Rejects a call that names another committee than the one with `digest`. Its cursors and message
-/// IDs would silently refer to other messages.
-pub(super) fn check_committee(request: Request<()>, digest: &str) -> Result<Request<()>, Status> {
-    match request.metadata().get(COMMITTEE_DIGEST_KEY).map(|value| value.as_bytes()) {
-        Some(value) if !value.eq_ignore_ascii_case(digest.as_bytes()) => {
-            let rule = format!(
-                "the node belongs to another committee, with digest {digest}; give the client the \
-                 node's committee file"
-            );
-            let error = InvalidInput::new("committee digest", String::from_utf8_lossy(value), rule);
-            Err(Status::failed_precondition(error.to_string()))
-        }
-        _ => Ok(request),
     }
 }
 

@@ -27,6 +27,11 @@ pub(super) struct RequestDecoder {
 }
 
 impl RequestDecoder {
+    /// The producer and the number that the next request must have, once there has been one.
+    pub(super) fn get_next_message(&self) -> Option<(ProducerName, u64)> {
+        self.producer.clone().zip(self.next_number)
+    }
+
     pub(super) fn decode_request(
         &mut self,
         request: proto::PublishRequest,

@@ -1,23 +1,27 @@
-//! One Subscribe stream: a position in the store, a subject filter and the splitting of responses.
+//! One Subscribe stream: a position in the store and a subject filter.
+//!
+//! It reads only as much as the client has room for, so a stalled subscriber holds one message.
 
-use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::{self, BoxStream};
 use prost::Message;
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
-use rivenhall_protocol::{Committee, Cursor, Digest, InvalidInput, MessageId, SubjectPattern};
-use rivenhall_storage::{DeliveredBatch, Subscription};
+use rivenhall_protocol::{
+    Committee, Cursor, Digest, InvalidInput, MessageId, Sequence, SubjectPattern,
+};
+use rivenhall_storage::{DeliveredBatch, StorageError, Subscription};
 use tokio::sync::watch;
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
+use super::responses::ResponseSender;
 use super::service::NodeService;
 use crate::engine::{EngineStopped, Readiness};
+
+/// Covers the tags and lengths around a message or batch, and around the whole response.
+const ENVELOPE_BYTES: usize = 16;
 
 /// What a client needs in order to decide on a failover.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +39,8 @@ pub(super) struct SubscribeStream {
     subscription: Option<Subscription>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
-    /// The rest of the last read, as the batches of each response.
-    unsent_responses: VecDeque<Vec<proto::DeliveredBatch>>,
+    /// For the first response: advances the cursor past what is deleted, if the client asked.
+    skipped: Vec<proto::DeliveredBatch>,
     reported_availability: Option<Availability>,
 }
 
@@ -62,47 +66,47 @@ impl SubscribeStream {
             subscription: None,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
-            unsent_responses: VecDeque::from_iter((!skipped.is_empty()).then_some(skipped)),
+            skipped,
             reported_availability: None,
             service,
         })
     }
 
-    pub(super) fn into_responses(self) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
-        stream::try_unfold(self, |mut stream| async {
-            Ok(Some((stream.wait_for_response().await?, stream)))
-        })
-        .boxed()
-    }
-
-    async fn wait_for_response(&mut self) -> Result<SubscribeResponse, Status> {
+    pub(super) async fn run(mut self, responses: ResponseSender) -> Result<(), Status> {
         loop {
             // Before the store is examined, so that a later commit ends the wait below.
             self.deliveries.mark_unchanged();
             let delivered = self.service.store.get_delivered_cursor();
             // D3: a cursor is served only once everything that it covers is delivered.
             let waiting_for = self.cursor.entries().find(|&id| !delivered.covers(id));
-            if self.unsent_responses.is_empty() && self.cursor < delivered {
-                self.read_deliveries().await?;
-            }
-
             let ready = self.readiness.borrow_and_update().is_ready();
-            let availability = Some(Availability { waiting_for, ready });
-            let batches = self.unsent_responses.pop_front().unwrap_or_default();
-            if !batches.is_empty() || self.reported_availability != availability {
-                self.reported_availability = availability;
-                let waiting_for = waiting_for.map(Into::into);
-                return Ok(SubscribeResponse { batches, waiting_for, ready });
+            let availability = Availability { waiting_for, ready };
+            let is_reported =
+                self.reported_availability.replace(availability) == Some(availability);
+            let waiting_for = waiting_for.map(Into::into);
+            let batches = std::mem::take(&mut self.skipped);
+            let mut response = SubscribeResponse { batches, waiting_for, ready };
+            if response.batches.is_empty() && self.cursor < delivered {
+                let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
+                let reservation = responses.reserve_bytes(self.service.get_read_bytes()).await;
+                response.batches = self.read_deliveries(max_bytes).await?;
+                responses.send_message(reservation, &response);
+            } else if !is_reported {
+                responses.send_small_message(&response).await;
+            } else {
+                let change = tokio::select! {
+                    change = self.deliveries.changed() => change,
+                    change = self.readiness.changed() => change,
+                };
+                change.map_err(|_| EngineStopped)?;
             }
-            let change = tokio::select! {
-                change = self.deliveries.changed() => change,
-                change = self.readiness.changed() => change,
-            };
-            change.map_err(|_| EngineStopped)?;
         }
     }
 
-    async fn read_deliveries(&mut self) -> Result<(), Status> {
+    async fn read_deliveries(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<Vec<proto::DeliveredBatch>, Status> {
         let (cursor, subscription) = (self.cursor.clone(), self.subscription.take());
         let (committee, patterns) = (self.service.committee.clone(), self.patterns.clone());
         let read = self.service.read_store(move |store| {
@@ -110,71 +114,64 @@ impl SubscribeStream {
                 Some(subscription) => subscription,
                 None => store.subscribe(cursor)?.expect("the store has delivered the cursor"),
             };
-            let mut encoder = ResponseEncoder::default();
-            for batch in subscription.read_next(TARGET_RESPONSE_BYTES)? {
-                encoder.append_batch(&batch, &committee, &patterns);
-            }
-            Ok((subscription, encoder.finish()))
+            let builder =
+                ResponseBuilder { committee, patterns, batches: Vec::new(), free_bytes: max_bytes };
+            let batches = builder.read_batches(&mut subscription)?;
+            Ok((subscription, batches))
         });
-        let (subscription, responses) = read.await?;
+        let (subscription, batches) = read.await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
-        self.unsent_responses = responses;
-        Ok(())
+        Ok(batches)
     }
 }
 
-/// Groups messages into responses of about `TARGET_RESPONSE_BYTES`. It splits a batch if necessary,
-/// because a committee may allow batches above the clients' limit on a response.
-#[derive(Default)]
-struct ResponseEncoder {
-    responses: VecDeque<Vec<proto::DeliveredBatch>>,
+/// Fills one response. Only its first message may exceed `free_bytes`.
+struct ResponseBuilder {
+    committee: Arc<Committee>,
+    patterns: Arc<[SubjectPattern]>,
     batches: Vec<proto::DeliveredBatch>,
-    size_bytes: usize,
+    free_bytes: usize,
 }
 
-impl ResponseEncoder {
-    fn append_batch(
-        &mut self,
-        delivered: &DeliveredBatch,
-        committee: &Committee,
-        patterns: &[SubjectPattern],
-    ) {
-        let mut batch = create_batch(delivered.last_id(), committee);
-        self.size_bytes += batch.encoded_len();
-        for message in encode_shown_messages(delivered, patterns) {
-            let sequence = message.sequence;
-            self.size_bytes += message.encoded_len();
-            batch.messages.push(message);
-            if self.is_full() && sequence < batch.last_sequence {
-                let messages = mem::take(&mut batch.messages);
-                self.push_batch(proto::DeliveredBatch {
-                    messages,
-                    last_sequence: sequence,
-                    ..batch.clone()
-                });
+impl ResponseBuilder {
+    fn read_batches(
+        mut self,
+        subscription: &mut Subscription,
+    ) -> Result<Vec<proto::DeliveredBatch>, StorageError> {
+        // A filter may hide everything, and one shown message keeps its whole batch in memory.
+        let mut body_bytes = 0;
+        while self.free_bytes > 0 && body_bytes < TARGET_RESPONSE_BYTES {
+            let delivered = match subscription.peek_next() {
+                Ok(Some(delivered)) => delivered,
+                Err(error) if self.batches.is_empty() => return Err(error),
+                // The next response starts at a batch that failed, and reports the error.
+                Ok(None) | Err(_) => break,
+            };
+            body_bytes += delivered.batch.body().len();
+            if let Some(last_id) = self.append_batch(&delivered) {
+                subscription.advance(last_id);
             }
         }
-        self.push_batch(batch);
+        Ok(self.batches)
     }
 
-    fn push_batch(&mut self, batch: proto::DeliveredBatch) {
+    /// Appends as much of `delivered` as fits, and returns the last ID that this covers.
+    fn append_batch(&mut self, delivered: &DeliveredBatch) -> Option<MessageId> {
+        let mut batch = create_batch(delivered.last_id(), &self.committee);
+        self.free_bytes = self.free_bytes.saturating_sub(batch.encoded_len() + ENVELOPE_BYTES);
+        for message in encode_shown_messages(delivered, &self.patterns) {
+            let free_bytes = self.free_bytes.checked_sub(message.encoded_len() + ENVELOPE_BYTES);
+            self.free_bytes = free_bytes.unwrap_or(0);
+            if free_bytes.is_none() && !(self.batches.is_empty() && batch.messages.is_empty()) {
+                batch.last_sequence = batch.messages.last()?.sequence;
+                break;
+            }
+            batch.messages.push(message);
+        }
+        let sequence = Sequence(batch.last_sequence);
         self.batches.push(batch);
-        if self.is_full() {
-            self.responses.push_back(mem::take(&mut self.batches));
-            self.size_bytes = 0;
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.size_bytes >= TARGET_RESPONSE_BYTES
-    }
-
-    fn finish(mut self) -> VecDeque<Vec<proto::DeliveredBatch>> {
-        if !self.batches.is_empty() {
-            self.responses.push_back(self.batches);
-        }
-        self.responses
+        Some(MessageId { sequence, ..delivered.last_id() })
     }
 }
 

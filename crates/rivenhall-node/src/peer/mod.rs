@@ -52,7 +52,7 @@ pub(crate) enum PeerEvent {
 pub(crate) struct ReceivedMessage {
     pub(crate) peer: NodeId,
     pub(crate) message: PeerMessage,
-    /// Returns the frame's size to the peer's byte share once the engine has taken the message.
+    /// Returns the frame's size to the peer's byte share when the engine drops it.
     pub(crate) byte_permit: OwnedSemaphorePermit,
 }
 

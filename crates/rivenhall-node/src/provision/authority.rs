@@ -20,11 +20,15 @@ pub(super) struct FirmAuthority {
 
 impl FirmAuthority {
     pub(super) fn generate(firm: &str) -> Result<Self, Error> {
+        Self::from_key(firm, KeyPair::generate()?)
+    }
+
+    pub(super) fn from_key(firm: &str, key: KeyPair) -> Result<Self, Error> {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, format!("Rivenhall CA of {firm}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        Ok(Self { issuer: CertifiedIssuer::self_signed(params, KeyPair::generate()?)? })
+        Ok(Self { issuer: CertifiedIssuer::self_signed(params, key)? })
     }
 
     pub(super) fn export_credentials(&self) -> Credentials {

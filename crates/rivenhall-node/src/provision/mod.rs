@@ -75,6 +75,27 @@ fn create_committee_file(
     CommitteeFile { limits: plan.limits.clone(), firms: firms.collect(), nodes: nodes.collect() }
 }
 
+/// Issues a certificate for the client `name`, and returns the path of its profile for `endpoint`.
+#[cfg(feature = "testing")]
+pub(crate) fn add_client(
+    layout: &ClusterLayout,
+    firm: &str,
+    name: &str,
+    endpoint: NodeEndpoint,
+) -> Result<std::path::PathBuf> {
+    let directory = layout.firm_directory(firm);
+    let key_pem = rivenhall_api::read_text(&get_credential_paths(&directory, "ca").key)?;
+    let authority = FirmAuthority::from_key(firm, rcgen::KeyPair::from_pem(&key_pem)?)?;
+    write_credentials(&directory, name, &authority.issue_client_credentials(name)?)?;
+    let TlsFiles { certificate, key } = get_credential_paths(Path::new(""), name);
+    let path = directory.join(format!("{name}.toml"));
+    rivenhall_api::save_toml(
+        &path,
+        &Profile { certificate, key, ..create_profile(firm, vec![endpoint]) },
+    )?;
+    Ok(path)
+}
+
 /// The layout as seen from a node's or a firm's directory.
 fn get_relative_layout() -> ClusterLayout {
     ClusterLayout::new("..")

@@ -3,8 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt, stream};
+use rivenhall_api::Profile;
 use rivenhall_api::proto::{PublishRequest, RefusalReason};
+use rivenhall_api::tls::{
+    create_config_builder, get_node_server_name, load_certificate_chain, load_private_key,
+};
+use rivenhall_node::testing::{Cluster, run_with_timeout};
+use rivenhall_protocol::{NodeId, OVERLOAD_TIMEOUT};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::{Code, Status};
 
 use crate::cluster::{get_status, start_quorum, wait_for_status};
 use crate::streams::{
@@ -32,34 +43,134 @@ async fn node_stops_reading_a_stream_without_blocking_its_connection() {
         create_blocked_request("bulk", counter.fetch_add(1, Ordering::Relaxed) + 1)
     });
     let _call = PublishCall::open(&client, requests).await;
-    wait_for_status(&client, |status| status.queued_bytes >= 32 << 20).await;
+    wait_for_status(&client, |status| status.queued_bytes >= 31 << 20).await;
     for number in 1..=20 {
         publish_all(&client, [create_request("orders", number..=number)])
             .await
             .assert_certified(number..=number);
     }
-    assert_eq!(get_status(&client).await.queued_bytes >> 20, 32);
+    assert_eq!(get_status(&client).await.queued_bytes >> 20, 31);
     // The rest is the stream's window of 4 MiB and the client's send buffer.
     assert!(sent_count.load(Ordering::Relaxed) <= 40);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn full_queue_refuses_until_its_streams_are_dropped() {
-    let (_cluster, client) = start_quorum().await;
-    let mut blocked_calls = Vec::new();
-    for producer in ["a", "b", "c", "d"] {
-        let requests = stream::iter(1..=16).map(|number| create_blocked_request(producer, number));
-        blocked_calls.push(PublishCall::open(&client, requests).await);
+async fn client_that_floods_many_connections_is_refused_and_others_are_not() {
+    const STREAM_COUNT: usize = 80;
+    let (cluster, client) = start_quorum().await;
+    let mut calls = FuturesUnordered::new();
+    for index in 0..STREAM_COUNT {
+        let request = create_blocked_request(&format!("flood-{index}"), 1);
+        let mut call =
+            PublishCall::open(&cluster.connect_client(0).await, stream::iter([request])).await;
+        calls.push(async move { call.read_to_end().await.map(|()| call) });
     }
-    wait_for_status(&client, |status| status.queued_bytes >= 64 << 20).await;
-    let call = publish_all(&client, [create_request("orders", 1..=2)]).await;
-    call.assert_refused(RefusalReason::Overloaded, (1, 1), "overloaded");
+    // The client's share is 48 MiB.
+    for _ in 47..STREAM_COUNT {
+        let call = calls.next().await.unwrap().unwrap();
+        call.assert_refused(RefusalReason::Overloaded, (0, 0), "overloaded");
+    }
+    assert!(get_status(&client).await.queued_bytes <= 48 << 20);
+    publish_all(&client, [create_request("light", 1..=2)]).await.assert_certified(1..=2);
+    let other_client = cluster.connect_new_client(0, "other").await;
+    let requests = (1..=8).map(|number| create_large_request("bulk", number));
+    publish_all(&other_client, requests).await.assert_certified(1..=8);
 
-    drop(blocked_calls);
+    drop(calls);
     wait_for_status(&client, |status| status.queued_bytes == 0).await;
-    let call = publish_all(&client, [create_request("orders", 1..=2)]).await;
-    call.assert_certified(1..=2);
+    let call = publish_all(&client, [create_large_request("flood-79", 1)]).await;
+    call.assert_certified(1..=1);
     assert!(!call.receipts[0].duplicate);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_requests_are_bounded_across_connections() {
+    let (cluster, client) = start_quorum().await;
+    // Each connection starts a request of 3 MiB and never finishes it. The client's share has 15.
+    let mut errors = stream::SelectAll::new();
+    for _ in 0..40 {
+        errors.push(open_stalled_subscriptions(&cluster, 1, 3 << 20).await);
+    }
+    for _ in 15..40 {
+        let status = run_with_timeout(errors.next()).await.unwrap();
+        assert_eq!(status.code(), Code::ResourceExhausted, "{status}");
+    }
+    publish_all(&client, [create_request("light", 1..=2)]).await.assert_certified(1..=2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_stream_is_refused_in_order_and_its_accepted_messages_complete() {
+    let (cluster, client) = start_quorum().await;
+    let requests = stream::iter(1..=34).map(|number| PublishRequest {
+        after: vec![create_id(2, 1)],
+        ..create_large_request("bulk", number)
+    });
+    let mut call = PublishCall::open(&client, requests).await;
+    wait_for_status(&client, |status| status.queued_bytes >= 31 << 20).await;
+    tokio::time::sleep(3 * OVERLOAD_TIMEOUT).await;
+    publish_all(&cluster.connect_client(2).await, [create_request("gate", 1..=1)]).await;
+    call.read_to_end().await.unwrap();
+    call.assert_receipts(1..=31);
+    call.assert_refused(RefusalReason::Overloaded, (32, 32), "overloaded");
+    assert_eq!(get_status(&client).await.delivered[0], create_id(0, 31));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_subscribers_beyond_their_clients_share_are_reset() {
+    let (cluster, client) = start_quorum().await;
+    let requests = (1..=6).map(|number| create_large_request("bulk", number));
+    publish_all(&client, requests).await.assert_certified(1..=6);
+    // The client's share is 24 MiB, and each subscriber holds one message.
+    let mut resets = open_stalled_subscriptions(&cluster, 60, 0).await;
+    for _ in 23..60 {
+        let status = run_with_timeout(resets.next()).await.unwrap();
+        assert_eq!(status.code(), Code::ResourceExhausted, "{status}");
+    }
+    let other_client = cluster.connect_new_client(0, "other").await;
+    let mut subscription = SubscribeCall::open(&other_client, &[], &[]).await.unwrap();
+    assert_eq!(subscription.read_until(&[create_id(0, 6)]).await.len(), 6);
+}
+
+/// Opens Subscribe calls at node 0 that send only the length of their request, and never extend
+/// their windows. Yields each call's error.
+async fn open_stalled_subscriptions(
+    cluster: &Cluster,
+    count: usize,
+    request_bytes: u32,
+) -> impl Stream<Item = Status> + Unpin {
+    let profile = Profile::load(cluster.layout.node_profile_path(NodeId(0))).unwrap();
+    let chain = load_certificate_chain(&profile.certificate).unwrap();
+    let config = create_config_builder(rustls::ClientConfig::builder_with_provider)
+        .with_root_certificates(cluster.committee_file.firms[0].parse_root_store().unwrap())
+        .with_client_auth_cert(chain, load_private_key(&profile.key).unwrap());
+    let socket = TcpStream::connect(&profile.endpoints[0].address).await.unwrap();
+    let connector = TlsConnector::from(Arc::new(config.unwrap()));
+    let socket = connector.connect(get_node_server_name(NodeId(0)), socket).await.unwrap();
+    let handshake =
+        h2::client::Builder::new().initial_connection_window_size(1 << 30).handshake(socket);
+    let (mut sender, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let errors = FuturesUnordered::new();
+    for _ in 0..count {
+        let request = hyper::Request::post("https://node/rivenhall.v1.BroadcastService/Subscribe");
+        sender = sender.ready().await.unwrap();
+        let (response, mut body) = sender.send_request(request.body(()).unwrap(), false).unwrap();
+        let prefix = [&[0][..], &request_bytes.to_be_bytes()].concat();
+        body.send_data(Bytes::from(prefix), false).unwrap();
+        errors.push(async {
+            let _open_request = body;
+            let (head, mut body) = response.await.unwrap().into_parts();
+            if let Some(status) = Status::from_header_map(&head.headers) {
+                return status;
+            }
+            loop {
+                if let Err(error) = body.data().await.unwrap() {
+                    return error.into();
+                }
+            }
+        });
+    }
+    errors
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

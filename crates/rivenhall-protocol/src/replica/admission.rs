@@ -84,6 +84,19 @@ impl<'a> Draft<'a> {
         self.is_full
     }
 
+    /// Admits no further message, although the batch may have room.
+    pub(super) fn mark_full(&mut self) {
+        self.is_full = true;
+    }
+
+    pub(super) fn state(&self) -> &'a DurableState {
+        self.state
+    }
+
+    pub(super) fn outage(&self) -> Option<&RefusalReason> {
+        self.outage.as_ref()
+    }
+
     /// D1: one above the producer's highest number that is delivered or in this node's chain.
     pub(super) fn get_next_number(&self, producer: &ProducerName) -> u64 {
         self.get_reached_number(self.state.own_firm(), producer) + 1

@@ -1,16 +1,21 @@
-//! Builds this node's chain from its publish sessions, taken in turn, and issues their receipts.
+//! Builds this node's chain from its publish sessions, and issues their receipts.
+//!
+//! The client with the fewest bytes in flight goes first. Its sessions take turns by self-clocked
+//! fair queueing, so a short queue overtakes long ones and none starves.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Draft;
-use super::outbox::Outbox;
-use super::session::Session;
+use super::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
+use super::session::{Pause, Session};
+use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::ids::Height;
-use crate::output::{Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId};
-use crate::record::Record;
+use crate::names::ProducerName;
+use crate::output::{ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId};
+use crate::record::{Delivery, Record};
 use crate::state::DurableState;
 use crate::submission::Submission;
 
@@ -18,15 +23,43 @@ use crate::submission::Submission;
 /// batch. They are then released before their segment is deleted.
 const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
 
+/// The last eighth of the window is only for clients that have less than that in flight, so that
+/// they need not wait for a flooding client's round trip.
+const WINDOW_RESERVE_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+struct Turn {
+    session: SessionId,
+    client: ClientId,
+    /// The virtual time at which the turn would end, in bytes.
+    finish_time: u64,
+}
+
+/// One session's messages in one undelivered batch.
+#[derive(Clone, Debug)]
+struct Admission {
+    height: Height,
+    session: SessionId,
+    client: ClientId,
+    size_bytes: usize,
+    receipts: Vec<Receipt>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Batcher {
-    sessions: BTreeMap<SessionId, Session>,
-    /// The runnable sessions, least recently served first.
-    run_queue: Vec<SessionId>,
+    sessions: BTreeMap<SessionId, (ClientId, Session)>,
+    /// One turn per runnable session.
+    run_queue: Vec<Turn>,
+    /// The highest finish time that has been served.
+    virtual_time: u64,
+    wait_list: WaitList,
+    had_outage: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
-    /// Receipts that wait for the delivery of a height, lowest first.
-    receipts: VecDeque<(Height, SessionId, Vec<Receipt>)>,
+    /// Lowest height first.
+    admissions: VecDeque<Admission>,
+    /// The sum of each client's `admissions`.
+    in_flight_bytes: BTreeMap<ClientId, usize>,
     next_draft_at: Duration,
     empty_batch_at: Option<Duration>,
 }
@@ -42,8 +75,17 @@ impl Batcher {
 
     pub(super) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
         let has_room = self.queued_bytes < self.max_queued_bytes;
-        self.sessions.entry(id).or_default();
+        self.sessions.entry(id).or_insert_with(|| (submission.client, Session::default()));
         self.update_session(id, |session| session.push_submission(submission, has_room));
+    }
+
+    pub(super) fn handle_overflow(
+        &mut self,
+        id: SessionId,
+        producer: ProducerName,
+        first_number: u64,
+    ) {
+        self.update_session(id, |session| session.mark_overflow(producer, first_number));
     }
 
     pub(super) fn resume_session(&mut self, id: SessionId) {
@@ -51,33 +93,55 @@ impl Batcher {
     }
 
     pub(super) fn close_session(&mut self, id: SessionId) {
-        if let Some(session) = self.sessions.remove(&id) {
+        if let Some((_, session)) = self.sessions.remove(&id) {
             self.queued_bytes -= session.queued_bytes();
-            self.run_queue.retain(|&queued_id| queued_id != id);
+            self.run_queue.retain(|turn| turn.session != id);
+            self.wait_list.remove(id);
+        }
+    }
+
+    /// Wakes the sessions that wait for `delivery`, which `state` has not applied yet.
+    pub(super) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
+        if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
+            let (header, runs) = (&batch.header, &batch.summary.runs);
+            self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
+        }
+    }
+
+    fn wake_sessions(&mut self, ids: BTreeSet<SessionId>) {
+        for id in ids {
+            self.wait_list.remove(id);
+            self.update_session(id, Session::wake);
         }
     }
 
     /// Applies a change that can add queued bytes or make the session runnable.
     fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let Some((client, session)) = self.sessions.get_mut(&id) else { return };
         let (was_runnable, old_bytes) = (session.is_runnable(), session.queued_bytes());
         update(session);
         self.queued_bytes += session.queued_bytes() - old_bytes;
         if session.is_runnable() && !was_runnable {
-            self.run_queue.push(id);
+            let finish_time = self.virtual_time + session.count_turn_bytes();
+            self.run_queue.push(Turn { session: id, client: *client, finish_time });
         }
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
-        let due_at = if self.run_queue.is_empty() { self.empty_batch_at? } else { Duration::ZERO };
-        Some(due_at.max(self.next_draft_at))
+        let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
+        let due_times = [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline()];
+        Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
     }
 
     pub(super) fn issue_receipts(&mut self, delivered_height: Height, outbox: &mut Outbox) {
-        while let Some((_, id, receipts)) =
-            self.receipts.pop_front_if(|it| it.0 <= delivered_height)
+        while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
+            self.admissions.pop_front_if(|admission| admission.height <= delivered_height)
         {
-            if let Some(session) = self.sessions.get_mut(&id) {
+            match self.get_in_flight_bytes(client) - size_bytes {
+                0 => self.in_flight_bytes.remove(&client),
+                remaining_bytes => self.in_flight_bytes.insert(client, remaining_bytes),
+            };
+            if let Some((_, session)) = self.sessions.get_mut(&id) {
                 session.handle_certified(receipts.len());
                 outbox.push_output(Output::Session(id, SessionEvent::Certified(receipts)));
             }
@@ -95,6 +159,10 @@ impl Batcher {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
+        // An outage refuses the waiting sessions too, so that their clients can fail over.
+        let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
+        self.had_outage = outage.is_some();
+        self.wake_sessions(self.wait_list.list_expired(wake_time));
         // G4: empty batches let a full disk drop fingerprints.
         let may_send = matches!(outage, None | Some(RefusalReason::DiskFull { .. }));
         let is_empty_batch_needed = may_send && state.is_holding_firm_state();
@@ -107,13 +175,21 @@ impl Batcher {
         loop {
             let mut draft = Draft::new(state, outage.clone());
             draft.limit_body(outbox.space.get_publishable_bytes(state));
+            let unsynced_bytes =
+                state.own_chain().count_pending_bytes_after(outbox.durable_index());
+            if unsynced_bytes >= CHAIN_UNSYNCED_BYTES {
+                draft.mark_full();
+            }
             self.fill_draft(now, &mut draft, outbox);
             let is_full = draft.is_full();
             if draft.is_empty() && (is_full || self.empty_batch_at.is_none_or(|time| now < time)) {
                 return;
             }
-            let record = Record::Batch(Arc::new(draft.seal(key)));
-            let index = outbox.append_record(state, record);
+            let batch = Arc::new(draft.seal(key));
+            // D5: a message of this node's own chain can be required before it is delivered.
+            let (header, runs) = (batch.header(), &batch.summary.runs);
+            self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
+            let index = outbox.append_record(state, Record::Batch(batch));
             outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
             self.empty_batch_at = None;
             if !is_full {
@@ -123,22 +199,56 @@ impl Batcher {
     }
 
     fn fill_draft(&mut self, now: Duration, draft: &mut Draft, outbox: &mut Outbox) {
-        let mut served_ids = Vec::new();
-        for id in std::mem::take(&mut self.run_queue) {
-            let session = self.sessions.get_mut(&id).expect("a runnable session is open");
-            let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
-            if let Some(event) = session.fill_draft(now, draft, &mut receipts) {
-                outbox.push_output(Output::Session(id, event));
+        let window_bytes = draft.state().committee().limits().window_bytes;
+        let reserve_bytes = window_bytes / WINDOW_RESERVE_DIVISOR;
+        let is_in_reserve =
+            draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
+        let mut turns = std::mem::take(&mut self.run_queue);
+        turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
+        for turn in turns {
+            if is_in_reserve && self.get_in_flight_bytes(turn.client) > reserve_bytes {
+                draft.mark_full();
             }
-            self.queued_bytes -= old_bytes - session.queued_bytes();
-            if session.is_runnable() {
-                let queue = if receipts.is_empty() { &mut self.run_queue } else { &mut served_ids };
-                queue.push(id);
-            }
-            if !receipts.is_empty() {
-                self.receipts.push_back((draft.height(), id, receipts));
-            }
+            self.serve_turn(now, turn, draft, outbox);
         }
-        self.run_queue.append(&mut served_ids);
+    }
+
+    fn serve_turn(
+        &mut self,
+        now: Duration,
+        mut turn: Turn,
+        draft: &mut Draft,
+        outbox: &mut Outbox,
+    ) {
+        let Turn { session: id, client, .. } = turn;
+        let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
+        let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
+        match session.fill_draft(now, draft, &mut receipts) {
+            Some(Pause::Event(event)) => outbox.push_output(Output::Session(id, event)),
+            Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
+            None => {}
+        }
+        let size_bytes = old_bytes - session.queued_bytes();
+        self.queued_bytes -= size_bytes;
+        if !receipts.is_empty() {
+            self.virtual_time = self.virtual_time.max(turn.finish_time);
+            turn.finish_time = self.virtual_time + session.count_turn_bytes();
+            *self.in_flight_bytes.entry(client).or_default() += size_bytes;
+            let height = draft.height();
+            self.admissions.push_back(Admission {
+                height,
+                session: id,
+                client,
+                size_bytes,
+                receipts,
+            });
+        }
+        if session.is_runnable() {
+            self.run_queue.push(turn);
+        }
+    }
+
+    fn get_in_flight_bytes(&self, client: ClientId) -> usize {
+        self.in_flight_bytes.get(&client).copied().unwrap_or(0)
     }
 }

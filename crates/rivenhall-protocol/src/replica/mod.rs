@@ -23,6 +23,7 @@ mod snapshots;
 mod space;
 mod tally;
 mod usage;
+mod wait_list;
 
 use std::time::Duration;
 
@@ -37,12 +38,14 @@ use self::peers::Peers;
 use self::recovery::Recovery;
 use self::repair::{Repair, View};
 use self::retention::Retention;
+pub use self::session::OVERLOAD_TIMEOUT;
 use self::snapshots::Snapshots;
 use self::tally::Tally;
 pub use self::usage::BufferUsage;
 use crate::counters::{Counter, Counters};
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
+use crate::names::ProducerName;
 use crate::output::{MemberStatus, Outgoing, Output, Phase, RefusalReason, SessionId, Status};
 use crate::query::Answer;
 use crate::record::Record;
@@ -209,6 +212,17 @@ impl Replica {
         self.batcher.handle_submission(session, submission);
     }
 
+    /// Reports that the driver had no room for the messages of `session` from `first_number` on.
+    /// They are refused in order, after the queued ones are decided.
+    pub fn handle_overflow(
+        &mut self,
+        session: SessionId,
+        producer: ProducerName,
+        first_number: u64,
+    ) {
+        self.batcher.handle_overflow(session, producer, first_number);
+    }
+
     /// Continues after a [`SessionEvent::Compare`](crate::SessionEvent) that found no conflict.
     pub fn resume_session(&mut self, session: SessionId) {
         self.batcher.resume_session(session);
@@ -290,6 +304,12 @@ impl Replica {
         &self.outbox.counters
     }
 
+    /// While the log is this far behind, a driver should read only a bounded amount more from each
+    /// peer, so that one flooding chain cannot make the log backlogged for all.
+    pub fn is_log_busy(&self) -> bool {
+        self.outbox.unsynced_bytes() >= outbox::CHAIN_UNSYNCED_BYTES
+    }
+
     /// The state after every record so far, including those that are not yet durable.
     pub fn durable_state(&self) -> &DurableState {
         &self.state
@@ -358,6 +378,7 @@ impl Replica {
                 while let Some(delivery) =
                     self.state.prepare_delivery(sender, &mut self.outbox.counters)
                 {
+                    self.batcher.handle_delivery(&delivery, &self.state);
                     self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
                     has_delivered = true;
                 }

@@ -14,6 +14,9 @@ use crate::state::DurableState;
 
 /// A third of a second at 100 MB/s, which rides out a slow sync.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+/// What one chain may add to the unsynced bytes, which every other chain's acks wait for. It still
+/// allows 100 MB/s with syncs of 40 ms.
+pub(super) const CHAIN_UNSYNCED_BYTES: usize = MAX_UNSYNCED_BYTES / 4;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
 const MAX_HELD_OUTPUTS: usize = 8192;
 
@@ -75,6 +78,14 @@ impl Outbox {
 
     pub(super) fn is_backlogged(&self) -> bool {
         self.unsynced_bytes >= MAX_UNSYNCED_BYTES || self.is_full()
+    }
+
+    pub(super) fn durable_index(&self) -> LogIndex {
+        self.durable_index
+    }
+
+    pub(super) fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
     }
 
     pub(super) fn is_full(&self) -> bool {

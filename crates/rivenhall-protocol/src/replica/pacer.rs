@@ -38,14 +38,14 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        // Two default windows of queued bytes keep a full window supplied.
+        // The queue's limit is above the node's quota for clients, which refuses them fairly.
         Self {
             batch_interval: None,
             ack_interval: None,
             // Clients use a name for 5 minutes, which leaves 15 for retries and for clock errors.
             unnamed_producer_lifetime: Duration::from_mins(20),
             is_rejoining: false,
-            max_queued_bytes: 64 << 20,
+            max_queued_bytes: 128 << 20,
             consumers: BTreeSet::new(),
             has_archive: false,
         }

@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::admission::{Decision, Draft};
-use crate::names::ProducerName;
+use super::wait_list::{Wait, Watermark};
+use crate::committee::Limits;
+use crate::names::{ProducerName, Requirement};
 use crate::output::{Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
+use crate::state::DurableState;
 use crate::submission::Submission;
 
 /// How long a session may wait for room in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+pub const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
@@ -22,7 +25,15 @@ enum Mode {
     Open,
     /// Nothing is admitted behind a retry that may turn out to be a conflict.
     Comparing,
+    /// In the batcher's wait list.
+    Waiting,
     Refused,
+}
+
+/// Why a session is no longer runnable, other than an empty queue.
+pub(super) enum Pause {
+    Event(SessionEvent),
+    Wait(Wait),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +55,11 @@ impl Session {
         self.queued_bytes
     }
 
+    /// About how much the session's next turn admits.
+    pub(super) fn count_turn_bytes(&self) -> u64 {
+        self.queued_bytes.min(Limits::default().max_batch_bytes) as u64
+    }
+
     /// Whether [`Self::fill_draft`] has anything to decide.
     pub(super) fn is_runnable(&self) -> bool {
         self.mode == Mode::Open && (!self.queue.is_empty() || self.overflow.is_some())
@@ -57,7 +73,17 @@ impl Session {
             self.queued_bytes += submission.size_bytes();
             self.queue.push_back(submission);
         } else {
-            self.overflow = Some((submission.producer, submission.first_number));
+            self.mark_overflow(submission.producer, submission.first_number);
+        }
+    }
+
+    pub(super) fn mark_overflow(&mut self, producer: ProducerName, first_number: u64) {
+        self.overflow.get_or_insert((producer, first_number));
+    }
+
+    pub(super) fn wake(&mut self) {
+        if self.mode == Mode::Waiting {
+            self.mode = Mode::Open;
         }
     }
 
@@ -71,14 +97,18 @@ impl Session {
         self.in_flight_count -= message_count;
     }
 
-    /// Moves queued messages into `draft`, and their future receipts into `receipts`. Returns the
-    /// event that stopped the session, if one did.
+    /// Moves queued messages into `draft`, and their future receipts into `receipts`.
     pub(super) fn fill_draft(
         &mut self,
         now: Duration,
         draft: &mut Draft,
         receipts: &mut Vec<Receipt>,
-    ) -> Option<SessionEvent> {
+    ) -> Option<Pause> {
+        let may_keep_waiting =
+            self.room_wait_start.is_some_and(|start| now < start + OVERLOAD_TIMEOUT);
+        if may_keep_waiting && draft.is_full() && draft.outage().is_none() {
+            return None;
+        }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
             let reason = match draft.decide(submission) {
@@ -90,16 +120,26 @@ impl Session {
                 }
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count == 0 => {
-                    return Some(SessionEvent::Compare(self.start_comparison(draft)));
+                    return Some(Pause::Event(SessionEvent::Compare(self.start_comparison(draft))));
                 }
-                Decision::Compare | Decision::AwaitOriginal => return None,
+                Decision::Compare => return None,
+                Decision::AwaitOriginal => {
+                    let watermark = get_own_watermark(submission, draft.state());
+                    let (target, deadline) = (submission.first_number, Duration::MAX);
+                    self.mode = Mode::Waiting;
+                    return Some(Pause::Wait(Wait { watermark, target, deadline }));
+                }
                 Decision::Wait(reason) => {
                     let (waiting_since, timeout) = match reason {
                         RefusalReason::Overloaded => (&mut self.room_wait_start, OVERLOAD_TIMEOUT),
                         _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
                     };
-                    if now.saturating_sub(*waiting_since.get_or_insert(now)) < timeout {
-                        return None;
+                    let deadline = waiting_since.get_or_insert(now).saturating_add(timeout);
+                    if now < deadline {
+                        let (watermark, target) =
+                            find_dependency(&reason, submission, draft.state())?;
+                        self.mode = Mode::Waiting;
+                        return Some(Pause::Wait(Wait { watermark, target, deadline }));
                     }
                     reason
                 }
@@ -109,7 +149,8 @@ impl Session {
             return Some(self.refuse(first_refused, reason, draft));
         }
         let first_refused = self.overflow.take()?;
-        Some(self.refuse(first_refused, RefusalReason::Overloaded, draft))
+        let reason = draft.outage().cloned().unwrap_or(RefusalReason::Overloaded);
+        Some(self.refuse(first_refused, reason, draft))
     }
 
     /// Takes the leading retries of delivered messages, across submissions.
@@ -145,10 +186,33 @@ impl Session {
         (producer, first_number): (ProducerName, u64),
         reason: RefusalReason,
         draft: &Draft,
-    ) -> SessionEvent {
+    ) -> Pause {
         *self =
             Self { mode: Mode::Refused, in_flight_count: self.in_flight_count, ..Self::default() };
         let next_number = draft.get_next_number(&producer);
-        SessionEvent::Refused(Refusal { first_number, next_number, reason })
+        Pause::Event(SessionEvent::Refused(Refusal { first_number, next_number, reason }))
     }
+}
+
+/// The watermark and the value that `reason` waits for. `None` if it waits for room.
+fn find_dependency(
+    reason: &RefusalReason,
+    submission: &Submission,
+    state: &DurableState,
+) -> Option<(Watermark, u64)> {
+    Some(match reason {
+        RefusalReason::MissingMessage(id) => (Watermark::Sequence(id.sender), id.sequence.0),
+        RefusalReason::MissingRequirement(Requirement { firm, producer, producer_sequence }) => (
+            Watermark::from_producer(state.committee(), firm, producer.to_key()),
+            *producer_sequence,
+        ),
+        RefusalReason::SequenceGap => {
+            (get_own_watermark(submission, state), submission.first_number - 1)
+        }
+        _ => return None,
+    })
+}
+
+fn get_own_watermark(submission: &Submission, state: &DurableState) -> Watermark {
+    Watermark::from_producer(state.committee(), state.own_firm(), submission.producer.to_key())
 }

@@ -25,7 +25,7 @@ use crate::summary::Summary;
 pub(crate) struct PendingBatch {
     pub(crate) header: SignedHeader,
     pub(crate) index: LogIndex,
-    pub(super) summary: Arc<Summary>,
+    pub(crate) summary: Arc<Summary>,
     pub(super) fingerprints: Arc<[Digest]>,
     /// S5: the tips that an opening batch must cover.
     pub(super) reported_tips: BTreeSet<Tip>,
@@ -119,6 +119,12 @@ impl Chain {
     /// The weight of the undelivered batches.
     pub(crate) fn pending_bytes(&self) -> usize {
         (self.stored_bytes() - self.delivered_bytes) as usize
+    }
+
+    /// The weight of the undelivered batches that follow record `index` in the log.
+    pub(crate) fn count_pending_bytes_after(&self, index: LogIndex) -> usize {
+        let first = self.pending.get(self.pending.partition_point(|batch| batch.index <= index));
+        first.map_or(0, |batch| (self.stored_bytes() - batch.weight_offsets.start) as usize)
     }
 
     /// The weight of the whole stored chain, delivered or not.

@@ -7,6 +7,7 @@ mod decoding;
 mod delivery;
 mod encodings;
 mod equivocation;
+mod fairness;
 mod harness;
 mod limits;
 mod openings;

@@ -128,6 +128,20 @@ impl Subscription {
         }
     }
 
+    /// Returns the next batch without passing it, for a reader that may take only a part.
+    pub fn peek_next(&mut self) -> Result<Option<DeliveredBatch>> {
+        let cursor = self.cursor.clone();
+        // A read that stops at its limit leaves `next_index` at its last batch.
+        let batch = self.read_next(0)?.pop();
+        self.cursor = cursor;
+        Ok(batch)
+    }
+
+    /// Passes the messages up to `id`, which is in the batch that [`Self::peek_next`] returned.
+    pub fn advance(&mut self, id: MessageId) {
+        self.cursor.advance(id);
+    }
+
     fn read_batches(&mut self, max_bytes: usize, batches: &mut Vec<DeliveredBatch>) -> Result<()> {
         let last_index = self.reader.store.catalog.read().progress.last_index;
         let mut body_bytes = 0;

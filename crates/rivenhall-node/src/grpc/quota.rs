@@ -1,0 +1,183 @@
+//! The node-wide limits on what clients hold, and each client's and call's share of them.
+//!
+//! A share is a dynamic threshold (see `journal/client-backpressure.md`): a client may hold as much
+//! as it leaves free, and a call as much as it leaves to its client. One client therefore gets at
+//! most half of a quota and one call a third, and some of it always remains for a light user.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rivenhall_protocol::ClientId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Four for each connection. An open call takes a few KiB.
+const MAX_CALLS: usize = 16_384;
+
+/// Requests that have arrived and wait for their call. One client can fill 11 stream windows.
+const MAX_UNREAD_BYTES: usize = 96 << 20;
+
+/// Messages that are read and have no receipt. One stream's third is 100 MB/s for the 300 ms that
+/// certification takes across regions.
+const MAX_UNRESOLVED_BYTES: usize = 96 << 20;
+
+/// Responses that their clients do not read.
+const MAX_STALLED_BYTES: usize = 48 << 20;
+
+/// Responses that are being built or sent. Those take milliseconds, so a call waits for its turn.
+const MAX_ACTIVE_BYTES: usize = 48 << 20;
+const MAX_CLIENT_ACTIVE_BYTES: usize = MAX_ACTIVE_BYTES / 3;
+
+/// A quota as the node, a client or a call sees it.
+#[derive(Clone)]
+pub(super) struct Account {
+    capacity: usize,
+    /// The usage of the node and then, as far as this account goes, of the client and the call.
+    usages: Arc<[Arc<AtomicUsize>]>,
+}
+
+impl Account {
+    fn new(capacity: usize) -> Self {
+        Self { capacity, usages: [Arc::default()].into() }
+    }
+
+    pub(super) fn open_subaccount(&self) -> Self {
+        let usages = self.usages.iter().cloned().chain([Arc::default()]).collect();
+        Self { capacity: self.capacity, usages }
+    }
+
+    /// Concurrent callers can exceed the quota by one `amount` per thread.
+    pub(super) fn has_room(&self, amount: usize) -> bool {
+        self.usages.iter().map(|usage| usage.load(Relaxed) + amount).sum::<usize>() <= self.capacity
+    }
+
+    pub(super) fn add_charge(&self, amount: usize) -> Charge {
+        for usage in &*self.usages {
+            usage.fetch_add(amount, Relaxed);
+        }
+        Charge { account: self.clone(), amount }
+    }
+
+    pub(super) fn try_charge(&self, amount: usize) -> Option<Charge> {
+        self.has_room(amount).then(|| self.add_charge(amount))
+    }
+}
+
+/// Returns its amount when it is dropped.
+pub(super) struct Charge {
+    account: Account,
+    amount: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        for usage in &*self.account.usages {
+            usage.fetch_sub(self.amount, Relaxed);
+        }
+    }
+}
+
+pub(super) struct NodeQuotas {
+    /// In the order of the accounts of [`ClientQuotas`].
+    accounts: [Account; 4],
+    active_bytes: Arc<Semaphore>,
+    name_hasher: RandomState,
+    clients: Mutex<HashMap<ClientId, Weak<ClientQuotas>>>,
+}
+
+/// Shared by all connections with one client name.
+pub(super) struct ClientQuotas {
+    pub(super) id: ClientId,
+    pub(super) calls: Account,
+    pub(super) unread_bytes: Account,
+    pub(super) unresolved_bytes: Account,
+    pub(super) stalled_bytes: Account,
+    client_active_bytes: Arc<Semaphore>,
+    node_active_bytes: Arc<Semaphore>,
+}
+
+impl NodeQuotas {
+    pub(super) fn new() -> Self {
+        Self {
+            accounts: [MAX_CALLS, MAX_UNREAD_BYTES, MAX_UNRESOLVED_BYTES, MAX_STALLED_BYTES]
+                .map(Account::new),
+            active_bytes: Semaphore::new(MAX_ACTIVE_BYTES).into(),
+            name_hasher: RandomState::new(),
+            clients: Mutex::default(),
+        }
+    }
+
+    pub(super) fn get_client(&self, name: &str) -> Arc<ClientQuotas> {
+        let id = ClientId(self.name_hasher.hash_one(name));
+        let mut clients = self.clients.lock();
+        if let Some(client) = clients.get(&id).and_then(Weak::upgrade) {
+            return client;
+        }
+        let [calls, unread_bytes, unresolved_bytes, stalled_bytes] =
+            self.accounts.each_ref().map(Account::open_subaccount);
+        let client = Arc::new(ClientQuotas {
+            id,
+            calls,
+            unread_bytes,
+            unresolved_bytes,
+            stalled_bytes,
+            client_active_bytes: Semaphore::new(MAX_CLIENT_ACTIVE_BYTES).into(),
+            node_active_bytes: self.active_bytes.clone(),
+        });
+        clients.retain(|_, client| client.strong_count() > 0);
+        clients.insert(id, Arc::downgrade(&client));
+        client
+    }
+}
+
+impl ClientQuotas {
+    /// A client queues for its own share first, so few of its calls are ahead of another's.
+    pub(super) async fn acquire_active_bytes(&self, size_bytes: usize) -> ActiveBytes {
+        let count = size_bytes.min(MAX_CLIENT_ACTIVE_BYTES) as u32;
+        let client_permit = self.client_active_bytes.clone().acquire_many_owned(count).await;
+        let node_permit = self.node_active_bytes.clone().acquire_many_owned(count).await;
+        ActiveBytes([client_permit, node_permit].map(|permit| permit.expect("it is never closed")))
+    }
+}
+
+pub(super) struct ActiveBytes([OwnedSemaphorePermit; 2]);
+
+impl ActiveBytes {
+    pub(super) fn shrink_to(&mut self, size_bytes: usize) {
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(size_bytes)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill_call(client: &Account, amount: usize) -> Vec<Charge> {
+        let call = client.open_subaccount();
+        std::iter::from_fn(|| call.try_charge(amount)).collect()
+    }
+
+    #[test]
+    fn flooding_client_leaves_room_for_other_clients_and_its_own_light_calls() {
+        let node = Account::new(9_000);
+        let [flooder, other] = [(); 2].map(|()| node.open_subaccount());
+        assert_eq!(fill_call(&flooder, 100).len(), 30);
+        let flood: Vec<_> = (0..4096).flat_map(|_| fill_call(&flooder, 100)).collect();
+        assert_eq!(flood.len(), 44);
+        assert_eq!(fill_call(&other, 100).len(), 15);
+        assert_eq!(fill_call(&flooder, 1).len(), 66);
+        drop(flood);
+        assert_eq!(node.usages[0].load(Relaxed), 0);
+    }
+
+    #[test]
+    fn any_number_of_clients_stays_within_the_capacity() {
+        let node = Account::new(9_000);
+        let floods = (0..4096).flat_map(|_| fill_call(&node.open_subaccount(), 100));
+        assert_eq!(Vec::from_iter(floods).len(), 88);
+    }
+}

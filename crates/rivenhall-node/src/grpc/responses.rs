@@ -1,0 +1,179 @@
+//! The response side of a call. A response counts against the node's quotas from before it is
+//! built until the socket has taken it.
+
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use futures::{StreamExt, TryStreamExt};
+use h2::server::SendResponse;
+use h2::{Reason, SendStream};
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use tonic::codegen::http::{HeaderMap, Response, header};
+
+use super::quota::{ActiveBytes, ClientQuotas};
+use super::requests::PREFIX_BYTES;
+
+/// A call builds one response while the previous one is being written.
+pub(super) const MAX_UNSENT_RESPONSES: usize = 2;
+
+/// A response that is unsent for this long counts as stalled, and no longer delays other calls.
+const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// How long a response may stay in the connection's write buffer after its call is reset.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A call that has no response yet.
+pub(super) struct Responder {
+    pub(super) response: SendResponse<Bytes>,
+    pub(super) client: Arc<ClientQuotas>,
+    /// Cancelling it closes the connection.
+    pub(super) connection: CancellationToken,
+}
+
+impl Responder {
+    pub(super) fn reject_call(self, status: Status) {
+        send_rejection(self.response, status);
+    }
+
+    /// Accepts the call, and runs its handler until that ends or either side resets the stream.
+    pub(super) async fn run_handler<F: Future<Output = Result<(), Status>>>(
+        mut self,
+        create_handler: impl FnOnce(ResponseSender) -> F,
+    ) {
+        let mut head = Response::new(());
+        head.headers_mut().insert(header::CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
+        let Ok(stream) = self.response.send_response(head, false) else { return };
+        let (stream, client) = (Arc::new(Mutex::new(stream)), self.client.clone());
+        let slots = Arc::new(Semaphore::new(MAX_UNSENT_RESPONSES));
+        let (writes, write_receiver) = mpsc::unbounded_channel();
+        let sender =
+            ResponseSender { stream: stream.clone(), client, slots: slots.clone(), writes };
+        let handle_call = async {
+            let status = create_handler(sender).await.err().unwrap_or_else(|| Status::ok(""));
+            let mut trailers = HeaderMap::new();
+            status.add_header(&mut trailers).map_err(|_| Reason::INTERNAL_ERROR)?;
+            stream.lock().send_trailers(trailers).map_err(|_| Reason::CANCEL)
+        };
+        let track_writes = UnboundedReceiverStream::new(write_receiver)
+            .map(Ok)
+            .try_for_each_concurrent(None, |write| write.wait_until_done(self.client.clone()));
+        tokio::select! {
+            biased;
+            _ = poll_fn(|context| stream.lock().poll_reset(context)) => {}
+            result = futures::future::try_join(handle_call, track_writes) => match result {
+                Ok(_) => return,
+                Err(reason) => stream.lock().send_reset(reason),
+            },
+        }
+        // A reset frees the queued responses, but not one that a blocked socket has half taken.
+        if timeout(DISCARD_TIMEOUT, slots.acquire_many(MAX_UNSENT_RESPONSES as u32)).await.is_err()
+        {
+            self.connection.cancel();
+        }
+    }
+}
+
+pub(super) fn send_rejection(mut response: SendResponse<Bytes>, status: Status) {
+    // This fails only if the client has reset the call.
+    let _ = response.send_response(status.into_http(), true);
+}
+
+/// Sending never fails: once the stream is closed, [`Responder::run_handler`] drops the handler.
+pub(super) struct ResponseSender {
+    stream: Arc<Mutex<SendStream<Bytes>>>,
+    client: Arc<ClientQuotas>,
+    slots: Arc<Semaphore>,
+    /// Bounded by `slots`.
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+/// The right to build and send one response.
+pub(super) struct Reservation {
+    slot: OwnedSemaphorePermit,
+    active_bytes: ActiveBytes,
+}
+
+impl ResponseSender {
+    /// Waits until the client's flow-control window is open, and returns how much of `max_bytes`
+    /// it has room for.
+    pub(super) async fn wait_for_window(&self, max_bytes: usize) -> usize {
+        self.stream.lock().reserve_capacity(max_bytes);
+        let mut window_bytes = self.stream.lock().capacity();
+        while window_bytes == 0 {
+            let capacity = poll_fn(|context| self.stream.lock().poll_capacity(context)).await;
+            let Some(Ok(capacity)) = capacity else { return pending().await };
+            window_bytes = capacity;
+        }
+        self.stream.lock().reserve_capacity(0);
+        window_bytes
+    }
+
+    pub(super) async fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
+        let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+        Reservation { slot, active_bytes: self.client.acquire_active_bytes(size_bytes).await }
+    }
+
+    pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {
+        let size_bytes = message.encoded_len();
+        let mut frame = Vec::with_capacity(PREFIX_BYTES + size_bytes);
+        frame.put_u8(0);
+        frame.put_u32(size_bytes as u32);
+        message.encode(&mut frame).expect("a Vec accepts any write");
+        self.send_frame(reservation, frame.into());
+    }
+
+    /// For a message that takes next to no memory while it waits for a reservation.
+    pub(super) async fn send_small_message(&self, message: &impl Message) {
+        self.send_message(self.reserve_bytes(message.encoded_len()).await, message);
+    }
+
+    pub(super) fn send_frame(&self, reservation: Reservation, frame: Bytes) {
+        let Reservation { slot, mut active_bytes } = reservation;
+        active_bytes.shrink_to(frame.len());
+        let (done_sender, done) = oneshot::channel();
+        let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
+        let buffer = WriteBuffer { frame, _slot: slot, _done: done_sender };
+        let _ = self.stream.lock().send_data(Bytes::from_owner(buffer), false);
+    }
+}
+
+/// HTTP/2 drops this once it has written or discarded the frame.
+struct WriteBuffer {
+    frame: Bytes,
+    _slot: OwnedSemaphorePermit,
+    _done: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for WriteBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.frame
+    }
+}
+
+struct Write {
+    size_bytes: usize,
+    active_bytes: ActiveBytes,
+    done: oneshot::Receiver<()>,
+}
+
+impl Write {
+    /// Fails if the response stalls and the client has no room for it. gRPC clients report that
+    /// reason as `RESOURCE_EXHAUSTED`.
+    async fn wait_until_done(mut self, client: Arc<ClientQuotas>) -> Result<(), Reason> {
+        if timeout(STALL_TIMEOUT, &mut self.done).await.is_err() {
+            let charge = client.stalled_bytes.try_charge(self.size_bytes);
+            let _charge = charge.ok_or(Reason::ENHANCE_YOUR_CALM)?;
+            drop(self.active_bytes);
+            let _ = self.done.await;
+        }
+        Ok(())
+    }
+}

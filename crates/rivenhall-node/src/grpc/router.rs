@@ -1,0 +1,146 @@
+//! Passes each call to its handler: Publish and Subscribe directly, and all others through tonic.
+//!
+//! tonic keeps a buffer as large as a stream's largest message for as long as the stream is open,
+//! which no quota could bound, so the two long-lived calls do not use it.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use rivenhall_api::COMMITTEE_DIGEST_KEY;
+use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
+use rivenhall_protocol::InvalidInput;
+use tonic::body::Body;
+use tonic::codegen::Service;
+use tonic::codegen::http::request::Parts;
+use tonic::codegen::http::{HeaderMap, Request};
+use tonic::service::Routes;
+use tonic::{Code, Status};
+
+use super::publish::PublishStream;
+use super::requests::RequestReceiver;
+use super::responses::{Reservation, Responder, ResponseSender};
+use super::service::{NodeService, reject_input};
+use super::subscribe::SubscribeStream;
+
+pub(super) struct Call {
+    pub(super) head: Parts,
+    pub(super) requests: RequestReceiver,
+    pub(super) responder: Responder,
+}
+
+pub(super) struct Router {
+    pub(super) service: NodeService,
+    pub(super) routes: Routes,
+}
+
+impl Router {
+    pub(super) async fn serve_call(self: Arc<Self>, Call { head, requests, responder }: Call) {
+        let path = head.uri.path().trim_start_matches('/');
+        let Some((SERVICE_NAME, method)) = path.split_once('/') else {
+            let request = Request::from_parts(head, create_streaming_body(requests));
+            return responder.run_handler(|sender| self.call_tonic(request, sender, None)).await;
+        };
+        if let Err(status) = self.check_committee(&head.headers) {
+            return responder.reject_call(status);
+        }
+        match method {
+            "Publish" => {
+                drop(head);
+                let stream = PublishStream::new(self.service.clone(), requests, &responder.client);
+                responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
+            }
+            "Subscribe" => {
+                drop(head);
+                self.serve_subscription(requests, responder).await;
+            }
+            _ => {
+                responder
+                    .run_handler(|sender| Box::pin(self.serve_unary(head, requests, sender)))
+                    .await
+            }
+        }
+    }
+
+    /// The request keeps its charge, which then stands for the subject patterns.
+    async fn serve_subscription(&self, requests: RequestReceiver, responder: Responder) {
+        let opened = requests.receive_only_request().await.and_then(|request| {
+            let stream = SubscribeStream::new(self.service.clone(), &request.decode()?);
+            Ok((stream.map_err(reject_input)?, request))
+        });
+        match opened {
+            Ok((stream, _request)) => {
+                responder.run_handler(|sender| Box::pin(stream.run(sender))).await
+            }
+            Err(status) => responder.reject_call(status),
+        }
+    }
+
+    async fn serve_unary(
+        &self,
+        head: Parts,
+        requests: RequestReceiver,
+        sender: ResponseSender,
+    ) -> Result<(), Status> {
+        let request = requests.receive_only_request().await?;
+        let reservation = sender.reserve_bytes(self.service.get_read_bytes()).await;
+        let body = Body::new(Full::new(request.frame.clone()));
+        self.call_tonic(Request::from_parts(head, body), sender, Some(reservation)).await
+    }
+
+    /// `reservation` is for the first response.
+    async fn call_tonic(
+        &self,
+        request: Request<Body>,
+        sender: ResponseSender,
+        mut reservation: Option<Reservation>,
+    ) -> Result<(), Status> {
+        let Ok(response) = self.routes.clone().call(request).await;
+        let (head, mut body) = response.into_parts();
+        // A call that fails before its first response has the status in its headers.
+        let mut trailers = head.headers;
+        while let Some(frame) = body.frame().await {
+            match frame?.into_data() {
+                Ok(data) => {
+                    let reservation = match reservation.take() {
+                        Some(reservation) => reservation,
+                        None => sender.reserve_bytes(data.len()).await,
+                    };
+                    sender.send_frame(reservation, data);
+                }
+                Err(frame) => trailers = frame.into_trailers().unwrap_or_default(),
+            }
+        }
+        Status::from_header_map(&trailers)
+            .filter(|status| status.code() != Code::Ok)
+            .map_or(Ok(()), Err)
+    }
+
+    /// Rejects a call that names another committee. Its cursors and message IDs would silently
+    /// refer to other messages.
+    fn check_committee(&self, headers: &HeaderMap) -> Result<(), Status> {
+        let digest = self.service.committee.digest().to_string();
+        match headers.get(COMMITTEE_DIGEST_KEY).map(|value| value.as_bytes()) {
+            Some(value) if !value.eq_ignore_ascii_case(digest.as_bytes()) => {
+                let rule = format!(
+                    "the node belongs to another committee, with digest {digest}; give the client \
+                     the node's committee file"
+                );
+                let value = String::from_utf8_lossy(value);
+                let error = InvalidInput::new("committee digest", value, rule);
+                Err(Status::failed_precondition(error.to_string()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// For the health and reflection services. A request keeps its charge until tonic reads the next.
+fn create_streaming_body(requests: RequestReceiver) -> Body {
+    let frames = stream::try_unfold((requests, None), |(mut requests, _previous)| async move {
+        let request = requests.receive_request().await.transpose()?;
+        Ok::<_, Status>(request.map(|request| (request.frame.clone(), (requests, Some(request)))))
+    });
+    Body::new(StreamBody::new(StreamExt::boxed(frames.map_ok(Frame::data))))
+}
