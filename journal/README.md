@@ -18,3 +18,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |
 | [many-machines](many-machines.md) | No coordinator; records that survive their machine |
 | [baseline](baseline.md) | The commit that later versions are measured against |
+| [Recovery](recovery.md) | Acks as replies, and truncation on an opening |

@@ -7,3 +7,4 @@ mod handshake;
 mod lifecycle;
 mod mock_peer;
 mod provision;
+mod recovery;
