@@ -1,10 +1,12 @@
 //! What a [`Replica`](crate::Replica) and the background maintenance of its store tell each other.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::consumer::ConsumerName;
 use crate::ids::{Height, LogIndex, NodeId};
+use crate::range::{RangeId, VerifiedRange};
 
 /// The input of one maintenance step. Everything that it states is durable. Heights are indexed
 /// by chain.
@@ -20,6 +22,8 @@ pub struct MaintenanceRequest {
     pub stable: Vec<Height>,
     /// G2: what a quorum reports as delivered.
     pub quorum_delivered: Vec<Height>,
+    /// G2: downloads of [`MaintenanceReport::missing_ranges`].
+    pub restored_ranges: Vec<Arc<VerifiedRange>>,
     /// The records up to `last_index` that later records may refer to.
     pub pinned: Vec<LogIndex>,
     /// The encoded [`DurableState`](crate::DurableState), if the last report asked for it.
@@ -35,6 +39,8 @@ pub struct MaintenanceReport {
     pub disk: DiskUsage,
     /// The records up to this index are about to be deleted, or copied if they are pinned.
     pub retired_index: LogIndex,
+    /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
+    pub missing_ranges: Vec<RangeId>,
     /// G4: space is short, and maintenance cannot free any until these heights are stable.
     pub awaited: Option<Vec<Height>>,
 }
@@ -77,6 +83,8 @@ pub struct RetentionStatus {
     /// Who has not released the oldest data. Empty while the disk has room.
     pub holders: Vec<Holder>,
     pub abandoned_nodes: Vec<NodeId>,
+    /// G2: the node counts as a lost disk until it has rebuilt its shards.
+    pub is_missing_shards: bool,
 }
 
 /// Whether `heights` is at least `required` on every chain. A missing entry is height 0.

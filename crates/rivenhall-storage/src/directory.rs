@@ -27,6 +27,7 @@ pub(crate) enum FileName {
     /// Named after the generation of the manifest that first lists it.
     Carry(u64),
     Spare(u64),
+    Shards(u64),
     Segment(LogIndex),
     Index(LogIndex),
 }
@@ -40,6 +41,7 @@ impl FileName {
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
             None if text == "disk-loss" => Self::DiskLoss,
             Some((number, "carry")) => Self::Carry(number.parse().ok()?),
+            Some((number, "shards")) => Self::Shards(number.parse().ok()?),
             Some((number, "spare")) => Self::Spare(number.parse().ok()?),
             Some(("checkpoint", "copy")) => Self::CheckpointCopy,
             Some(("manifest", "copy")) => Self::ManifestCopy,
@@ -64,6 +66,7 @@ impl fmt::Display for FileName {
             Self::Manifest => formatter.write_str("manifest"),
             Self::ManifestCopy => formatter.write_str("manifest.copy"),
             Self::Carry(number) => write!(formatter, "{number:020}.carry"),
+            Self::Shards(number) => write!(formatter, "{number:020}.shards"),
             Self::Spare(number) => write!(formatter, "{number:020}.spare"),
             Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),
             Self::Index(first_index) => write!(formatter, "{:020}.index", first_index.0),

@@ -28,6 +28,10 @@ impl Identity {
         Self { committee_digest: committee.digest().0, node: node.0, salt }
     }
 
+    pub(crate) fn node(&self) -> NodeId {
+        NodeId(self.node)
+    }
+
     /// Returns the identity in the first readable segment header, or else in the identity file.
     /// Either is an error if it is another node's.
     pub(crate) fn find(

@@ -25,6 +25,7 @@ mod reader;
 mod recovery;
 mod scan;
 mod segment;
+mod shards;
 mod store;
 mod summary;
 mod writer;

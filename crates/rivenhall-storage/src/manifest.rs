@@ -29,8 +29,8 @@ pub(crate) struct Manifest {
     pub(crate) stable: Vec<Height>,
     /// The records of deleted segments that are still referenced.
     pub(crate) carried: BTreeMap<LogIndex, CarriedRecord>,
-    /// G2: each chain's last deliveries in the deleted segments, which are neither stable nor in
-    /// a shard. Heights are consecutive.
+    /// G2: the deliveries in the deleted segments whose range is neither stable nor compacted, in
+    /// the order of their heights.
     pub(crate) kept: BTreeMap<NodeId, Vec<Arc<Delivery>>>,
 }
 

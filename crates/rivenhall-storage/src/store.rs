@@ -20,6 +20,7 @@ use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
+use crate::shards::ShardFiles;
 use crate::writer::StoreWriter;
 
 /// Batches read from disk get one part in this many of `batch_cache_bytes`: by default 8 of the
@@ -93,6 +94,7 @@ pub fn open_store(
     catalog.logged_bytes = replayed_bytes;
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
+        shards: ShardFiles::open(&directory, identity.salt)?,
         directory,
         committee,
         identity,
@@ -129,6 +131,7 @@ pub(crate) struct Store {
     pub(crate) spares: Mutex<Vec<Spare>>,
     /// Never held during I/O.
     pub(crate) catalog: RwLock<Catalog>,
+    pub(crate) shards: ShardFiles,
     /// Filled by commits.
     pub(crate) recent_batches: Cache<VerifiedBatch>,
     /// Filled by reads. It is separate so that a replay cannot evict what live readers need.

@@ -36,6 +36,8 @@ pub(crate) struct LogProgress {
     chains: Vec<ChainProgress>,
     /// G5: the last message of each chain in the snapshots that this node has taken.
     snapshot_cursor: Vec<MessageId>,
+    /// G5: where each chain's newest skip ends.
+    skipped: BTreeMap<NodeId, ChainProgress>,
 }
 
 /// A chain's last delivered batch and message.
@@ -44,6 +46,8 @@ pub(crate) struct ChainProgress {
     pub(crate) height: Height,
     pub(crate) sequence: Sequence,
     pub(crate) closed_range_count: u64,
+    /// The last height of those ranges.
+    pub(crate) closed_height: Height,
 }
 
 impl ChainProgress {
@@ -53,6 +57,7 @@ impl ChainProgress {
             height: Height(delivery.height.0 - 1),
             sequence,
             closed_range_count: delivery.range.number,
+            closed_height: get_previous_range_end(delivery),
         }
     }
 }
@@ -61,8 +66,14 @@ impl From<&Delivery> for ChainProgress {
     fn from(delivery: &Delivery) -> Self {
         let sequence = Sequence(delivery.first_sequence.0 - 1 + u64::from(delivery.message_count));
         let closed_range_count = delivery.range.number + u64::from(delivery.range.is_last);
-        Self { height: delivery.height, sequence, closed_range_count }
+        let closed_height =
+            if delivery.range.is_last { delivery.height } else { get_previous_range_end(delivery) };
+        Self { height: delivery.height, sequence, closed_range_count, closed_height }
     }
+}
+
+fn get_previous_range_end(delivery: &Delivery) -> Height {
+    Height(delivery.range.get_first_height(delivery.height).0 - 1)
 }
 
 impl LogProgress {
@@ -72,6 +83,9 @@ impl LogProgress {
             let chain = delivery.chain.index();
             self.chains.resize(self.chains.len().max(chain + 1), ChainProgress::default());
             self.chains[chain] = delivery.into();
+            if delivery.is_skip() {
+                self.skipped.insert(delivery.chain, delivery.into());
+            }
             if let Some(ids) = &delivery.snapshot_cursor {
                 let cursor = Cursor::from_iter(self.snapshot_cursor.iter().chain(ids).copied());
                 self.snapshot_cursor = cursor.entries().collect();
@@ -85,6 +99,10 @@ impl LogProgress {
 
     pub(crate) fn get_snapshot_cursor(&self) -> Cursor {
         self.snapshot_cursor.iter().copied().collect()
+    }
+
+    pub(crate) fn get_skipped(&self, chain: NodeId) -> ChainProgress {
+        self.skipped.get(&chain).copied().unwrap_or_default()
     }
 
     pub(crate) fn get_chain(&self, chain: NodeId) -> ChainProgress {

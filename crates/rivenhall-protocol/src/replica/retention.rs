@@ -38,6 +38,7 @@ impl Replica {
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
         self.outbox.space.finish_measurement(report.disk);
+        self.repair.bulk.set_missing_ranges(report.missing_ranges.clone());
         let delay = if report.has_more_work || report.is_checkpoint_due {
             Duration::ZERO
         } else if report.disk.is_under_pressure() {
@@ -92,7 +93,9 @@ impl Replica {
         let Retention { report, is_step_running, next_step_at } = &self.retention;
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
-        let is_due = now >= *next_step_at || self.outbox.space.unmeasured_bytes() > interval_bytes;
+        let is_due = now >= *next_step_at
+            || self.outbox.space.unmeasured_bytes() > interval_bytes
+            || self.repair.bulk.has_restored_ranges();
         if *is_step_running || !is_due {
             return;
         }
@@ -104,6 +107,7 @@ impl Replica {
             released: self.state.released_heights().to_vec(),
             stable: self.compute_stable_heights(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
+            restored_ranges: self.repair.bulk.take_restored_ranges(),
             pinned: pinned.collect(),
             checkpoint: report.is_checkpoint_due.then(|| self.state.encode()),
         };
@@ -138,6 +142,7 @@ impl Replica {
         RetentionStatus {
             disk: self.retention.report.disk,
             holders: self.list_holders(),
+            is_missing_shards: !self.retention.report.missing_ranges.is_empty(),
             abandoned_nodes: nodes.filter(|&node| self.state.is_abandoned(node)).collect(),
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, LogIndex, NodeId, covers_heights};
+use rivenhall_protocol::{Delivery, LogIndex, NodeId, RangeId, covers_heights};
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
@@ -63,13 +63,18 @@ impl Maintainer {
 
     /// G2: the retired deliveries that peers may still fetch.
     fn list_kept_deliveries(&self, step: &Step, manifest: &Manifest) -> Result<DeliveriesByChain> {
-        let discardable = self.get_discardable_heights(step);
+        let discardable = self.get_discardable_heights(step)?;
         let catalog = self.store.catalog.read();
         let retired = catalog.sealed[..catalog.count_retired()].to_vec();
         drop(catalog);
         let mut kept = DeliveriesByChain::new();
         let mut keep_delivery = |delivery: &Arc<Delivery>| {
-            if delivery.height > discardable[delivery.chain.index()] && !delivery.is_skip() {
+            let id = RangeId { chain: delivery.chain, number: delivery.range.number };
+            if delivery.height > discardable[delivery.chain.index()]
+                && !delivery.is_skip()
+                && self.store.shards.get_entry(id).is_none()
+                && !delivery.is_skip()
+            {
                 kept.entry(delivery.chain).or_default().push(delivery.clone());
             }
         };
@@ -102,6 +107,7 @@ impl Maintainer {
         // A certificate covers the ancestors of its batch, and one per batch would take more space
         // than the batches.
         live.extend(kept.values().filter_map(|deliveries| Some(deliveries.last()?.proof)));
+        live.extend(kept.values().flatten().filter(|it| it.range.is_last).map(|it| it.proof));
         live.retain(|&index| index <= retired_index);
 
         for index in live.clone() {
@@ -165,7 +171,7 @@ impl Maintainer {
     }
 
     /// Durably switches readers to `new`, and removes the carry files that only `old` lists.
-    fn replace_manifest(&self, old: &Manifest, new: Manifest) -> Result<()> {
+    pub(super) fn replace_manifest(&self, old: &Manifest, new: Manifest) -> Result<()> {
         let store = &self.store;
         new.write_file(&store.directory, &store.identity.salt)?;
         let carry_files = new.sum_carried_bytes();

@@ -6,6 +6,7 @@
 
 mod budget;
 mod checkpoints;
+mod compaction;
 mod deletion;
 mod retirement;
 mod spares;
@@ -17,6 +18,7 @@ use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
 
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
+use self::compaction::Compaction;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
@@ -42,6 +44,7 @@ pub struct Maintainer {
     stable: Vec<Height>,
     spares: SparePool,
     checkpoints: Checkpoints,
+    compaction: Compaction,
 }
 
 impl Maintainer {
@@ -53,6 +56,7 @@ impl Maintainer {
             stable,
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
+            compaction: Compaction::default(),
             store,
         })
     }
@@ -80,6 +84,7 @@ impl Maintainer {
             result => result?,
         };
         report.has_more_work |= is_reclaiming;
+        report.missing_ranges = self.list_missing_ranges(&step)?;
         report.disk = self.measure_disk()?;
         report.retired_index = self.store.catalog.read().retired.last_index;
         report.awaited =
@@ -115,6 +120,7 @@ impl Maintainer {
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
         report.has_more_work |= self.finish_segment(step.unix_ms)?;
         self.advance_checkpoint(step.request)?;
+        self.restore_shards(step)?;
         let is_reclaiming = self.reclaim_space(step)?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Height, covers_heights};
 
+use super::compaction::Progress;
 use super::{Maintainer, Step};
 use crate::error::Result;
 use crate::summary::SegmentSummary;
@@ -11,6 +12,9 @@ use crate::summary::SegmentSummary;
 impl Maintainer {
     /// Retires or deletes at most one segment. Returns whether it did any work.
     pub(super) fn reclaim_space(&mut self, step: &Step) -> Result<bool> {
+        if self.delete_stable_shards(step)? {
+            return Ok(true);
+        }
         let catalog = self.store.catalog.read();
         let (retired, unretired) = catalog.list_finished().split_at(catalog.count_retired());
         let (oldest, next) = (retired.first().cloned(), unretired.first().cloned());
@@ -46,17 +50,18 @@ impl Maintainer {
         // The request's pins say nothing about later records.
         if segment.progress.last_index > step.request.last_index
             || !covers_heights(&step.request.released, &heights)
-            || !covers_heights(step.stable, &heights)
         {
             return Ok(false);
         }
+        if !covers_heights(step.stable, &heights) {
+            match self.compact_segment(step, segment)? {
+                Progress::Done => {}
+                Progress::Incomplete => return Ok(true),
+                Progress::Blocked => return Ok(false),
+            }
+        }
         self.store.catalog.write().retired = segment.progress.clone();
         Ok(true)
-    }
-
-    /// The retired deliveries up to these heights are of no use to any peer.
-    pub(super) fn get_discardable_heights(&self, step: &Step) -> Vec<Height> {
-        step.stable.to_vec()
     }
 
     /// What has to be stable before the oldest data can go.

@@ -72,9 +72,22 @@ impl StoreReader {
     }
 
     fn load_range_certificate(&self, response: &FetchResponse) -> Result<Option<Encoded>> {
-        let deliveries = self.list_delivered_range(response).collect::<Result<Vec<_>>>()?;
-        let Some((last, earlier)) = deliveries.split_last() else { return Ok(None) };
-        let mut certificate = self.load_proof(last)?;
+        let mut deliveries: Vec<_> = (self.list_delivered_range(response))
+            .map_while(|delivery| ignore_deleted(delivery).transpose())
+            .collect::<Result<_>>()?;
+        let Some(last) = deliveries.last() else { return Ok(None) };
+        let mut certificate = match self.load_proof(last) {
+            // Below the retention floor, only the end of a range is sure to have its proof.
+            Err(StorageError::Deleted) => {
+                let Some(end) = deliveries.iter().position(|it| it.range.is_last) else {
+                    return Ok(None);
+                };
+                deliveries.truncate(end + 1);
+                self.load_proof(&deliveries[end])?
+            }
+            result => result?,
+        };
+        let earlier = &deliveries[..deliveries.len() - 1];
         let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
         certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
         if !certificate.is_within_limit(&self.store.committee) {

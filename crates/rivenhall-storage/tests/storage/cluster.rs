@@ -1,4 +1,4 @@
-//! Four replicas with in-memory stores, connected by a network without delay.
+//! Replicas with in-memory stores, connected by a network without delay.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
@@ -8,9 +8,11 @@ use rivenhall_protocol::{
     Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica, Sequence,
     SessionId, Settings, SigningKey, SubmissionBuilder,
 };
-use rivenhall_storage::{Maintainer, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter};
+use rivenhall_storage::{
+    Maintainer, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, format_store, open_store,
+};
 
-use crate::fixture::{Group, SMALL_OPTIONS, format_node, open_node};
+use crate::fixture::{Group, SMALL_OPTIONS, open_node};
 
 pub(crate) const SUBJECT: &str = "settlement.order";
 
@@ -44,6 +46,7 @@ pub(crate) struct Cluster {
     pub(crate) nodes: Vec<Node>,
     /// Covers every published message.
     pub(crate) published: Cursor,
+    pub(crate) committee: Arc<Committee>,
     isolated: Option<NodeId>,
     now: Duration,
     session_count: u64,
@@ -55,16 +58,21 @@ impl Cluster {
     }
 
     pub(crate) fn with_options(get_options: impl Fn(NodeId) -> StoreOptions) -> Self {
-        let nodes = COMMITTEE.node_ids().map(|id| {
-            let file_system = format_node(id);
-            let (state, writer, reader) = open_node(&file_system, id, get_options(id)).unwrap();
-            let mut replica = Replica::new(state, create_key(id), Settings::default(), 0);
-            list_peers(id).for_each(|peer| replica.handle_connected(peer));
-            let maintainer = Maintainer::new(&reader).unwrap();
-            Node { replica, writer, maintainer, reader, file_system, groups: Vec::new() }
+        Self::with_committee(COMMITTEE.clone(), get_options)
+    }
+
+    pub(crate) fn with_committee(
+        committee: Arc<Committee>,
+        get_options: impl Fn(NodeId) -> StoreOptions,
+    ) -> Self {
+        let nodes = committee.node_ids().map(|id| {
+            let file_system = MemoryFileSystem::new();
+            format_store(Arc::new(file_system.clone()), &committee, id, [id.0 as u8; 32]).unwrap();
+            Node::start(file_system, &committee, id, get_options(id))
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
+            committee,
             published: Cursor::default(),
             isolated: None,
             now: Duration::ZERO,
@@ -101,7 +109,7 @@ impl Cluster {
     ) {
         let (producer, timeout) = (producer.parse().unwrap(), Duration::from_secs(60));
         let mut builder = SubmissionBuilder::new(
-            &COMMITTEE,
+            &self.committee,
             node,
             producer,
             *numbers.start(),
@@ -130,7 +138,7 @@ impl Cluster {
     }
 
     fn notify_links(&mut self, node: NodeId, notify: fn(&mut Replica, NodeId)) {
-        for peer in list_peers(node) {
+        for peer in list_peers(&self.committee, node) {
             notify(&mut self.nodes[node.index()].replica, peer);
             notify(&mut self.nodes[peer.index()].replica, node);
         }
@@ -143,7 +151,7 @@ impl Cluster {
 
     pub(crate) fn run_until_delivered(&mut self) {
         let deadline = self.now + Duration::from_secs(60);
-        while COMMITTEE.node_ids().any(|id| {
+        while self.committee.node_ids().any(|id| {
             Some(id) != self.isolated
                 && self.nodes[id.index()].reader.get_delivered_cursor() != self.published
         }) {
@@ -159,13 +167,15 @@ impl Cluster {
     pub(crate) fn run_step(&mut self) {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
-        for (sender, node) in COMMITTEE.node_ids().zip(&mut self.nodes) {
+        for (sender, node) in self.committee.node_ids().zip(&mut self.nodes) {
             node.replica.advance(self.now);
             node.commit_records();
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
-                    Output::Broadcast(outgoing) => (list_peers(sender).collect(), outgoing),
+                    Output::Broadcast(outgoing) => {
+                        (list_peers(&self.committee, sender).collect(), outgoing)
+                    }
                     Output::Query(query) => {
                         node.replica.handle_answer(self.now, node.reader.answer_query(query));
                         continue;
@@ -191,7 +201,7 @@ impl Cluster {
         frames.sort_by_key(|(sender, receiver, _)| sender.0 ^ receiver.0);
         for (sender, receiver, frame) in frames {
             if self.isolated.is_none_or(|node| node != sender && node != receiver) {
-                let message = PeerMessage::decode(frame, &COMMITTEE).unwrap();
+                let message = PeerMessage::decode(frame, &self.committee).unwrap();
                 let replica = &mut self.nodes[receiver.index()].replica;
                 replica.handle_message(self.now, sender, message);
                 replica.advance(self.now);
@@ -201,6 +211,21 @@ impl Cluster {
 }
 
 impl Node {
+    /// Opens the store, and connects the replica to every peer.
+    pub(crate) fn start(
+        file_system: MemoryFileSystem,
+        committee: &Arc<Committee>,
+        id: NodeId,
+        options: StoreOptions,
+    ) -> Self {
+        let (state, writer, reader) =
+            open_store(Arc::new(file_system.clone()), committee.clone(), id, options).unwrap();
+        let mut replica = Replica::new(state, create_key(id), Settings::default(), 0);
+        list_peers(committee, id).for_each(|peer| replica.handle_connected(peer));
+        let maintainer = Maintainer::new(&reader).unwrap();
+        Self { replica, writer, maintainer, reader, file_system, groups: Vec::new() }
+    }
+
     fn commit_records(&mut self) {
         let group: Group = std::iter::from_fn(|| self.replica.poll_record()).collect();
         let Some(&(last_index, _)) = group.last() else { return };
@@ -210,6 +235,6 @@ impl Node {
     }
 }
 
-fn list_peers(node: NodeId) -> impl Iterator<Item = NodeId> {
-    COMMITTEE.node_ids().filter(move |&peer| peer != node)
+fn list_peers(committee: &Committee, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+    committee.node_ids().filter(move |&peer| peer != node)
 }

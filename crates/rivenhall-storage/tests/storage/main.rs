@@ -10,5 +10,6 @@ mod fixture;
 mod lookups;
 mod memory_file_system;
 mod power_loss;
+mod shards;
 mod subscriptions;
 mod writer;

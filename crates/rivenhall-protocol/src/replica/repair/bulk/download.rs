@@ -68,9 +68,13 @@ impl Download {
         matches!(self.stage, Stage::Failed)
     }
 
+    pub(super) fn is_denied(&self) -> bool {
+        self.attempts.values().any(|attempt| matches!(attempt, Attempt::NoRange(_)))
+    }
+
     /// Whether a peer has denied the range, and no certificate shows that it is closed.
     pub(super) fn may_be_open(&self) -> bool {
-        self.proof.is_none() && self.attempts.values().any(|it| matches!(it, Attempt::NoRange(_)))
+        self.proof.is_none() && self.is_denied()
     }
 
     /// Sends the requests or the query that are due. Only peers that report `min_height` as

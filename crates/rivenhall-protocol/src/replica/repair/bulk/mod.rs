@@ -2,6 +2,7 @@
 //! batches peers have compacted, and downloads whole ranges from several peers at once.
 
 mod download;
+mod restoration;
 mod sources;
 mod stream;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::download::Download;
+use self::restoration::Restoration;
 use self::sources::{REQUEST_TIMEOUT, Sources};
 use self::stream::Stream;
 use super::View;
@@ -25,6 +27,7 @@ const INITIAL_WINDOW: usize = 4;
 #[derive(Clone, Debug)]
 pub(crate) struct Bulk {
     streams: BTreeMap<NodeId, Stream>,
+    restoration: Restoration,
     sources: Sources,
     /// How many ranges may be in flight or in memory. It grows with each quick download and
     /// shrinks with each slow one, so that a slow link or disk causes no timeouts.
@@ -37,6 +40,7 @@ impl Bulk {
     pub(super) fn new(node_count: usize) -> Self {
         Self {
             streams: BTreeMap::new(),
+            restoration: Restoration::default(),
             sources: Sources::new(node_count),
             window: INITIAL_WINDOW,
             has_input: false,
@@ -44,7 +48,7 @@ impl Bulk {
     }
 
     pub(super) fn is_active(&self) -> bool {
-        !self.streams.is_empty() || self.sources.has_requests()
+        !self.streams.is_empty() || self.restoration.is_active() || self.sources.has_requests()
     }
 
     /// Does nothing unless `chain` probably has a range to request.
@@ -68,6 +72,20 @@ impl Bulk {
         downloads.map_while(Download::get_range).cloned().collect()
     }
 
+    /// G2: sets the ranges of which this node has to rebuild its shard.
+    pub(crate) fn set_missing_ranges(&mut self, missing: Vec<RangeId>) {
+        self.has_input |= !missing.is_empty();
+        self.restoration.set_missing(missing);
+    }
+
+    pub(crate) fn has_restored_ranges(&self) -> bool {
+        self.restoration.downloads.values().any(|download| download.get_range().is_some())
+    }
+
+    pub(crate) fn take_restored_ranges(&mut self) -> Vec<Arc<VerifiedRange>> {
+        self.restoration.take_ranges()
+    }
+
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         self.has_input = false;
         for (peer, id) in self.sources.expire_requests(view) {
@@ -80,6 +98,7 @@ impl Bulk {
         for stream in self.streams.values_mut() {
             stream.advance(view, &mut self.sources, outbox);
         }
+        self.restoration.advance(view, &mut self.sources, outbox);
     }
 
     /// The stream whose next range is causally first, among those that the window admits.
@@ -120,6 +139,9 @@ impl Bulk {
         update: impl FnOnce(&mut Download, &mut Sources),
     ) {
         self.has_input = true;
+        if let Some(download) = self.restoration.downloads.get_mut(&id) {
+            return update(download, &mut self.sources);
+        }
         let Some(stream) = self.streams.get_mut(&id.chain) else { return };
         let is_target = |it: &&mut Download| it.id == id && it.get_range().is_none();
         let Some(download) = stream.downloads.iter_mut().find(is_target) else { return };

@@ -64,10 +64,11 @@ impl Stream {
         RangePosition::new_child(view.state.get_chain(self.chain).complete_header()).number
     }
 
-    /// Whether requests for single batches would only duplicate the first download.
+    /// Whether requests for single batches would only duplicate the first download. A peer that
+    /// denies a range may still hold the part of it that this node lacks.
     pub(super) fn is_covering_gap(&self, view: View) -> bool {
         self.count_missing_ranges(view) > 0
-            && self.downloads.front().is_none_or(|download| !download.may_be_open())
+            && self.downloads.front().is_none_or(|download| !download.is_denied())
     }
 
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.

@@ -1,0 +1,294 @@
+//! G2: keeps this node's shard of every closed range that is below the retention floor and not
+//! stable. A shard is computed from the log before the floor passes it, or else from a range that
+//! the replica has downloaded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rivenhall_protocol::{Height, NodeId, Range, RangeId, covers_heights};
+
+use super::{Maintainer, Step};
+use crate::error::Result;
+use crate::manifest::Manifest;
+use crate::shards::{EncodedShard, ShardEntry};
+use crate::summary::{ChainProgress, SegmentSummary};
+
+/// A step encodes about this much, so that other maintenance is not delayed.
+const MAX_STEP_BYTES: usize = 16 << 20;
+/// From 16 nodes on, the shards of a default segment share one file and two syncs.
+const MAX_FILE_BYTES: u64 = 24 << 20;
+/// Deleting shard files takes five syncs, however many they are.
+const MAX_DELETED_FILES: usize = 16;
+/// How many of one chain's missing ranges a report lists, which the replica fetches in parallel.
+const MAX_MISSING_PER_CHAIN: usize = 4;
+/// The open ranges of all chains may fill an eighth of the budget.
+const MIN_BUDGET_RANGES_PER_CHAIN: usize = 8;
+/// A batch's header, record header and entries in the manifest.
+const BATCH_OVERHEAD_BYTES: usize = 512;
+/// The pause after each scrubbed file, and how long downloaded ranges wait to share a file.
+const BACKGROUND_INTERVAL: Duration = Duration::from_secs(1);
+const SCRUB_BYTES_PER_SECOND: u64 = 4 << 20;
+
+pub(super) enum Progress {
+    Done,
+    Incomplete,
+    Blocked,
+}
+
+#[derive(Default)]
+pub(super) struct Compaction {
+    unwritten: Vec<EncodedShard>,
+    write_due_at: Duration,
+    /// For each chain, the number of the first range that may lack its shard.
+    intact_counts: Vec<u64>,
+    /// A range that is damaged in the log and blocks the floor.
+    unreadable: Option<RangeId>,
+    scrubbed_file_number: u64,
+    scrub_due_at: Duration,
+}
+
+impl Maintainer {
+    /// `Done` once the floor may pass `segment`, which is not stable.
+    pub(super) fn compact_segment(
+        &mut self,
+        step: &Step,
+        segment: &SegmentSummary,
+    ) -> Result<Progress> {
+        let chains = self.store.committee.node_ids();
+        let closed_heights = chains.clone().map(|it| segment.progress.get_chain(it).closed_height);
+        let compactable: Vec<_> =
+            chains.clone().map(|it| get_compactable_height(step, it)).collect();
+        if !step.is_under_pressure
+            || !covers_heights(&compactable, &Vec::from_iter(closed_heights))
+            || !self.is_worth_compacting(step, segment)?
+        {
+            return Ok(Progress::Blocked);
+        }
+        // A range that is open at the segment's end is compacted too if it has closed since.
+        // Otherwise its first batches have to be copied.
+        let index = step.reader.load_index(segment)?;
+        let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
+        let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
+        let mut step_bytes = 0;
+        for id in BTreeSet::from_iter(ids) {
+            let heights = step.stable[id.chain.index()].next()..=compactable[id.chain.index()];
+            if self.find_entry(id).is_none()
+                && let Some(last) = step.reader.find_range_end(id)?
+                && heights.contains(&last.height)
+            {
+                if self.is_buffer_full() {
+                    return self.write_shards(Progress::Incomplete);
+                } else if step_bytes >= MAX_STEP_BYTES {
+                    return Ok(Progress::Incomplete);
+                }
+                match step.reader.load_range(&last) {
+                    Ok(Some(range)) => {
+                        step_bytes += range.encoding.len();
+                        self.add_shard(step, &range);
+                    }
+                    // The log starts within the range, which is reported as missing.
+                    Ok(None) => {}
+                    Err(error) if error.is_damage() => {
+                        self.compaction.unreadable = Some(id);
+                        return Ok(Progress::Blocked);
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        self.write_shards(Progress::Done)
+    }
+
+    /// Below 7 nodes a shard is the whole range, so compaction frees only the control records. It
+    /// would otherwise end the replay retention for no gain.
+    fn is_worth_compacting(&self, step: &Step, segment: &SegmentSummary) -> Result<bool> {
+        if self.store.committee.shard_threshold() > 1 {
+            return Ok(true);
+        }
+        let index = step.reader.load_index(segment)?;
+        let batches = index.list_deliveries(segment.first_index).iter().map(|it| it.delivery.batch);
+        let batches = batches.filter(|&batch| batch >= segment.first_index);
+        Ok(2 * batches.map(|batch| index.get_record_bytes(batch)).sum::<u64>()
+            <= segment.segment_bytes)
+    }
+
+    fn get_floor(&self, chain: NodeId) -> ChainProgress {
+        self.store.catalog.read().retired.get_chain(chain)
+    }
+
+    fn find_entry(&self, id: RangeId) -> Option<ShardEntry> {
+        let mut unwritten = self.compaction.unwritten.iter().map(|shard| shard.entry);
+        self.store.shards.get_entry(id).or_else(|| unwritten.find(|entry| entry.id == id))
+    }
+
+    fn add_shard(&mut self, step: &Step, range: &Range) {
+        if self.compaction.unwritten.is_empty() {
+            self.compaction.write_due_at = step.request.now + BACKGROUND_INTERVAL;
+        }
+        let shard = EncodedShard::new(range, self.store.identity.node(), &self.store.committee);
+        self.compaction.unwritten.push(shard);
+    }
+
+    fn count_unwritten_bytes(&self) -> u64 {
+        self.compaction.unwritten.iter().map(|shard| shard.content.len() as u64).sum()
+    }
+
+    fn is_buffer_full(&self) -> bool {
+        self.count_unwritten_bytes() >= MAX_FILE_BYTES.min(self.store.get_segment_bytes() / 2)
+    }
+
+    /// Returns `progress`, or `Blocked` if the file exceeds the segment that G4 reserves for it.
+    fn write_shards(&mut self, progress: Progress) -> Result<Progress> {
+        if !self.compaction.unwritten.is_empty() {
+            let free_bytes = self.measure_disk()?.free_bytes;
+            if free_bytes == 0
+                || self.count_unwritten_bytes() > free_bytes + self.store.get_segment_bytes()
+            {
+                return Ok(Progress::Blocked);
+            }
+            self.store.shards.write_file(&self.store.directory, &self.compaction.unwritten)?;
+            self.compaction.unwritten.clear();
+        }
+        Ok(progress)
+    }
+
+    /// Stores the shards of downloaded ranges, and verifies a shard file now and then.
+    pub(super) fn restore_shards(&mut self, step: &Step) -> Result<()> {
+        let now = step.request.now;
+        for range in &step.request.restored_ranges {
+            self.add_shard(step, &range.to_range());
+        }
+        if self.is_buffer_full() || now >= self.compaction.write_due_at {
+            // On a full file system, the step must go on to free space.
+            match self.write_shards(Progress::Done) {
+                Err(error) if !error.is_disk_full() => return Err(error),
+                _ => {}
+            }
+        }
+        let Compaction { scrubbed_file_number, scrub_due_at, .. } = &mut self.compaction;
+        if now >= *scrub_due_at {
+            let size_bytes;
+            (*scrubbed_file_number, size_bytes) =
+                self.store.shards.scrub_file(&self.store.directory, *scrubbed_file_number)?;
+            *scrub_due_at = now
+                + BACKGROUND_INTERVAL
+                + Duration::from_secs(size_bytes / SCRUB_BYTES_PER_SECOND);
+        }
+        Ok(())
+    }
+
+    /// Some of the unstable ranges that this node holds neither whole nor as a shard.
+    pub(super) fn list_missing_ranges(&mut self, step: &Step) -> Result<Vec<RangeId>> {
+        if self.store.shards.take_damage_flag() {
+            self.compaction.intact_counts.clear();
+        }
+        self.compaction.intact_counts.resize(self.store.committee.size(), 0);
+        let mut missing = Vec::from_iter(self.compaction.unreadable.take());
+        if self.is_buffer_full() {
+            return Ok(Vec::new());
+        }
+        for chain in self.store.committee.node_ids() {
+            let skipped = self.store.catalog.read().progress.get_skipped(chain);
+            let floor = std::cmp::max_by_key(self.get_floor(chain), skipped, |it| it.height);
+            missing.extend(self.list_missing_below(step, chain, floor)?);
+            let id = RangeId { chain, number: floor.closed_range_count };
+            if step.stable[chain.index()] < floor.height
+                && self.find_entry(id).is_none()
+                && step.reader.find_range_end(id)?.is_some()
+                && has_unstable_gap(step, id)?
+            {
+                missing.push(id);
+            }
+        }
+        Ok(missing)
+    }
+
+    /// Stability is a height and not a range number, so the search goes down from the floor.
+    fn list_missing_below(
+        &mut self,
+        step: &Step,
+        chain: NodeId,
+        floor: ChainProgress,
+    ) -> Result<Vec<RangeId>> {
+        let mut missing = Vec::new();
+        let max_range_length = self.store.committee.limits().window_batches as u64;
+        let mut min_last_height = floor.closed_height.0;
+        for number in (self.compaction.intact_counts[chain.index()]..floor.closed_range_count).rev()
+        {
+            let id = RangeId { chain, number };
+            if min_last_height <= step.stable[chain.index()].0
+                || missing.len() == MAX_MISSING_PER_CHAIN
+            {
+                break;
+            } else if let Some(entry) = self.find_entry(id) {
+                min_last_height = entry.first_height.0 - 1;
+            } else if has_unstable_gap(step, id)? {
+                missing.push(id);
+                min_last_height = min_last_height.saturating_sub(max_range_length);
+            } else if let Some(last) = step.reader.find_range_end(id)? {
+                min_last_height = last.range.get_first_height(last.height).0 - 1;
+            }
+        }
+        if missing.is_empty() {
+            self.compaction.intact_counts[chain.index()] = floor.closed_range_count;
+        }
+        Ok(missing)
+    }
+
+    /// G1: deletes shard files that are stable. Returns whether there was one.
+    pub(super) fn delete_stable_shards(&mut self, step: &Step) -> Result<bool> {
+        let store = &self.store;
+        let numbers = store.shards.list_stable_files(step.stable, MAX_DELETED_FILES);
+        if numbers.is_empty() {
+            return Ok(false);
+        }
+        // Otherwise a restart would take these shards for lost.
+        let old = store.catalog.read().manifest.clone();
+        self.replace_manifest(&old, Manifest { stable: step.stable.to_vec(), ..(*old).clone() })?;
+        numbers.into_iter().try_for_each(|it| store.shards.remove_file(&store.directory, it))?;
+        store.directory.sync_entries()?;
+        Ok(true)
+    }
+
+    /// For each chain, the height above which a retired delivery without a shard is kept.
+    ///
+    /// A range is encoded whole, so the stable start of an unstable range stays too. A budget that
+    /// is too small for that gives it up, and the rest of that range then stays uncompacted.
+    pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Vec<Height>> {
+        let (committee, mut heights) = (&self.store.committee, step.stable.to_vec());
+        let limits = committee.limits();
+        let range_bytes = limits.range_bytes + limits.window_batches * BATCH_OVERHEAD_BYTES;
+        let min_budget_bytes =
+            (MIN_BUDGET_RANGES_PER_CHAIN * committee.size() * range_bytes) as u64;
+        if self.measure_disk()?.budget_bytes < min_budget_bytes {
+            return Ok(heights);
+        }
+        for (chain, height) in committee.node_ids().zip(&mut heights) {
+            let floor = self.get_floor(chain);
+            let id = RangeId { chain, number: floor.closed_range_count };
+            if step.reader.find_range_end(id)?.is_none_or(|last| last.height > *height) {
+                *height = floor.closed_height.min(*height);
+            }
+        }
+        Ok(heights)
+    }
+}
+
+/// Whether the log lacks an unstable batch of the closed range `id`.
+fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
+    let Some(last) = step.reader.find_range_end(id)? else { return Ok(true) };
+    let first = last.range.get_first_height(last.height).max(step.stable[id.chain.index()].next());
+    for height in first.0..last.height.0 {
+        if step.reader.find_height(id.chain, Height(height))?.is_none() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// G2: what a quorum has delivered and this node has released, or else what is stable.
+fn get_compactable_height(step: &Step, chain: NodeId) -> Height {
+    let get_height = |heights: &[Height]| heights.get(chain.index()).copied().unwrap_or_default();
+    let delivered = get_height(&step.request.quorum_delivered);
+    delivered.min(get_height(&step.request.released)).max(get_height(step.stable))
+}

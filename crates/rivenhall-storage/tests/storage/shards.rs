@@ -1,0 +1,185 @@
+//! G2: compaction while a member is absent, its return, and the loss of shards.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rivenhall_protocol::{
+    Committee, Counter, Limits, Member, NodeId, Outgoing, PeerMessage, RangeId, RangeRequest,
+    RangeResponse, Record, Shard,
+};
+use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, prepare_store};
+
+use crate::cluster::{Cluster, Node, create_key};
+use crate::fixture::SMALL_OPTIONS;
+
+const BUDGET_BYTES: u64 = 2 << 20;
+const OPTIONS: StoreOptions = StoreOptions {
+    disk_budget_bytes: BUDGET_BYTES,
+    segment_bytes: u64::MAX,
+    checkpoint_interval_bytes: BUDGET_BYTES,
+    index_cache_bytes: 1 << 20,
+    ..SMALL_OPTIONS
+};
+/// Small enough that the budget has room for the stable start of every range.
+const RANGE_BYTES: usize = 16 << 10;
+const HOLDER: NodeId = NodeId(5);
+const ABSENT: NodeId = NodeId(9);
+
+/// Ten nodes, so k is 3, after the budget has passed through while `ABSENT` was cut off. Chain 0
+/// is busy, chain 1 closes one range and chain 2 none.
+fn create_compacted_cluster(range_bytes: usize) -> Cluster {
+    let create_member = |node| Member {
+        firm: format!("firm-{node}"),
+        public_key: create_key(NodeId(node)).public_key(),
+    };
+    let limits = Limits {
+        max_payload_bytes: 32 << 10,
+        max_batch_bytes: 96 << 10,
+        window_batches: 8,
+        range_bytes,
+        ..Limits::default()
+    };
+    let committee = Committee::new((0..10).map(create_member).collect(), limits).unwrap();
+    let mut cluster = Cluster::with_committee(Arc::new(committee), |_| OPTIONS);
+    // The first batch of these chains is stable, and the rest of its range is not.
+    [1, 2].into_iter().for_each(|node| cluster.publish(NodeId(node), "p", 1..=1, |_| vec![1]));
+    cluster.run_until_delivered();
+    (0..5).for_each(|_| cluster.run_step());
+    cluster.isolate_node(ABSENT);
+    cluster.publish(NodeId(2), "p", 2..=2, |_| vec![2]);
+    for number in 1..=64 {
+        if number % 4 == 0 && number <= 28 {
+            cluster.publish(NodeId(1), "p", number / 4 + 1..=number / 4 + 1, |_| vec![3]);
+        }
+        cluster.publish(NodeId(0), "p", number..=number, |it| vec![it as u8; 32 << 10]);
+        cluster.run_until_delivered();
+    }
+    assert!(list_shard_files(&cluster, HOLDER).len() > 2);
+    cluster
+}
+
+fn list_shard_files(cluster: &Cluster, node: NodeId) -> Vec<String> {
+    let names = cluster.nodes[node.index()].file_system.list_files().unwrap();
+    names.into_iter().filter(|name| name.ends_with(".shards")).collect()
+}
+
+/// The shards that `HOLDER` serves.
+fn load_shards(cluster: &Cluster) -> Vec<Shard> {
+    let load_shard = |id| {
+        let request = Outgoing::Range(RangeRequest { id, is_shard_only: true });
+        let frames = cluster.nodes[HOLDER.index()].reader.load_outgoing(request).unwrap();
+        match PeerMessage::decode(frames[0].to_frame(), &cluster.committee).unwrap() {
+            PeerMessage::RangeResponse(RangeResponse::Shard(shard, _)) => {
+                Some(Shard::clone(&shard))
+            }
+            _ => None,
+        }
+    };
+    let list_ids = |chain| (0..64).map(move |number| RangeId { chain: NodeId(chain), number });
+    (0..3).flat_map(list_ids).filter_map(load_shard).collect()
+}
+
+/// The encoding of every batch that `node` has logged since its start.
+fn collect_batches(node: &Node) -> BTreeSet<Vec<u8>> {
+    let records = node.groups.iter().flatten().map(|(_, record)| record);
+    let batches = records.filter(|record| matches!(record, Record::Batch(_)));
+    batches.map(|record| record.encode().to_frame().into()).collect()
+}
+
+fn restart_node(cluster: &mut Cluster, node: NodeId, file_system: MemoryFileSystem) {
+    file_system.lose_power(|_| false);
+    prepare_store(Arc::new(file_system.clone()), &cluster.committee, node, [77; 32], false)
+        .unwrap();
+    cluster.nodes[node.index()] = Node::start(file_system, &cluster.committee, node, OPTIONS);
+    cluster.nodes[node.index()].replica.handle_disconnected(ABSENT);
+}
+
+#[track_caller]
+fn run_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) {
+    for _ in 0..3000 {
+        if condition(cluster) {
+            return;
+        }
+        cluster.run_step();
+    }
+    panic!("the condition does not hold after 60 simulated seconds");
+}
+
+fn is_missing_shards(cluster: &Cluster) -> bool {
+    cluster.nodes[HOLDER.index()].replica.get_status().retention.is_missing_shards
+}
+
+/// Waits until `HOLDER` has noticed its loss and made up for it.
+fn assert_restored(cluster: &mut Cluster, expected: &[Shard]) {
+    run_until(cluster, is_missing_shards);
+    run_until(cluster, |cluster| !is_missing_shards(cluster));
+    (0..150).for_each(|_| cluster.run_step());
+    let actual = load_shards(cluster);
+    assert!(expected.iter().all(|shard| actual.contains(shard)));
+}
+
+#[test]
+fn absent_node_rebuilds_everything_after_a_power_loss_and_shards_are_then_deleted() {
+    assert_absent_node_catches_up(create_compacted_cluster(RANGE_BYTES));
+}
+
+#[test]
+fn absent_node_gets_the_rest_of_a_range_whose_stable_start_is_deleted() {
+    assert_absent_node_catches_up(create_compacted_cluster(4 * RANGE_BYTES));
+}
+
+fn assert_absent_node_catches_up(mut cluster: Cluster) {
+    let expected = collect_batches(&cluster.nodes[0]);
+    for node in (0..ABSENT.0).map(NodeId) {
+        let file_system = cluster.nodes[node.index()].file_system.clone();
+        restart_node(&mut cluster, node, file_system);
+    }
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+
+    let returned = &cluster.nodes[ABSENT.index()];
+    assert!(collect_batches(returned) == expected);
+    assert!(returned.replica.counters().get(Counter::RangeRebuilt) > 10);
+    run_until(&mut cluster, |cluster| {
+        cluster.committee.node_ids().all(|node| list_shard_files(cluster, node).is_empty())
+    });
+    assert!(cluster.nodes.iter().all(|it| it.file_system.get_peak_used_bytes() <= BUDGET_BYTES));
+}
+
+#[test]
+fn damaged_truncated_or_removed_shard_file_is_found_and_rebuilt() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let (expected, names) = (load_shards(&cluster), list_shard_files(&cluster, HOLDER));
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    // No peer reads the shard, so only the scrub can find this.
+    file_system.flip_bit(&names[1], 8 * 5000).unwrap();
+    assert_restored(&mut cluster, &expected);
+
+    file_system.open_file(&names[2]).unwrap().truncate(10).unwrap();
+    file_system.remove_file(&names[0]).unwrap();
+    file_system.lose_power(|_| true);
+    restart_node(&mut cluster, HOLDER, file_system);
+    assert_restored(&mut cluster, &expected);
+}
+
+#[test]
+fn damaged_table_of_a_shard_file_loses_no_shard() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let expected = load_shards(&cluster);
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    for (name, byte_offset) in list_shard_files(&cluster, HOLDER).iter().zip((0..32).step_by(3)) {
+        file_system.flip_bit(name, 8 * byte_offset).unwrap();
+    }
+    restart_node(&mut cluster, HOLDER, file_system);
+    assert!(load_shards(&cluster) == expected);
+}
+
+#[test]
+fn node_with_an_empty_disk_rebuilds_its_own_shards() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let expected = load_shards(&cluster);
+    restart_node(&mut cluster, HOLDER, MemoryFileSystem::new());
+    cluster.run_until_delivered();
+    // The newest of these ranges may now be whole in its log.
+    run_until(&mut cluster, |cluster| load_shards(cluster).starts_with(&expected[..10]));
+}
