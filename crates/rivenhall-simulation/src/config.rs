@@ -63,6 +63,7 @@ impl Config {
                 checkpoint_interval_bytes: random.draw_logarithmic(1 << 10..=128 << 10),
                 batch_cache_bytes: random.draw_logarithmic(4 << 10..=4 << 20) as usize,
                 index_cache_bytes: random.draw_logarithmic(4 << 10..=4 << 20) as usize,
+                replay_retention: Duration::from_hours(10_000),
                 ..StoreOptions::default()
             },
             max_latency: random.draw_duration(MILLISECOND..=120 * MILLISECOND),

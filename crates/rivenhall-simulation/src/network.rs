@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Encoded, NodeId, Outgoing, PeerFault, PeerMessage};
+use rivenhall_protocol::{Encoded, NodeId, Outgoing, PeerFault, PeerMessage, RecoveryMessage};
 
 use crate::checks;
 use crate::config::Config;
@@ -166,6 +166,9 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
         return world.pass_input(id, |replica, _| replica.handle_fault(peer));
     };
     trace!(world, "machine {} receives from {peer}: {}", id.machine, describe_message(&message));
+    if let PeerMessage::Recovery(RecoveryMessage::Response { .. }) = message {
+        world.get_process(id).responders.insert(peer);
+    }
     if let Some(message) = liars::filter_incoming(world, id, peer, message) {
         world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));
     }

@@ -1,8 +1,9 @@
 //! A running node: the counterpart of the production engine task and log thread.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rivenhall_protocol::{LogIndex, Output, Record, Replica};
+use rivenhall_protocol::{LogIndex, NodeId, Output, Record, Replica};
 use rivenhall_storage::{Maintainer, StorageError, StoreReader, StoreWriter};
 
 use crate::describe::describe_record;
@@ -25,6 +26,8 @@ pub(crate) struct Process {
     pub(crate) maintainer: Maintainer,
     /// The other end of each connection, by node. It may have ended since.
     pub(crate) peers: Vec<Option<ProcessId>>,
+    /// S2: the peers from which it has received a response.
+    pub(crate) responders: BTreeSet<NodeId>,
     pub(crate) paused_until: Duration,
     pub(crate) is_committing: bool,
     /// The replica's clock shows this plus the time since `started_at`.
@@ -49,6 +52,7 @@ impl Process {
             reader,
             writer,
             maintainer,
+            responders: BTreeSet::new(),
             paused_until: Duration::ZERO,
             is_committing: false,
             clock_offset: Duration::ZERO,

@@ -12,7 +12,6 @@ mod harness;
 mod limits;
 mod openings;
 mod producers;
-mod random;
 mod ranges;
 mod recovery;
 mod repair;

@@ -7,6 +7,8 @@ use rivenhall_protocol::{
     Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Tip, VerifiedBatch,
 };
 
+use crate::describe::describe_batch;
+
 /// The rule of a kind of statement, its signer and incarnation, and its height or counter.
 pub(super) type StatementSlot = (&'static str, NodeId, Incarnation, u64);
 
@@ -64,7 +66,13 @@ impl History {
 
     pub(super) fn insert_batch(&mut self, batch: &Arc<VerifiedBatch>) {
         let header = batch.header();
-        if !self.batches.contains_key(&header.digest()) {
+        if let Some(known) = self.batches.get(&header.digest()) {
+            assert!(
+                known.batch.body() == batch.body(),
+                "B3: {} has two bodies",
+                describe_batch(header)
+            );
+        } else {
             let parent = self.batches.get(&header.parent);
             let mut numbers = parent.map(|parent| parent.numbers.clone()).unwrap_or_default();
             for message in batch.messages() {

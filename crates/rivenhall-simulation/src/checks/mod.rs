@@ -75,7 +75,7 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
         memory::check_memory(world, &process.replica, &status);
         statements::check_accusations(world, &status);
     }
-    recovery::check_phase(world, id.machine, &phase);
+    recovery::check_phase(world, id, &phase);
 }
 
 /// `message` leaves the node.

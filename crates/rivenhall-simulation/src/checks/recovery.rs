@@ -4,6 +4,7 @@ use rivenhall_protocol::{NodeId, Phase, Record};
 
 use super::log_model::LogModel;
 use crate::machine::{self, DiskLoss};
+use crate::process::ProcessId;
 use crate::world::World;
 
 /// The honest peers whose logs hold a newer ack of a node than its `log` does.
@@ -20,7 +21,13 @@ pub(crate) fn list_witnesses(world: &World, log: &LogModel) -> Vec<NodeId> {
     peers.map(|machine| &machine.log).filter(has_newer_ack).map(LogModel::node).collect()
 }
 
-pub(super) fn check_phase(world: &mut World, index: usize, phase: &Phase) {
+pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
+    let (index, response_count) = (id.machine, world.get_process(id).responders.len());
+    assert!(
+        matches!(phase, Phase::Checking { .. })
+            || response_count + 1 >= world.history.compute_quorum(),
+        "S2: node {index} is in the phase {phase:?} after {response_count} responses"
+    );
     let machine = &mut world.machines[index];
     match (&machine.disk_loss, phase) {
         (_, Phase::Halted) => panic!("S2: node {index} halts, although it has no clone"),

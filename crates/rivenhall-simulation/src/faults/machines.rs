@@ -46,6 +46,8 @@ pub(super) fn fill_file_system(world: &mut World) -> Option<()> {
     let free_bytes = world.random.draw_logarithmic(1..=4096);
     machine.disk.set_capacity_bytes(machine.disk.get_used_bytes() + free_bytes);
     machine.disk_failure = Some(DiskFailure::WriteError);
+    let (disk, duration) = (machine.disk.clone(), draw_fault_duration(world));
+    world.schedule(duration, move |_| disk.set_capacity_bytes(u64::MAX / 2));
     Some(())
 }
 
