@@ -76,6 +76,8 @@ define_behaviors! {
     WrongShards,
     /// Answers every fetch and range request as if it had deleted the data.
     ClaimDeleted,
+    /// Makes false offers of snapshots, forges or withholds their chunks, and requests many.
+    WrongAttestations,
     /// Resends old messages of any node.
     Replay,
     /// Sends batches at future heights with invented dependencies, and requests whole chains.

@@ -10,6 +10,7 @@ mod context;
 mod noise;
 mod recovery;
 mod shards;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,6 +70,7 @@ impl Liar {
             PeerMessage::Ack(ack) if ack.signer() == peer => {
                 recovery.handle_peer_ack(ack, chain, context);
                 if context.is_honest(peer) {
+                    snapshots::request_chunk(ack, context);
                     acks.handle_peer_ack(ack, context);
                     noise.handle_peer_ack(ack, chain.height(), context);
                 }
@@ -145,6 +147,9 @@ impl Liar {
             }
             PeerMessage::RangeResponse(response) if context.should_lie(Behavior::WrongShards) => {
                 shards::send_wrong_shard(peer, response, context);
+            }
+            PeerMessage::Snapshot(message) if context.should_lie(Behavior::WrongAttestations) => {
+                snapshots::falsify_message(peer, Arc::unwrap_or_clone(message), context);
             }
             message => context.send_frame(peer, message.encode()),
         }
