@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    BatchBuilder, Committee, Cursor, Fetch, FetchKind, HeaderFields, Height, Limits, Member,
-    Message, MessageId, NodeId, PeerMessage, RecoveryMessage, Settings, SigningKey, Status,
-    SubmissionBuilder, encode_batch,
+    Ack, BatchBuilder, Committee, Cursor, Fetch, FetchKind, HeaderFields, Height, Limits, Member,
+    Message, MessageId, NodeId, PeerMessage, ProducerName, Progress, RecoveryMessage, Refusal,
+    RefusalReason, Settings, SigningKey, Status, SubmissionBuilder, Tip, encode_ack, encode_batch,
 };
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StoreOptions, format_store, open_store,
@@ -33,7 +33,7 @@ impl Fixture {
     fn start_stalled() -> (Self, LogThread) {
         let create_key = |index| SigningKey::from_seed([index; 32]);
         let members = (0..4).map(|index| Member {
-            firm: format!("firm-{index}"),
+            firm: format!("firm-{}", index / 2),
             public_key: create_key(index).public_key(),
         });
         let committee = Arc::new(Committee::new(members.collect(), Limits::default()).unwrap());
@@ -73,6 +73,53 @@ impl Fixture {
                 .unwrap();
         builder.push("order", Vec::new(), &vec![0; 1 << 20]).unwrap();
         session.submit(builder.finish().unwrap()).await.unwrap();
+    }
+
+    async fn send_peer_message(&self, message: PeerMessage) {
+        let byte_permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let message = ReceivedMessage { peer: NodeId(1), message, byte_permit };
+        self.peer_messages.send(message).await.unwrap();
+    }
+
+    /// Delivers number 1 of each producer, in the first batch of the firm's other node.
+    async fn deliver_first_messages(&self, producers: &[ProducerName]) {
+        let (committee, mut builder) = (&self.committee, BatchBuilder::default());
+        for producer in producers.iter().map(ProducerName::as_str) {
+            let requires = Vec::new().into();
+            builder.push(
+                "firm-0",
+                &Message {
+                    producer,
+                    producer_sequence: 1,
+                    subject: "order",
+                    requires,
+                    payload: &[],
+                },
+            );
+        }
+        let heights = vec![Height(0); 4];
+        let fields = HeaderFields::new_child(committee, NodeId(1), None, heights.clone());
+        let batch = builder.sign(fields, committee, &SigningKey::from_seed([1; 32]));
+        let tips = vec![Tip::default(), batch.header.tip(), Tip::default(), Tip::default()];
+        self.send_peer_message(PeerMessage::Batch(batch.verify(committee).unwrap().into())).await;
+        for signer in 1..4 {
+            let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+            let key = SigningKey::from_seed([signer; 32]);
+            let ack = Ack::sign(
+                NodeId(signer.into()),
+                1,
+                Default::default(),
+                tips.clone(),
+                progress,
+                committee,
+                &key,
+            );
+            self.send_peer_message(
+                PeerMessage::decode(encode_ack(&ack).to_frame(), committee).unwrap(),
+            )
+            .await;
+        }
+        self.wait_until(|status| status.members[1].delivered_height == Height(1)).await;
     }
 
     async fn wait_until(&self, condition: impl Fn(Status) -> bool) {
@@ -190,4 +237,32 @@ async fn storage_failure_stops_the_engine_and_ends_its_sessions() {
     assert!(fixture.engine.get_status().await.is_err());
     assert_eq!(*fixture.engine.watch_ready().borrow(), Readiness::Stopped);
     assert!(matches!(fixture.supervisor.shutdown().await, Err(NodeError::Storage(_))));
+}
+
+#[tokio::test]
+async fn wall_clock_expires_unnamed_producers() {
+    let fixture = Fixture::start();
+    let producers = [21, 19].map(|age_minutes| {
+        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_mins(age_minutes);
+        ProducerName::new_unnamed(unix_time.as_millis() as u64, [7; 16])
+    });
+    fixture.deliver_first_messages(&producers).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_mins(2)).await;
+    tokio::time::resume();
+    // Number 3 is refused in any case, and the reason shows whether the producer has expired.
+    let reasons = [RefusalReason::ProducerExpired, RefusalReason::SequenceGap];
+    for (producer, expected) in producers.into_iter().zip(reasons) {
+        let (after, timeout) = (Cursor::default(), Duration::ZERO);
+        let mut builder =
+            SubmissionBuilder::new(&fixture.committee, NODE, producer, 3, after, timeout).unwrap();
+        builder.push("order", Vec::new(), &[]).unwrap();
+        let mut session = fixture.engine.open_session();
+        session.submit(builder.finish().unwrap()).await.unwrap();
+        let refusal = Refusal { first_number: 3, next_number: 2, reason: expected };
+        assert_eq!(
+            run_with_timeout(session.next_event()).await,
+            Some(SessionEvent::Refused(refusal))
+        );
+    }
 }
