@@ -41,6 +41,10 @@ pub struct MaintenanceReport {
     pub retired_index: LogIndex,
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
+    /// G1: the highest stable heights of any request, across restarts.
+    pub stable: Vec<Height>,
+    /// G5: the earliest position that the store can attest.
+    pub snapshot_floor: Option<Vec<Height>>,
     /// G4: space is short, and maintenance cannot free any until these heights are stable.
     pub awaited: Option<Vec<Height>>,
 }

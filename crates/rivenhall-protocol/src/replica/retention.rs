@@ -22,7 +22,7 @@ const INTERVALS_PER_CAPACITY: u64 = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Retention {
-    report: MaintenanceReport,
+    pub(super) report: MaintenanceReport,
     is_step_running: bool,
     next_step_at: Duration,
 }

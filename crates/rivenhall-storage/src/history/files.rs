@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
+    Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader, SnapshotHeaders,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,34 @@ impl Store {
         files.iter().filter(|(_, it)| it.is_within(position)).map(|(&number, _)| number).collect()
     }
 
+    /// A file within `headers` of which a base with those headers would not need some range.
+    pub(super) fn find_reducible_file(&self, headers: &SnapshotHeaders) -> Option<u64> {
+        let (position, horizon) = (headers.get_position(), headers.get_horizon(&self.committee));
+        let is_reducible = |ranges: &HeightRanges| {
+            ranges.is_within(&position)
+                && ranges.iter().any(|(chain, heights)| *heights.end() <= horizon[chain.index()])
+        };
+        self.history.catalog.read().files.iter().find(|it| is_reducible(it.1)).map(|it| *it.0)
+    }
+
+    /// Replaces a file within the base by its part above `horizon`. One silent node would otherwise
+    /// keep the outlines of all chains. The caller holds the write lock.
+    pub(super) fn reduce_outline_file(&self, number: u64, horizon: &[Height]) -> Result<()> {
+        let Some(file) = self.load_outline_file(number)? else { return Ok(()) };
+        let mut set = OutlineSet::default();
+        for (chain, heights) in file.set.ranges.iter() {
+            let (first, last) =
+                (horizon[chain.index()].next().max(*heights.start()), *heights.end());
+            if first <= last {
+                set.ranges.insert(chain, first..=last);
+                set.outlines.extend(
+                    file.list_outlines(chain, first).take_while(|it| it.height <= last).cloned(),
+                );
+            }
+        }
+        self.write_outline_file(OutlineFile { set, headers: Vec::new() }, Some(number))
+    }
+
     /// Deletes a damaged file and returns `None`. A search that needs it fetches it from peers.
     pub(super) fn load_outline_file(&self, number: u64) -> Result<Option<Arc<OutlineFile>>> {
         let (name, key) = (FileName::Outlines(number), LogIndex(number));
@@ -103,12 +131,19 @@ impl Store {
     }
 
     /// The caller holds the write lock.
-    pub(super) fn write_outline_file(&self, addition: OutlineFile) -> Result<()> {
+    pub(super) fn write_outline_file(
+        &self,
+        addition: OutlineFile,
+        replaced: Option<u64>,
+    ) -> Result<()> {
         let last_number = self.history.catalog.read().last_file_number;
         let is_present = self.history.catalog.read().files.contains_key(&last_number);
-        let last = if is_present { self.load_outline_file(last_number)? } else { None };
-        let min_bytes =
-            (crate::StoreOptions::default().segment_bytes / MIN_SEGMENT_DIVISOR) as usize;
+        let last = if is_present && replaced != Some(last_number) {
+            self.load_outline_file(last_number)?
+        } else {
+            None
+        };
+        let min_bytes = (self.get_segment_bytes() / MIN_SEGMENT_DIVISOR) as usize;
         let merged = last.filter(|file| file.estimate_memory_bytes() < min_bytes);
         let mut file = OutlineFile::default();
         merged.as_deref().into_iter().chain([&addition]).for_each(|part| file.extend(part));
@@ -117,7 +152,8 @@ impl Store {
         let content = self.encode_value(OUTLINES_MAGIC, &file);
         self.directory.replace_file(FileName::Outlines(last_number + 1), &[&ranges, &content])?;
         self.publish_outline_file(last_number + 1, file.set.ranges);
-        merged.map_or(Ok(()), |_| self.remove_outline_file(last_number))
+        let mut old_numbers = merged.map(|_| last_number).into_iter().chain(replaced);
+        old_numbers.try_for_each(|number| self.remove_outline_file(number))
     }
 
     pub(super) fn remove_outline_file(&self, number: u64) -> Result<()> {

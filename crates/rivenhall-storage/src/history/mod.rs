@@ -5,6 +5,7 @@
 //! log, and no outline file exists.
 
 mod files;
+mod maintenance;
 mod reader;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::files::OutlineFile;
+pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
 use crate::cache::Cache;
 use crate::directory::FileName;
 use crate::error::Result;
@@ -82,6 +84,10 @@ pub(crate) fn recover_history(
 }
 
 impl Store {
+    fn get_base_position(&self) -> Vec<Height> {
+        self.history.catalog.read().headers.get_position()
+    }
+
     /// A lost base reads as the empty snapshot. Deriving a position from that fails at the first
     /// deleted batch, and maintenance then replaces it.
     fn read_base(&self) -> Result<Base> {
@@ -125,7 +131,7 @@ impl StoreReader {
         if is_stored {
             return Ok(());
         }
-        self.store.write_outline_file(OutlineFile { set, headers: Vec::new() })
+        self.store.write_outline_file(OutlineFile { set, headers: Vec::new() }, None)
     }
 
     /// Returns the records that the log must continue with, before any other delivery.

@@ -24,6 +24,7 @@ use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
 use crate::directory::FileName;
 use crate::error::Result;
+use crate::history::{HistoryMaintainer, get_snapshot_floor};
 use crate::reader::StoreReader;
 use crate::store::Store;
 use crate::summary::SegmentSummary;
@@ -45,6 +46,7 @@ pub struct Maintainer {
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
+    history: HistoryMaintainer,
 }
 
 impl Maintainer {
@@ -57,6 +59,7 @@ impl Maintainer {
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
+            history: HistoryMaintainer::default(),
             store,
         })
     }
@@ -87,6 +90,8 @@ impl Maintainer {
         report.missing_ranges = self.list_missing_ranges(&step)?;
         report.disk = self.measure_disk()?;
         report.retired_index = self.store.catalog.read().retired.last_index;
+        report.stable = self.stable.clone();
+        report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.awaited =
             (step.is_under_pressure && !is_reclaiming).then(|| self.get_awaited_heights());
         Ok(report)
@@ -121,7 +126,7 @@ impl Maintainer {
         report.has_more_work |= self.finish_segment(step.unix_ms)?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
-        let is_reclaiming = self.reclaim_space(step)?;
+        let is_reclaiming = self.history.run_step(step)? | self.reclaim_space(step)?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
         report.is_checkpoint_due = self.is_checkpoint_due();

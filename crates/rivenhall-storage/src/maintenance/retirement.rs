@@ -7,6 +7,7 @@ use rivenhall_protocol::{Height, covers_heights};
 use super::compaction::Progress;
 use super::{Maintainer, Step};
 use crate::error::Result;
+use crate::history::save_outlines;
 use crate::summary::SegmentSummary;
 
 impl Maintainer {
@@ -60,6 +61,7 @@ impl Maintainer {
                 Progress::Blocked => return Ok(false),
             }
         }
+        save_outlines(step, segment)?;
         self.store.catalog.write().retired = segment.progress.clone();
         Ok(true)
     }

@@ -34,7 +34,7 @@ impl StoreReader {
         self.store.catalog.read().progress.to_cursor()
     }
 
-    /// The lowest cursor from which every later message is retained. It is causally closed.
+    /// The lowest cursor from which every later message is retained.
     pub fn get_earliest_cursor(&self) -> Cursor {
         let catalog = self.store.catalog.read();
         let mut cursor = catalog.progress.get_snapshot_cursor();
@@ -103,6 +103,10 @@ impl StoreReader {
 
     /// Opens the segment for each read, so that the number of open files does not grow with the log.
     fn open_record(&self, index: LogIndex) -> Result<(SegmentReader, Position)> {
+        // G5: the delivery of a skip refers to this index.
+        if index == LogIndex(0) {
+            return Err(StorageError::Deleted);
+        }
         let carried = self.store.catalog.read().manifest.carried.get(&index).copied();
         if let Some(record) = carried {
             let (directory, salt) = (&self.store.directory, self.store.identity.salt);

@@ -37,6 +37,7 @@ pub(crate) struct Node {
     pub(crate) replica: Replica,
     writer: StoreWriter,
     maintainer: Maintainer,
+    options: StoreOptions,
     pub(crate) reader: StoreReader,
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
@@ -68,7 +69,7 @@ impl Cluster {
         let nodes = committee.node_ids().map(|id| {
             let file_system = MemoryFileSystem::new();
             format_store(Arc::new(file_system.clone()), &committee, id, [id.0 as u8; 32]).unwrap();
-            Node::start(file_system, &committee, id, get_options(id))
+            Node::start(file_system, &committee, id, get_options(id), Settings::default())
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -125,6 +126,17 @@ impl Cluster {
         self.session_count += 1;
         let replica = &mut self.nodes[node.index()].replica;
         replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
+    }
+
+    pub(crate) fn restart_node(
+        &mut self,
+        id: NodeId,
+        file_system: MemoryFileSystem,
+        settings: Settings,
+    ) {
+        let node = &mut self.nodes[id.index()];
+        *node = Node::start(file_system, &self.committee, id, node.options, settings);
+        self.notify_links(id, Replica::handle_connected);
     }
 
     pub(crate) fn isolate_node(&mut self, node: NodeId) {
@@ -217,13 +229,14 @@ impl Node {
         committee: &Arc<Committee>,
         id: NodeId,
         options: StoreOptions,
+        settings: Settings,
     ) -> Self {
         let (state, writer, reader) =
             open_store(Arc::new(file_system.clone()), committee.clone(), id, options).unwrap();
-        let mut replica = Replica::new(state, create_key(id), Settings::default(), 0);
+        let mut replica = Replica::new(state, create_key(id), settings, 0);
         list_peers(committee, id).for_each(|peer| replica.handle_connected(peer));
         let maintainer = Maintainer::new(&reader).unwrap();
-        Self { replica, writer, maintainer, reader, file_system, groups: Vec::new() }
+        Self { replica, writer, maintainer, reader, file_system, options, groups: Vec::new() }
     }
 
     fn commit_records(&mut self) {

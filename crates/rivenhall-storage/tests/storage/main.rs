@@ -11,5 +11,6 @@ mod lookups;
 mod memory_file_system;
 mod power_loss;
 mod shards;
+mod snapshots;
 mod subscriptions;
 mod writer;

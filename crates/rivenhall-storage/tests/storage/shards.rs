@@ -90,7 +90,8 @@ fn restart_node(cluster: &mut Cluster, node: NodeId, file_system: MemoryFileSyst
     file_system.lose_power(|_| false);
     prepare_store(Arc::new(file_system.clone()), &cluster.committee, node, [77; 32], false)
         .unwrap();
-    cluster.nodes[node.index()] = Node::start(file_system, &cluster.committee, node, OPTIONS);
+    cluster.nodes[node.index()] =
+        Node::start(file_system, &cluster.committee, node, OPTIONS, Default::default());
     cluster.nodes[node.index()].replica.handle_disconnected(ABSENT);
 }
 

@@ -11,5 +11,6 @@ mod node;
 mod process;
 mod publish;
 mod retention;
+mod snapshots;
 mod status;
 mod subscribe;

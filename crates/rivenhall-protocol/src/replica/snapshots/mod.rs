@@ -38,8 +38,6 @@ const WARNING_PERCENT: u64 = 25;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Snapshots {
-    /// The earliest position that storage can attest, once it has reported one.
-    pub(super) floor: Option<Vec<Height>>,
     /// The operator allows this node to skip what it has not released, until it has caught up.
     is_rejoining: bool,
     is_rejoin_needed: bool,
@@ -167,8 +165,16 @@ impl Replica {
     }
 
     fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
-        let released = self.tally.get_newest_ack(peer)?.progress.released.clone();
-        Some(SnapshotOffer { floor: self.snapshots.floor.clone()?, released })
+        let report = &self.retention.report;
+        let floor = report.snapshot_floor.clone()?;
+        let ack = self.tally.get_newest_ack(peer);
+        let mut released =
+            ack.map_or(vec![Height(0); floor.len()], |ack| ack.progress.released.clone());
+        // A restart forgets the ack, and a recovered node reports less until its consumers commit.
+        if !self.state.is_abandoned(peer) {
+            released = compute_union(&released, &report.stable);
+        }
+        Some(SnapshotOffer { floor, released })
     }
 
     fn run_snapshot_tick(&mut self, now: Duration) {

@@ -1,0 +1,152 @@
+//! Moves the base forward, and saves the outlines that it still needs before a segment is retired.
+
+use rivenhall_protocol::position::{compute_intersection, compute_union, is_within};
+use rivenhall_protocol::{Delivery, Height, LogIndex, Outline};
+
+use super::Base;
+use super::files::OutlineFile;
+use crate::checkpoint::read_checkpoint;
+use crate::error::{Result, StorageError};
+use crate::maintenance::Step;
+use crate::reader::StoreReader;
+use crate::store::Store;
+use crate::summary::SegmentSummary;
+
+/// The base moves this fraction of the log at a time, and at most as many segments. That spreads
+/// the cost of writing it, and gives a node that starts from it a lead over the deletion.
+const LOOKAHEAD_DIVISOR: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct HistoryMaintainer {
+    /// At these stable heights, every outline file was needed.
+    checked_stable: Vec<Height>,
+}
+
+impl HistoryMaintainer {
+    /// Reduces an outline file, or moves the base if that leads to one. Returns whether it did.
+    pub(crate) fn run_step(&mut self, step: &Step) -> Result<bool> {
+        let store = &step.reader.store;
+        if store.history.catalog.read().files.is_empty() || self.checked_stable == step.stable {
+            return Ok(false);
+        }
+        let _guard = store.history.write_lock.lock();
+        let headers = store.history.catalog.read().headers.clone();
+        if let Some(number) = store.find_reducible_file(&headers) {
+            store.reduce_outline_file(number, &headers.get_horizon(&store.committee))?;
+            return Ok(true);
+        }
+        let headers = ignore_lost(headers.advance_to(step.stable, step.reader))?;
+        let is_useful = headers.is_none_or(|headers| store.find_reducible_file(&headers).is_some());
+        let has_moved = is_useful && advance_base(step, &find_next_boundary(step))?;
+        if !has_moved {
+            self.checked_stable = step.stable.to_vec();
+        }
+        Ok(has_moved)
+    }
+}
+
+/// Afterwards no search and no snapshot needs the deliveries of `segment`.
+pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()> {
+    let (reader, store) = (step.reader, &step.reader.store);
+    let _guard = store.history.write_lock.lock();
+    let end = segment.progress.to_position(&store.committee);
+    if is_within(&end, &store.history.catalog.read().horizon) {
+        return Ok(());
+    }
+    advance_base(step, &find_boundary_after(store, &end))?;
+    let mut file = OutlineFile::default();
+    for entry in reader.load_index(segment)?.list_deliveries(LogIndex(0)) {
+        // An unreadable batch leaves a gap in the ranges, which a reader reports.
+        ignore_lost(add_delivery(reader, &entry.delivery, &mut file))?;
+    }
+    if file.set.ranges.iter().next().is_some() {
+        store.write_outline_file(file, None)?;
+    }
+    Ok(())
+}
+
+/// G5: the earliest position that this node attests, and above which it has deleted nothing.
+pub(crate) fn get_snapshot_floor(step: &Step) -> Vec<Height> {
+    let store = &step.reader.store;
+    let retired = store.catalog.read().retired.to_position(&store.committee);
+    compute_union(&store.get_base_position(), &compute_intersection(&retired, step.stable))
+}
+
+/// Moves the base to the stable part of `boundary`, and returns whether it moved.
+fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
+    let (store, committee) = (&step.reader.store, &step.reader.store.committee);
+    let (position, target) =
+        (store.get_base_position(), compute_intersection(boundary, step.stable));
+    if is_within(&target, &position) {
+        return Ok(false);
+    }
+    let Base { snapshot: base, skips } = store.read_base()?;
+    let snapshot = match ignore_lost(base.advance_to(&target, committee, step.reader))? {
+        Some(snapshot) => snapshot,
+        // The base or an outline is lost. The node then attests no position before its checkpoint.
+        None => {
+            let checkpoint = read_checkpoint(&store.directory, &store.identity.salt, committee)?;
+            let Some(state) = checkpoint.and_then(|it| it.state) else { return Ok(false) };
+            base.merge(&state.to_snapshot(), committee)
+        }
+    };
+    store.write_base(snapshot, skips)?;
+    Ok(store.get_base_position() != position)
+}
+
+/// The end of the oldest file that has a stable batch above the base, or else a segment's end.
+fn find_next_boundary(step: &Step) -> Vec<Height> {
+    let store = &step.reader.store;
+    let position = store.get_base_position();
+    let mut ends: Vec<_> = (store.history.catalog.read().files.values())
+        .map(|it| it.extend_position(&position))
+        .collect();
+    let catalog = store.catalog.read();
+    let segments = catalog.sealed.iter().map(|segment| &segment.progress);
+    ends.extend(segments.map(|progress| progress.to_position(&store.committee)));
+    let has_stable_batch =
+        |end: &Vec<Height>| !is_within(&compute_intersection(end, step.stable), &position);
+    ends.into_iter().find(has_stable_batch).unwrap_or_else(|| step.stable.to_vec())
+}
+
+/// The end of a segment some way after the one that ends at `end`.
+fn find_boundary_after(store: &Store, end: &[Height]) -> Vec<Height> {
+    let catalog = store.catalog.read();
+    let lookahead = (catalog.sealed.len() / LOOKAHEAD_DIVISOR).clamp(1, LOOKAHEAD_DIVISOR);
+    let ends = catalog.sealed.iter().map(|segment| segment.progress.to_position(&store.committee));
+    (ends.filter(|later| !is_within(later, end)).nth(lookahead - 1))
+        .unwrap_or_else(|| catalog.progress.to_position(&store.committee))
+}
+
+fn add_delivery(reader: &StoreReader, delivery: &Delivery, file: &mut OutlineFile) -> Result<()> {
+    let (store, &Delivery { chain, height, .. }) = (&reader.store, delivery);
+    let catalog = store.history.catalog.read();
+    let (base_height, horizon) =
+        (catalog.headers.get_height(chain), catalog.horizon[chain.index()]);
+    drop(catalog);
+    if height <= horizon || delivery.is_skip() {
+        return Ok(());
+    }
+    let mut outline = Outline::new(delivery);
+    if store.committee.get_firm_of(chain).len() > 1 {
+        outline = outline.with_fingerprints(&*reader.load_batch(delivery.batch)?);
+    }
+    if height > base_height {
+        file.headers.push(reader.read_signed_header(delivery.batch)?);
+    }
+    file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
+    file.set.ranges.insert(chain, height..=height);
+    Ok(())
+}
+
+/// Turns the loss of data into `None`. Waiting for a repair could block deletion forever.
+fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(
+            StorageError::Deleted
+            | StorageError::Damaged { .. }
+            | StorageError::MissingSegment { .. },
+        ) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,206 @@
+//! D4 and G5 after deletion: digests outlive payloads, and a node continues from a snapshot.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rivenhall_protocol::{CommitId, Cursor, Holder, MessageId, NodeId, Record, Settings, Warning};
+use rivenhall_storage::{FileSystem, StorageError, StoreOptions};
+
+use crate::cluster::{Cluster, create_payload};
+use crate::fixture::*;
+
+const SENDER: NodeId = NodeId(0);
+const SIBLING: NodeId = NodeId(2);
+const BROKER: NodeId = NodeId(3);
+
+/// Stable segments are deleted at once.
+const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+
+fn run_for(cluster: &mut Cluster, seconds: usize) {
+    (0..50 * seconds).for_each(|_| cluster.run_step());
+}
+
+/// Publishes each number in a batch of its own, and lets maintenance catch up.
+fn publish_batches(cluster: &mut Cluster, numbers: RangeInclusive<u64>) {
+    for number in numbers {
+        cluster.publish(SENDER, "payments", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    run_for(cluster, 4);
+}
+
+fn read_retained(cluster: &Cluster, node: NodeId) -> Vec<MessageId> {
+    let reader = &cluster.nodes[node.index()].reader;
+    read_from_cursor(reader, reader.get_earliest_cursor())
+}
+
+/// The first original and the length of each link that `node` has recorded since its start (D3).
+fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
+    let records = cluster.nodes[node.index()].groups.iter().flatten();
+    let runs = records.flat_map(|(_, record)| match record {
+        Record::Delivery(delivery) => &delivery.duplicates[..],
+        _ => &[],
+    });
+    runs.map(|run| (run.original, run.count)).collect()
+}
+
+/// `SIBLING` is cut off with an undelivered copy of messages 0:1 and 0:2. The others have abandoned
+/// it and deleted those messages. It deletes nothing itself.
+fn create_cluster_with_late_copy() -> Cluster {
+    let mut cluster =
+        Cluster::with_options(|node| if node == SIBLING { SMALL_OPTIONS } else { OPTIONS });
+    cluster.publish(SIBLING, "payments", 1..=2, create_payload);
+    cluster.nodes[SIBLING.index()].replica.advance(Duration::from_millis(40));
+    cluster.isolate_node(SIBLING);
+    let copies = std::mem::take(&mut cluster.published);
+    for index in [0, 1, 3] {
+        cluster.nodes[index]
+            .replica
+            .set_abandoned(CommitId(0), &Holder::Node(SIBLING), true)
+            .unwrap();
+    }
+    publish_batches(&mut cluster, 1..=30);
+    assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
+    cluster.published.merge(&copies);
+    cluster
+}
+
+fn assert_late_copy_is_linked(cluster: &mut Cluster) {
+    cluster.reconnect_node();
+    run_for(cluster, 10);
+    for node in [0, 1, 3].map(NodeId) {
+        assert_eq!(list_originals(cluster, node), [(create_id(0, 1), 2)], "node {node}");
+    }
+}
+
+#[test]
+fn g5_empty_disk_continues_its_producers_from_a_snapshot() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.restart_node(SENDER, format_node(SENDER), Settings::default());
+    run_for(&mut cluster, 10);
+    let node = &cluster.nodes[SENDER.index()];
+    assert_eq!(node.replica.find_outage(), None);
+    assert!(matches!(node.reader.subscribe(Cursor::default()), Err(StorageError::Deleted)));
+
+    publish_batches(&mut cluster, 31..=60);
+    let [recovered, intact] =
+        [0, 1].map(|index| cluster.nodes[index].replica.durable_state().to_snapshot());
+    assert_eq!(recovered, intact);
+}
+
+#[test]
+fn g5_snapshot_is_at_the_earliest_position_that_peers_hold() {
+    let mut cluster =
+        Cluster::new(StoreOptions { replay_retention: Duration::from_secs(60), ..OPTIONS });
+    publish_batches(&mut cluster, 1..=30);
+    run_for(&mut cluster, 60);
+    publish_batches(&mut cluster, 31..=60);
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    cluster.run_until_delivered();
+    let retained = read_retained(&cluster, BROKER);
+    assert!(retained.ends_with(&Vec::from_iter((31..=60).map(|sequence| create_id(0, sequence)))));
+    assert!(retained.len() < 40);
+}
+
+#[test]
+fn g5_crash_during_the_installation_leaves_every_chain_skipped() {
+    let mut cluster =
+        Cluster::with_options(|node| if node == BROKER { SMALL_OPTIONS } else { OPTIONS });
+    publish_batches(&mut cluster, 1..=20);
+    publish_batches(&mut cluster, 21..=40);
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    cluster.run_until_delivered();
+    let node = &cluster.nodes[BROKER.index()];
+    let records: Group = node.groups.iter().flatten().cloned().collect();
+    let is_skip = |(_, record): &(_, Record)| matches!(record, Record::Skip(_));
+    let counts =
+        records.iter().position(is_skip).unwrap()..=records.iter().rposition(is_skip).unwrap() + 1;
+    let states = Vec::from_iter(counts.map(|count| {
+        let file_system = format_node(BROKER);
+        open_node(&file_system, BROKER, OPTIONS)
+            .unwrap()
+            .1
+            .commit(records[..count].to_vec())
+            .unwrap();
+        write_file(&file_system, "base", &read_file(&node.file_system, "base"));
+        open_node(&file_system, BROKER, OPTIONS).unwrap().0.encode()
+    }));
+    assert_eq!(states, vec![states[0].clone(); 4]);
+}
+
+#[test]
+fn g5_snapshot_carries_the_needed_digests() {
+    let mut cluster = create_cluster_with_late_copy();
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    run_for(&mut cluster, 10);
+    assert_late_copy_is_linked(&mut cluster);
+}
+
+#[test]
+fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_message() {
+    let mut cluster = create_cluster_with_late_copy();
+    // The peers' floors stay below the copy from now on.
+    for index in [0, 1, 3] {
+        let settings =
+            Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
+        cluster.restart_node(
+            NodeId(index),
+            cluster.nodes[usize::from(index)].file_system.clone(),
+            settings,
+        );
+    }
+    assert_late_copy_is_linked(&mut cluster);
+    let node = &cluster.nodes[SIBLING.index()];
+    assert_eq!(node.replica.get_status().warnings, [Warning::RejoinNeeded]);
+    let mut subscription = node.reader.subscribe(Cursor::default()).unwrap().unwrap();
+    assert_eq!(read_visible_ids(&mut subscription).unwrap(), [create_id(2, 1), create_id(2, 2)]);
+
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(SIBLING, node.file_system.clone(), settings);
+    publish_batches(&mut cluster, 31..=31);
+    let (node, retained) = (&cluster.nodes[SIBLING.index()], read_retained(&cluster, SIBLING));
+    assert!(!node.reader.get_earliest_cursor().covers(create_id(2, 1)));
+    assert!(retained.iter().all(|id| id.sender == SENDER), "{retained:?}");
+    assert_eq!(retained.last(), Some(&create_id(0, 31)));
+    assert_eq!(node.replica.get_status().warnings, []);
+}
+
+#[test]
+fn d4_lost_outlines_are_fetched_from_peers() {
+    let mut cluster = create_cluster_with_late_copy();
+    let file_system = cluster.nodes[BROKER.index()].file_system.clone();
+    let names = list_files(&file_system, ".outlines");
+    write_file(&file_system, &names[0], &read_file(&file_system, &names[0])[..60]);
+    cluster.restart_node(BROKER, file_system, Settings::default());
+    assert_late_copy_is_linked(&mut cluster);
+}
+
+#[test]
+fn d4_outline_files_are_deleted_once_their_digests_are_released() {
+    let mut cluster = create_cluster_with_late_copy();
+    let measure_outline_bytes = |cluster: &Cluster, index: usize| -> usize {
+        let file_system = &cluster.nodes[index].file_system;
+        list_files(file_system, ".outlines")
+            .iter()
+            .map(|name| read_file(file_system, name).len())
+            .sum()
+    };
+    assert!(measure_outline_bytes(&cluster, 0) > 30 * 32);
+    // A lost base must not keep them either.
+    cluster.nodes[BROKER.index()].file_system.remove_file("base").unwrap();
+    cluster.reconnect_node();
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
+    run_for(&mut cluster, 10);
+    for number in 1..=20 {
+        cluster.publish(BROKER, "quotes", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    run_for(&mut cluster, 4);
+    for index in [0, 1, 3] {
+        // The ranges of the siblings' last empty batches may remain.
+        let size_bytes = measure_outline_bytes(&cluster, index);
+        assert!(size_bytes < 100, "node {index} has {size_bytes} bytes of outlines");
+    }
+}

@@ -1,0 +1,73 @@
+//! G5 with real processes: an empty disk and an abandoned node, after the peers have deleted data.
+
+use serde_json::json;
+
+use crate::cluster::{Cluster, NODE_COUNT, Workspace};
+use crate::process::{FAILED, UNKNOWN, get_column, wait_until};
+
+async fn start_small_cluster() -> Cluster {
+    let workspace = Workspace::generate().await;
+    for name in (0..NODE_COUNT).map(|node| format!("node-{node}/node.toml")) {
+        workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "16MiB"));
+    }
+    Cluster::start_in(workspace).await
+}
+
+/// Publishes numbers 1 to 120 through node 0, which is more than the disk budget.
+async fn exceed_budget(cluster: &Cluster) {
+    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(120));
+    let mut publisher =
+        cluster.spawn_publisher("node-0", "--producer payments --timeout 1h --lines input");
+    assert_eq!(publisher.wait_for_exit().await.expect_json_lines().len(), 120);
+}
+
+async fn assert_node_1_continues_from_a_snapshot(cluster: &Cluster) {
+    let next = cluster.publish("node-1", "--producer payments --first-sequence 121", "next").await;
+    assert_eq!(get_column(&next.expect_json_lines(), "id"), ["1:1"]);
+    let retry = cluster.publish("node-1", "--producer payments", "other").await;
+    retry.expect_failure(UNKNOWN, &["TOO_OLD_TO_COMPARE", "next free number is 122"]);
+
+    let subscribe = "subscribe --profile node-1/client.toml";
+    cluster.run(subscribe).await.expect_failure(FAILED, &["deleted", "--from earliest"]);
+    let first =
+        cluster.run(&format!("{subscribe} --from earliest --count 1")).await.expect_json_lines();
+    let first_number = first[0]["producer_sequence"].as_u64().unwrap() as usize;
+    assert!((2..=110).contains(&first_number), "the replay starts at {first_number}");
+    let messages = cluster.read_messages(1, "--from earliest", 122 - first_number).await;
+    assert_eq!(get_column(&messages, "producer_sequence"), Vec::from_iter(first_number..=121));
+}
+
+#[tokio::test]
+async fn empty_disk_recovers_after_the_peers_have_deleted_data() {
+    let cluster = start_small_cluster().await;
+    exceed_budget(&cluster).await;
+    cluster.kill_node(1).await;
+    std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
+    let _node = cluster.spawn_node(1);
+    cluster.wait_for_status(1, "ready", true).await;
+    assert_node_1_continues_from_a_snapshot(&cluster).await;
+}
+
+#[tokio::test]
+async fn abandoned_node_asks_for_the_rejoin_flag_and_then_catches_up() {
+    let cluster = start_small_cluster().await;
+    cluster.kill_node(1).await;
+    for node in [0, 2, 3] {
+        let command = format!("retention abandon --profile node-{node}/client.toml --node 1");
+        cluster.run(&command).await.expect_success();
+    }
+    exceed_budget(&cluster).await;
+
+    let node = cluster.spawn("node run --config node-1/node.toml --stop-on-stdin-close");
+    wait_until(async || {
+        let result = cluster.run("status --profile node-1/client.toml").await;
+        result.status == Some(0) && result.expect_success().contains("node run --rejoin")
+    })
+    .await;
+    node.finish_with_input("").await.expect_success();
+    let _node = cluster.spawn("node run --config node-1/node.toml --rejoin");
+    let get_certificate = "certificate get --profile node-1/client.toml 0:120";
+    wait_until(async || cluster.run(get_certificate).await.status == Some(0)).await;
+    cluster.wait_for_status(1, "warnings", json!([])).await;
+    assert_node_1_continues_from_a_snapshot(&cluster).await;
+}
