@@ -12,10 +12,10 @@ use crate::random::{Draw, MILLISECOND, Random, SECOND};
 #[derive(Debug)]
 pub(crate) struct Config {
     pub(crate) node_count: usize,
-    nodes_per_firm: usize,
+    pub(crate) nodes_per_firm: usize,
     /// At most f. No check applies to their behaviour.
     pub(crate) faulty_nodes: Vec<NodeId>,
-    limits: Limits,
+    pub(crate) limits: Limits,
     pub(crate) settings: Settings,
     pub(crate) store_options: StoreOptions,
     pub(crate) max_latency: Duration,

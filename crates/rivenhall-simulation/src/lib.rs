@@ -9,6 +9,7 @@ mod config;
 mod coverage;
 mod describe;
 mod faults;
+mod latency;
 pub mod liar;
 mod machine;
 mod maintenance;
@@ -20,4 +21,5 @@ mod world;
 
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
+pub use latency::{Completion, LatencyRun, compute_p99};
 pub use world::{SeedOptions, SeedReport, run_seed};

@@ -37,7 +37,7 @@ pub(crate) struct Link {
     pub(crate) partition_count: u32,
     /// Frames arrive in order, so none arrives before this.
     pub(crate) last_arrival_at: Duration,
-    latency: Duration,
+    pub(crate) latency: Duration,
 }
 
 /// Per frame. They end with the fault phase.

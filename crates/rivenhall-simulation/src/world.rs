@@ -44,7 +44,9 @@ pub struct SeedReport {
 
 /// Runs one simulation. Panics if it violates a promise or a rule.
 pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
-    let world = &mut World::new(seed, options);
+    let mut random = Random::seed_from_u64(seed);
+    let config = Config::draw(&mut random, options.node_count);
+    let world = &mut World::new(config, random, options.is_tracing);
     trace!(world, "{:#?}", world.config);
     (0..world.machines.len()).for_each(|index| machine::start_process(world, index));
     clients::start_clients(world);
@@ -82,9 +84,7 @@ pub(crate) struct World {
 }
 
 impl World {
-    fn new(seed: u64, options: SeedOptions) -> Self {
-        let mut random = Random::seed_from_u64(seed);
-        let config = Config::draw(&mut random, options.node_count);
+    pub(crate) fn new(config: Config, mut random: Random, is_tracing: bool) -> Self {
         let committee = Arc::new(config.create_committee());
         let create_machine =
             |node| Machine::new(&committee, node, config.is_faulty(node), &mut random);
@@ -97,7 +97,7 @@ impl World {
             history: History::new(committee.clone()),
             coverage: Coverage::default(),
             hasher: blake3::Hasher::new(),
-            is_tracing: options.is_tracing,
+            is_tracing,
             is_finished: false,
             events: BTreeMap::new(),
             scheduled_count: 0,
@@ -116,6 +116,14 @@ impl World {
     pub(crate) fn schedule(&mut self, delay: Duration, event: impl FnOnce(&mut World) + 'static) {
         self.scheduled_count += 1;
         self.events.insert((self.now + delay, self.scheduled_count), Box::new(event));
+    }
+
+    pub(crate) fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while self.events.first_key_value().is_some_and(|(&(time, _), _)| time <= deadline) {
+            self.run_next_event();
+        }
+        self.now = deadline;
     }
 
     fn run_next_event(&mut self) {

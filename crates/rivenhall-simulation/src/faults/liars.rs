@@ -28,6 +28,10 @@ pub(super) fn start_liars(world: &mut World) {
         behaviors: BTreeMap::from_iter(chosen.into_iter().map(|it| (it, draw_start()))),
         seed: random.random(),
     };
+    start_coalition(world, &coalition);
+}
+
+pub(crate) fn start_coalition(world: &mut World, coalition: &Coalition) {
     trace!(world, "{coalition:?}");
     for &node in &coalition.members {
         let liar = Liar::new(world.committee.clone(), node, create_key(node), coalition.clone());

@@ -1,0 +1,82 @@
+//! Prints what f liars add to honest senders' p99, compared with the same nodes silent, over random
+//! placements in the regions of `data/regions.toml`. `docs/liars.md` has the command.
+
+use std::time::Duration;
+
+use clap::Parser;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rivenhall_protocol::NodeId;
+use rivenhall_simulation::liar::Behavior::{self, *};
+use rivenhall_simulation::liar::Coalition;
+use rivenhall_simulation::{LatencyRun, compute_p99};
+use serde::Deserialize;
+
+/// Each is combined with [`WithholdAcks`], so that every honest batch needs the victims' acks.
+const STRATEGIES: [&[Behavior]; 5] = [
+    &[SelectiveBatches, SelectiveAcks],
+    &[SelectiveBatches, IgnoreFetches],
+    &[SelectiveAcks],
+    &[DelayFrames],
+    &[Equivocate, AckEverything],
+];
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(4..=256))]
+    nodes: u16,
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    placements: u64,
+    /// The simulated duration of each run
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+}
+
+#[derive(Deserialize)]
+struct Regions {
+    round_trip_ms: Vec<Vec<u64>>,
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let regions = toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML");
+    let mut runs: Vec<_> =
+        (0..arguments.placements).map(|seed| create_run(&arguments, &regions, seed)).collect();
+    let baselines_ms: Vec<_> = runs.iter_mut().map(|run| measure_p99_ms(run, &[Silent])).collect();
+    println!("median increase   largest increase   placements above the largest round trip");
+    for strategy in STRATEGIES {
+        let (mut increases_ms, mut miss_count) = (Vec::new(), 0);
+        for (run, baseline_ms) in runs.iter_mut().zip(&baselines_ms) {
+            let increase_ms = measure_p99_ms(run, strategy) - baseline_ms;
+            let mut round_trips = run.round_trips.iter().flatten();
+            miss_count += usize::from(round_trips.all(|it| increase_ms > it.as_millis() as i64));
+            increases_ms.push(increase_ms);
+        }
+        increases_ms.sort_unstable();
+        let (median_ms, max_ms) = (increases_ms[runs.len() / 2], increases_ms[runs.len() - 1]);
+        println!("{median_ms:>12} ms {max_ms:>15} ms {miss_count:>5}   {strategy:?}");
+    }
+}
+
+fn create_run(arguments: &Arguments, Regions { round_trip_ms }: &Regions, seed: u64) -> LatencyRun {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let regions: Vec<_> =
+        (0..arguments.nodes).map(|_| random.random_range(..round_trip_ms.len())).collect();
+    let list_round_trips = |&source: &usize| {
+        regions.iter().map(|&target| Duration::from_millis(round_trip_ms[source][target])).collect()
+    };
+    let members = (0..arguments.nodes).map(NodeId).sample(&mut random, (regions.len() - 1) / 3);
+    LatencyRun {
+        round_trips: regions.iter().map(list_round_trips).collect(),
+        coalition: Coalition { members: members.into_iter().collect(), seed, ..Default::default() },
+        message_interval: Duration::from_millis(20),
+        duration: Duration::from_secs(arguments.seconds),
+    }
+}
+
+fn measure_p99_ms(run: &mut LatencyRun, strategy: &[Behavior]) -> i64 {
+    let behaviors = strategy.iter().chain(&[WithholdAcks]);
+    run.coalition.behaviors = behaviors.map(|&behavior| (behavior, Duration::ZERO)).collect();
+    compute_p99(&run.measure_completions()).as_millis() as i64
+}

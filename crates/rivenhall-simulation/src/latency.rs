@@ -1,0 +1,157 @@
+//! A run without random faults that measures, in simulated time, what liars cost honest senders.
+//!
+//! Links have a delay and no bandwidth limit, and computation takes no time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rivenhall_protocol::{Cursor, Limits, Message, NodeId, SessionId, Settings, SubmissionBuilder};
+
+use crate::config::Config;
+use crate::faults::liars;
+use crate::liar::Coalition;
+use crate::machine;
+use crate::random::{MILLISECOND, Random, SECOND};
+use crate::world::World;
+
+/// Every node has finished its start-up check (S2) by then.
+const LOAD_START: Duration = SECOND;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct LatencyRun {
+    /// By source and destination node.
+    pub round_trips: Vec<Vec<Duration>>,
+    /// Its start times count from the start of the load.
+    pub coalition: Coalition,
+    /// The mean time between two messages of each node, lying or not.
+    pub message_interval: Duration,
+    pub duration: Duration,
+}
+
+/// One message of an honest sender.
+#[derive(Clone, Copy, Debug)]
+pub struct Completion {
+    /// Since the start of the load.
+    pub published_at: Duration,
+    /// Until the last honest node has delivered it.
+    pub latency: Duration,
+}
+
+/// The nearest-rank 99th percentile. Panics if there is no completion.
+pub fn compute_p99<'a>(completions: impl IntoIterator<Item = &'a Completion>) -> Duration {
+    let mut latencies: Vec<_> = completions.into_iter().map(|it| it.latency).collect();
+    latencies.sort_unstable();
+    latencies[(latencies.len() * 99).div_ceil(100) - 1]
+}
+
+impl LatencyRun {
+    /// Panics if a promise is broken, or an honest sender's message does not complete.
+    pub fn measure_completions(&self) -> Vec<Completion> {
+        let world = &mut self.create_world();
+        let load_end = LOAD_START + self.duration;
+        let mut publishers: Vec<_> = world.committee.node_ids().map(Publisher::new).collect();
+        let mut completions = Vec::new();
+        world.run_for(LOAD_START);
+        while world.now < load_end || publishers.iter().any(|it| !it.publish_times.is_empty()) {
+            assert!(world.now < load_end + DRAIN_TIMEOUT, "an honest chain is stalled");
+            for publisher in &mut publishers {
+                if (publisher.next_publish_at..load_end).contains(&world.now) {
+                    publisher.publish_message(world, self.message_interval);
+                }
+                publisher.collect_completions(world, &mut completions);
+            }
+            world.run_for(MILLISECOND);
+        }
+        completions
+    }
+
+    fn create_world(&self) -> World {
+        let mut random = Random::seed_from_u64(self.coalition.seed);
+        let config = Config {
+            nodes_per_firm: 1,
+            faulty_nodes: self.coalition.members.iter().copied().collect(),
+            limits: Limits::default(),
+            settings: Settings::default(),
+            store_options: Default::default(),
+            max_sync_time: 2 * MILLISECOND,
+            fault_duration: Duration::ZERO,
+            ..Config::draw(&mut random, Some(self.round_trips.len()))
+        };
+        let mut world = World::new(config, random, false);
+        for (links, round_trips) in world.network.links.iter_mut().zip(&self.round_trips) {
+            for (link, &round_trip) in links.iter_mut().zip(round_trips) {
+                link.latency = round_trip / 2;
+            }
+        }
+        let mut coalition = self.coalition.clone();
+        coalition.behaviors.values_mut().for_each(|start| *start += LOAD_START);
+        liars::start_coalition(&mut world, &coalition);
+        (0..world.machines.len()).for_each(|index| machine::start_process(&mut world, index));
+        world
+    }
+}
+
+/// The only producer of one node, so its numbers equal the chain's sequences.
+struct Publisher {
+    node: NodeId,
+    next_publish_at: Duration,
+    published_count: u64,
+    /// Of an honest node's messages that are not complete yet.
+    publish_times: VecDeque<Duration>,
+}
+
+impl Publisher {
+    fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            next_publish_at: LOAD_START,
+            published_count: 0,
+            publish_times: VecDeque::new(),
+        }
+    }
+
+    fn publish_message(&mut self, world: &mut World, mean_interval: Duration) {
+        self.next_publish_at += world.random.random_range(Duration::ZERO..2 * mean_interval);
+        self.published_count += 1;
+        let machine = &world.machines[self.node.index()];
+        self.publish_times.extend((!machine.is_faulty).then_some(world.now));
+        let process = machine.process_id().expect("no process stops");
+        let message = Message {
+            producer: "load",
+            producer_sequence: self.published_count,
+            subject: "load",
+            requires: Vec::new().into(),
+            payload: b"1",
+        };
+        let fingerprint = message.compute_fingerprint(world.committee.firm_name(self.node));
+        world.history.after_cursors.insert(fingerprint, Cursor::default());
+        let (producer, after) =
+            (message.producer.parse().expect("the name is valid"), Cursor::default());
+        let mut builder = SubmissionBuilder::new(
+            &world.committee,
+            self.node,
+            producer,
+            self.published_count,
+            after,
+            DRAIN_TIMEOUT,
+        )
+        .expect("the number is valid");
+        builder.push(message.subject, Vec::new(), message.payload).expect("the message is valid");
+        let submission = builder.finish().expect("there is a message");
+        world.pass_input(process, |replica, _| replica.handle_submission(SessionId(0), submission));
+    }
+
+    fn collect_completions(&mut self, world: &World, completions: &mut Vec<Completion>) {
+        let processes = world.list_honest_machines().filter_map(|it| it.process.as_ref());
+        let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
+        let incomplete_count = (self.published_count - sequences.min().unwrap_or(0)) as usize;
+        let complete_count = self.publish_times.len().saturating_sub(incomplete_count);
+        completions.extend(
+            self.publish_times.drain(..complete_count).map(|time| Completion {
+                published_at: time - LOAD_START,
+                latency: world.now - time,
+            }),
+        );
+    }
+}
