@@ -36,6 +36,10 @@ define_counters! {
     RangeRebuilt => "G2: range rebuilt from shards",
     RebuildFailed => "G2: decoding exposes a liar",
     RangeUsed => "R5: range passed to the intake",
+    RelayTried => "R6: relay tried",
+    LeaseRenewed => "R6: lease renewed",
+    BatchRelayed => "R6: batch relayed",
+    AckRelayed => "R6: ack relayed",
 }
 
 /// The counts since the replica was created.

@@ -37,6 +37,7 @@ mod query;
 mod range;
 mod record;
 mod recovery_message;
+mod relay_request;
 mod replica;
 mod signed;
 mod snapshot;
@@ -84,6 +85,7 @@ pub use range::{
 };
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
+pub use relay_request::{Feed, RelayRequest};
 pub use replica::{BufferUsage, OVERLOAD_TIMEOUT, Replica, Settings};
 pub use signed::{Hashed, Signed};
 pub use snapshot::{Skip, Snapshot, SnapshotHeaders};

@@ -17,6 +17,7 @@ use crate::header::{Evidence, SignedHeader};
 use crate::ids::{Height, NodeId};
 use crate::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shard};
 use crate::recovery_message::RecoveryMessage;
+use crate::relay_request::RelayRequest;
 use crate::snapshot_message::SnapshotMessage;
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
@@ -36,6 +37,7 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
+    RelayRequest(RelayRequest),
 }
 
 /// A request for a range of one chain. The response may hold any prefix of it.
@@ -70,6 +72,7 @@ enum Frame<'a> {
     RangeAbsent(RangeId),
     Range(Cow<'a, RangeProof>),
     Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
+    RelayRequest(RelayRequest),
 }
 
 impl Frame<'_> {
@@ -112,6 +115,7 @@ impl PeerMessage {
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
+            Self::RelayRequest(request) => Frame::RelayRequest(*request).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -145,6 +149,10 @@ impl PeerMessage {
             Frame::Snapshot(message) => {
                 message.validate(committee)?;
                 Self::Snapshot(Arc::new(message.into_owned()))
+            }
+            Frame::RelayRequest(request) => {
+                committee.check_member(request.feed.origin())?;
+                Self::RelayRequest(request)
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
             Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),

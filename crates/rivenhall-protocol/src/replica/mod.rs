@@ -16,6 +16,7 @@ mod pacer;
 mod peers;
 mod ranges;
 mod recovery;
+mod relay;
 mod repair;
 mod retention;
 mod session;
@@ -36,6 +37,7 @@ use self::pacer::Pacer;
 pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::recovery::Recovery;
+use self::relay::Relay;
 use self::repair::{Repair, View};
 use self::retention::Retention;
 pub use self::session::OVERLOAD_TIMEOUT;
@@ -68,6 +70,7 @@ pub struct Replica {
     batcher: Batcher,
     acker: Acker,
     repair: Repair,
+    relay: Relay,
     recovery: Recovery,
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
@@ -95,6 +98,7 @@ impl Replica {
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
+            relay: Relay::default(),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
             timeout: None,
@@ -116,12 +120,15 @@ impl Replica {
         }
         self.repair.activate();
         self.snapshots.activate(now);
+        self.relay.expire_leases(now);
         match message {
             // B1: a complete log has every batch that this node has sent.
             PeerMessage::Batch(batch)
                 if batch.header().sender == state.node() && !state.is_recovering() => {}
             PeerMessage::Batch(batch) => {
                 let sender = batch.header().sender;
+                let is_new = batch.header().height > state.get_chain(sender).stored_height();
+                self.repair.leases.handle_batch(now, peer, batch.header(), is_new);
                 self.tally.insert_delivered(sender, &batch.header().dependencies);
                 self.intake.buffer_batch(batch, state, outbox);
                 self.store_batches(sender);
@@ -129,8 +136,13 @@ impl Replica {
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {}
             PeerMessage::Ack(ack) => {
                 self.recovery.handle_peer_ack(&ack, state);
-                self.tally.insert_ack(ack, None);
+                let is_new = self.tally.insert_ack(ack.clone(), None);
+                self.repair.leases.handle_ack(now, peer, &ack, is_new);
+                if is_new {
+                    self.relay.forward_ack(&ack, outbox);
+                }
             }
+            PeerMessage::RelayRequest(request) => self.relay.handle_request(now, peer, request),
             PeerMessage::Recovery(message) => {
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
@@ -388,10 +400,12 @@ impl Replica {
     }
 
     fn store_batches(&mut self, sender: NodeId) {
+        let old_height = self.state.get_chain(sender).stored_height();
         if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
             self.outbox.counters.increment(Counter::LinkRejected);
             self.handle_fault(sender);
         }
+        self.relay.forward_batches(sender, old_height, &self.state, &mut self.outbox);
     }
 
     fn run_repair(&mut self, now: Duration, step: impl FnOnce(&mut Repair, View, &mut Outbox)) {

@@ -70,12 +70,13 @@ impl Tally {
         self.queues[signer.index()].back().map(|queued| &queued.ack)
     }
 
-    /// Ignores an ack that is not its signer's newest. `index` is given if it is in the log.
-    pub(super) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) {
+    /// Returns whether `ack` is its signer's newest, and ignores it otherwise. `index` is given if
+    /// it is in the log.
+    pub(super) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) -> bool {
         let signer = ack.signer();
         let newest_version = self.get_newest_ack(signer).map(|newest| newest.statement.version());
         if Some(ack.statement.version()) <= newest_version {
-            return;
+            return false;
         }
         let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
         for (claims, tip) in self.claims.iter_mut().zip(&ack.tips) {
@@ -90,6 +91,7 @@ impl Tally {
             queue.pop_front();
         }
         queue.push_back(QueuedAck { ack, index });
+        true
     }
 
     /// The acks in the log that a later quorum may refer to.

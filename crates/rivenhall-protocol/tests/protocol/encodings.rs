@@ -96,8 +96,14 @@ fn encodings_are_pinned() {
         first: Height(3),
         last: Height(300),
     };
-    let unsigned =
-        [("fetch", PeerMessage::Fetch(fetch)), ("fetch_done", PeerMessage::FetchDone(fetch))];
+    let unsigned = [
+        ("fetch", PeerMessage::Fetch(fetch)),
+        ("fetch_done", PeerMessage::FetchDone(fetch)),
+        (
+            "relay_request",
+            PeerMessage::RelayRequest(RelayRequest { feed: Feed::Acks(NodeId(1)), lease_ms: 2000 }),
+        ),
+    ];
     for (name, message) in create_signed_messages(&fixture).into_iter().chain(unsigned) {
         add_line("frame", name, &message.to_frame());
     }

@@ -14,6 +14,7 @@ mod openings;
 mod producers;
 mod ranges;
 mod recovery;
+mod relaying;
 mod repair;
 mod retention;
 mod sending;

@@ -213,6 +213,38 @@ fn r4_flood_is_limited_to_its_senders_share() {
 }
 
 #[test]
+fn r4_lagging_node_fetches_what_it_dropped_during_a_flood() {
+    let fixture = Fixture::with_window(2);
+    let mut cluster = Cluster::new(&fixture);
+    let mut flood = Vec::new();
+    let mut invented = fixture.draft_first(2).set_dependency(0, u64::MAX).sign();
+    for number in 1..=40 {
+        let far_future =
+            fixture.draft_child(&invented).edit_header(|it| it.height.0 += 1000).sign();
+        for batch in [invented.clone(), far_future] {
+            let (batch, node) =
+                (Arc::new(batch.verify(&fixture.committee).unwrap()), &mut cluster.nodes[3]);
+            flood.push(Arc::downgrade(&batch));
+            node.replica.handle_message(node.now, NodeId(2), PeerMessage::Batch(batch));
+            node.advance_replica();
+        }
+        assert!(flood.iter().filter(|batch| batch.strong_count() > 0).count() <= 4);
+        invented = fixture.draft_child(&invented).sign();
+
+        // Node 3 misses the first batch and cannot ask for it, so it has no room for the rest.
+        cluster.nodes[0].submit_numbers(1, number..=number, "a");
+        cluster.run_with_links(5 * MILLISECOND, |source, destination| {
+            source != 3 && (destination != 3 || number > 1)
+        });
+    }
+    assert_eq!(cluster.list_sequences(0), [40, 40, 40, 0]);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.list_sequences(0), [40; 4]);
+    let flooded = cluster.nodes[3].get_member(2);
+    assert_eq!((flooded.stored_height, flooded.acked_height), (Height(4), Height(0)));
+}
+
+#[test]
 fn r4_batches_without_a_parent_hold_bounded_memory_lowest_heights_first() {
     // With 64 nodes, a sender's share of the buffer holds two of the large batches.
     for (fixture, payload_bytes, expected_heights) in

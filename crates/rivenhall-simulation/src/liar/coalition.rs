@@ -68,7 +68,7 @@ define_behaviors! {
     SelectiveCertificates,
     /// Sends the victims everything late, but steadily.
     DelayFrames,
-    /// Never answers a fetch or range request.
+    /// Answers no fetch or range request, and relays nothing.
     IgnoreFetches,
     /// Answers fetch requests with altered bodies, invalid certificates and unrelated data.
     WrongRepairData,

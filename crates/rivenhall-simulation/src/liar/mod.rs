@@ -75,7 +75,7 @@ impl Liar {
                     noise.handle_peer_ack(ack, chain.height(), context);
                 }
             }
-            PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_)
+            PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_) | PeerMessage::RelayRequest(_)
                 if context.should_lie(Behavior::IgnoreFetches) =>
             {
                 return None;
@@ -136,6 +136,7 @@ impl Liar {
                 noise.send_wrong_data(peer, &message, context);
             }
             PeerMessage::Batch(batch) => context.send_batch(peer, &copy_batch(&batch)),
+            PeerMessage::Ack(_) if context.should_lie_to(peer, Behavior::SelectiveAcks) => {}
             PeerMessage::Certificate(_)
                 if context.should_lie_to(peer, Behavior::SelectiveCertificates) => {}
             PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {}

@@ -91,12 +91,7 @@ impl Fetcher {
     }
 
     fn update_height(&mut self, view: View) {
-        let chain = view.state.get_chain(self.chain);
-        let height = match self.kind {
-            FetchKind::Batches => chain.stored_height(),
-            FetchKind::Certificate => chain.certified_height(),
-        };
-        self.detector.update_height(height, view.now);
+        self.detector.update_height(view.get_height(self.chain, self.kind), view.now);
     }
 
     fn find_offer(&self, peer: NodeId, view: View) -> Option<Offer> {

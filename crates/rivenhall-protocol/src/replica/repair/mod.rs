@@ -4,6 +4,8 @@
 mod bulk;
 mod fetcher;
 mod gap;
+mod lateness;
+mod leases;
 mod response;
 mod source;
 
@@ -13,12 +15,14 @@ use std::time::Duration;
 use self::bulk::Bulk;
 use self::fetcher::Fetcher;
 use self::gap::STALL_TIMEOUT;
+use self::lateness::LatenessDetector;
+use self::leases::Leases;
 pub(super) use self::response::build_response;
 use self::source::Sources;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::tally::Tally;
-use crate::ids::NodeId;
+use crate::ids::{Height, NodeId};
 use crate::state::DurableState;
 use crate::wire::{Fetch, FetchKind};
 
@@ -32,11 +36,24 @@ pub(crate) struct View<'a> {
     pub(super) peers: &'a Peers,
 }
 
+impl View<'_> {
+    /// The height up to which this node has that `kind` of data.
+    fn get_height(&self, chain: NodeId, kind: FetchKind) -> Height {
+        let chain = self.state.get_chain(chain);
+        match kind {
+            FetchKind::Batches => chain.stored_height(),
+            FetchKind::Certificate => chain.certified_height(),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Repair {
     fetchers: BTreeMap<(NodeId, FetchKind), Fetcher>,
     sources: Sources,
     pub(super) bulk: Bulk,
+    pub(super) leases: Leases,
+    lateness: LatenessDetector,
     scanned_at: Duration,
     /// Whether the next scan could find anything. An idle node does not scan.
     is_active: bool,
@@ -56,6 +73,8 @@ impl Repair {
         Self {
             fetchers: keys.map(|key| (key, Fetcher::new(key.0, key.1))).collect(),
             bulk: Bulk::new(chains.clone().count()),
+            leases: Leases::default(),
+            lateness: LatenessDetector::default(),
             sources: Sources::new(chains.count()),
             scanned_at: Duration::ZERO,
             is_active: false,
@@ -85,6 +104,8 @@ impl Repair {
         if !outbox.is_backlogged() {
             self.bulk.advance(view, outbox);
             self.is_active = self.bulk.is_active();
+            self.leases.advance(view, outbox);
+            self.lateness.advance(view, &mut self.leases, outbox);
             for fetcher in self.fetchers.values_mut() {
                 self.is_active |= fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
             }

@@ -1,0 +1,123 @@
+//! R6: relays for what a faulty node sends late or to only some peers.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::harness::*;
+
+const DELAY: Duration = Duration::from_millis(10);
+
+/// What node 0 saw of chain 3 during [`run_load`].
+#[derive(Debug, Default)]
+struct Observations {
+    /// The most messages that node 1 had delivered and node 0 had not.
+    max_lag: u64,
+    fetch_count: usize,
+    relay_requests: Vec<Feed>,
+}
+
+/// Node 3 publishes every 20 ms. `get_delay` replaces the delay of the frames for node 0, given
+/// their source.
+fn run_load(
+    cluster: &mut Cluster,
+    numbers: RangeInclusive<u64>,
+    payload: &str,
+    get_delay: impl Fn(usize, &PeerMessage) -> Option<Duration>,
+) -> Observations {
+    let mut observations = Observations::default();
+    for number in numbers {
+        let message = create_message("p", number, payload);
+        cluster.nodes[3].queue_messages(1, &[message], Cursor::default());
+        cluster.nodes[3].advance_replica();
+        cluster.run_with_network(2 * DELAY, |source, destination, message| {
+            match (source, message) {
+                (0, PeerMessage::Fetch(_)) => observations.fetch_count += 1,
+                (0, PeerMessage::RelayRequest(it)) => observations.relay_requests.push(it.feed),
+                _ => {}
+            }
+            if destination == 0 { get_delay(source, message) } else { Some(DELAY) }
+        });
+        let sequences = cluster.list_sequences(3);
+        observations.max_lag = observations.max_lag.max(sequences[1].saturating_sub(sequences[0]));
+    }
+    observations
+}
+
+/// Node 3's frames have `sender_delay`, or are dropped.
+fn delay_sender(
+    sender_delay: Option<Duration>,
+) -> impl Fn(usize, &PeerMessage) -> Option<Duration> {
+    move |source, _| if source == 3 { sender_delay } else { Some(DELAY) }
+}
+
+#[test]
+fn r6_late_or_withheld_chain_arrives_through_a_relay_until_its_sender_is_timely() {
+    for sender_delay in [None, Some(80 * DELAY)] {
+        let cluster = &mut Cluster::new(&Fixture::new());
+        run_load(cluster, 1..=50, "a", delay_sender(sender_delay));
+        let relayed = run_load(cluster, 51..=200, "a", delay_sender(sender_delay));
+        assert!(relayed.max_lag <= 1 && relayed.fetch_count == 0, "{relayed:?}");
+
+        run_load(cluster, 201..=250, "a", delay_sender(Some(DELAY)));
+        let direct = run_load(cluster, 251..=350, "a", delay_sender(Some(DELAY)));
+        assert_eq!((direct.fetch_count, direct.relay_requests), (0, vec![]));
+    }
+}
+
+/// Node 0 needs the acks of nodes 2 or 3, and gets neither directly.
+#[test]
+fn r6_missing_acks_are_relayed_without_any_batch() {
+    let cluster = &mut Cluster::new(&Fixture::new());
+    let drop_acks = |source, message: &PeerMessage| {
+        (source == 1 || !matches!(message, PeerMessage::Ack(_))).then_some(DELAY)
+    };
+    run_load(cluster, 1..=50, "a", drop_acks);
+    let relayed = run_load(cluster, 51..=200, "a", drop_acks);
+    assert!(relayed.max_lag <= 1 && relayed.fetch_count == 0, "{relayed:?}");
+    assert!(relayed.relay_requests.iter().all(|feed| matches!(feed, Feed::Acks(NodeId(2 | 3)))));
+}
+
+#[test]
+fn r6_relay_that_forwards_late_is_replaced() {
+    for slow_relay in [1, 2] {
+        let cluster = &mut Cluster::new(&Fixture::new());
+        let delay_batches = |source, message: &PeerMessage| match message {
+            _ if source == 3 => None,
+            PeerMessage::Batch(_) if source == slow_relay => Some(50 * DELAY),
+            _ => Some(DELAY),
+        };
+        run_load(cluster, 1..=75, "a", delay_batches);
+        let relayed = run_load(cluster, 76..=200, "a", delay_batches);
+        assert!(relayed.max_lag <= 1 && relayed.fetch_count == 0, "{relayed:?}");
+    }
+}
+
+/// A relay would add 25 MB/s to a link that may be late because it is full.
+#[test]
+fn r6_lease_is_not_renewed_while_many_bytes_arrive_twice() {
+    let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
+    let first = run_load(cluster, 1..=50, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(first.relay_requests.contains(&Feed::Batches(NodeId(3))));
+    let later = run_load(cluster, 51..=90, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(!later.relay_requests.contains(&Feed::Batches(NodeId(3))));
+}
+
+#[test]
+fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_lease_ends() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let count_forwarded = |node: &mut Node, counters: RangeInclusive<u64>| {
+        node.run_for(400 * MILLISECOND);
+        node.sent.clear();
+        counters.for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
+        node.sent.iter().filter(|(peer, _)| *peer == Some(NodeId(2))).count()
+    };
+    let request = RelayRequest { feed: Feed::Acks(NodeId(1)), lease_ms: 1500 };
+    node.handle_frame(2, &PeerMessage::RelayRequest(request));
+    let counts = [1..=3, 1..=3, 4..=200, 201..=203].map(|it| count_forwarded(&mut node, it));
+    assert_eq!(counts, [3, 0, 64, 0]);
+
+    let request = RelayRequest { feed: Feed::Batches(NodeId(4)), ..request };
+    let result = PeerMessage::RelayRequest(request).decode_frame(&fixture);
+    assert_eq!(result.err(), Some(PeerFault::UnknownNode(NodeId(4))));
+}
