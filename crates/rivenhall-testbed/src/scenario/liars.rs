@@ -1,9 +1,10 @@
 //! The `[liars]` table: the nodes that break the protocol's rules.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::{Topology, validate_range};
+use crate::liar::LiarConfig;
 
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -37,6 +38,7 @@ impl Liars {
             "liars.nodes is {:?}; list fewer than a third of the nodes",
             self.nodes
         );
+        self.create_config(0)?.try_into::<LiarConfig>().context("invalid liars.behaviors")?;
         validate_range("liars.rate", self.rate, 0..=100_000)
     }
 }
