@@ -18,6 +18,8 @@ pub(crate) struct Config {
     pub(crate) limits: Limits,
     pub(crate) settings: Settings,
     pub(crate) store_options: StoreOptions,
+    /// Whether the budget or the replay retention is small enough to matter.
+    pub(crate) is_deleting: bool,
     pub(crate) max_latency: Duration,
     pub(crate) max_sync_time: Duration,
     /// The longest single partition, pause or downtime.
@@ -39,7 +41,8 @@ impl Config {
         let mut draw_interval = || {
             random.random_bool(0.5).then(|| random.draw_duration(MILLISECOND..=60 * MILLISECOND))
         };
-        Self {
+        let mut config = Self {
+            is_deleting: false,
             node_count,
             settings: Settings {
                 batch_interval: draw_interval(),
@@ -70,7 +73,28 @@ impl Config {
             max_sync_time: random.draw_duration(MILLISECOND..=30 * MILLISECOND),
             max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
+        };
+        if random.random_bool(0.7) {
+            config.draw_retention(random);
         }
+        config
+    }
+
+    fn draw_retention(&mut self, random: &mut Random) {
+        self.is_deleting = true;
+        self.store_options.disk_budget_bytes =
+            random.draw_logarithmic(96 << 10..=2 * self.get_min_budget_bytes());
+        if random.random_bool(0.5) {
+            self.store_options.replay_retention = random.draw_duration(MILLISECOND..=4 * SECOND);
+        }
+        if random.random_bool(0.5) {
+            self.settings.consumers.insert("ledger".parse().expect("the name is valid"));
+        }
+    }
+
+    /// Each faulty node can keep one undeliverable batch on a disk, whatever its size.
+    pub(crate) fn get_min_budget_bytes(&self) -> u64 {
+        (self.limits.max_batch_bytes * (self.node_count + self.faulty_nodes.len())) as u64
     }
 
     pub(crate) fn create_committee(&self) -> Committee {

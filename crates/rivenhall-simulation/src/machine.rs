@@ -162,6 +162,9 @@ pub(crate) fn discard_unsynced(disk: &MemoryFileSystem, random: &mut Random) {
 /// A node exits after a failed write (S1).
 pub(crate) fn handle_storage_error(world: &mut World, index: usize, error: &StorageError) {
     trace!(world, "machine {index} fails: {error}");
+    if error.is_disk_full() && world.machines[index].process.is_none() {
+        return stop_process(world, index);
+    }
     let machine = &mut world.machines[index];
     machine.disk.clear_faults();
     match machine.disk_failure.take().filter(|_| matches!(error, StorageError::Io { .. })) {

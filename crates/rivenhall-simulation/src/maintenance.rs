@@ -1,11 +1,12 @@
 //! The counterpart of the production maintenance thread.
 
 use rivenhall_protocol::MaintenanceRequest;
+use rivenhall_storage::FileSystem;
 
-use crate::machine;
 use crate::process::ProcessId;
 use crate::random::{Draw, MICROSECOND};
 use crate::world::{World, trace};
+use crate::{checks, machine};
 
 pub(crate) fn schedule_step(world: &mut World, id: ProcessId, request: MaintenanceRequest) {
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
@@ -15,6 +16,7 @@ pub(crate) fn schedule_step(world: &mut World, id: ProcessId, request: Maintenan
 
 fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     let unix_ms = world.now.as_millis() as u64;
+    let old_files = list_files(world, id);
     let report = match world.get_process(id).maintainer.run_step(request, unix_ms) {
         Ok(report) => report,
         Err(error) => return machine::handle_storage_error(world, id.machine, &error),
@@ -23,5 +25,19 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     if request.checkpoint.is_some() {
         world.coverage.count("storage: checkpoint");
     }
+    let files = list_files(world, id);
+    let count_missing = |suffix, names: &[String], other_names: &[String]| {
+        names
+            .iter()
+            .filter(|name| name.ends_with(suffix) && other_names.binary_search(name).is_err())
+            .count() as u64
+    };
+    world.coverage.add_events("G1: segment deleted", count_missing(".log", &old_files, &files));
+    world.coverage.add_events("G1: records carried", count_missing(".carry", &files, &old_files));
+    checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
+}
+
+fn list_files(world: &World, id: ProcessId) -> Vec<String> {
+    world.machines[id.machine].disk.list_files().expect("a read does not fail")
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rivenhall_protocol::{LogIndex, NodeId, Output, Record, Replica};
-use rivenhall_storage::{Maintainer, StorageError, StoreReader, StoreWriter};
+use rivenhall_storage::{Maintainer, StoreReader, StoreWriter};
 
 use crate::describe::describe_record;
 use crate::random::{Draw, MICROSECOND, MILLISECOND};
@@ -147,7 +147,8 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
         Output::Send(peer, outgoing) => network::send_outgoing(world, id, Some(peer), outgoing),
         Output::Broadcast(outgoing) => network::send_outgoing(world, id, None, outgoing),
         Output::Session(session, event) => clients::handle_session_event(world, id, session, event),
-        Output::Committed(_) => unreachable!("no client commits a cursor"),
+        // Consumers and operators repeat their calls instead of waiting for this.
+        Output::Committed(_) => {}
         Output::Maintain(request) => maintenance::schedule_step(world, id, *request),
         Output::Query(query) => {
             let delay = world.random.draw_duration(50 * MICROSECOND..=100 * MILLISECOND);
@@ -174,19 +175,11 @@ fn start_commit(world: &mut World, id: ProcessId) {
     process.is_committing = true;
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
     let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
-    world.schedule_task(id, stall + sync_time, move |world| {
-        if let Err(error) = finish_commit(world, id, records) {
-            machine::handle_storage_error(world, id.machine, &error);
-        }
-    });
+    world.schedule_task(id, stall + sync_time, move |world| finish_commit(world, id, records));
 }
 
-fn finish_commit(
-    world: &mut World,
-    id: ProcessId,
-    records: Vec<(LogIndex, Record)>,
-) -> Result<(), StorageError> {
-    let last_index = records[records.len() - 1].0;
+/// Without `records`, this repeats a commit that found the file system full.
+fn finish_commit(world: &mut World, id: ProcessId, records: Vec<(LogIndex, Record)>) {
     for (index, record) in &records {
         trace!(world, "machine {} writes {index}: {}", id.machine, describe_record(record));
         world.hasher.update(&record.encode().metadata);
@@ -197,10 +190,25 @@ fn finish_commit(
     if records.iter().any(|(_, record)| is_rare(record)) {
         faults::schedule_targeted_fault(world, id.machine);
     }
-    world.machines[id.machine].log.unconfirmed_records.clone_from(&records);
-    world.get_process(id).writer.commit(records)?;
-    checks::check_commit(world, id.machine, last_index);
-    world.get_process(id).is_committing = false;
-    world.pass_input(id, |replica, _| replica.handle_durable(last_index));
-    Ok(())
+    world.machines[id.machine].log.unconfirmed_records.extend_from_slice(&records);
+    let result = world.get_process(id).writer.commit(records);
+    let durable_index = world.get_process(id).writer.get_durable_index();
+    match &result {
+        Ok(()) => {
+            checks::check_commit(world, id.machine, durable_index);
+            world.get_process(id).is_committing = false;
+        }
+        Err(error) if error.is_disk_full() => {
+            world.coverage.count("G4: commit waits for space");
+            checks::confirm_records(world, id.machine, durable_index);
+            world.schedule_task(id, 100 * MILLISECOND, move |world| {
+                finish_commit(world, id, Vec::new())
+            });
+        }
+        Err(error) => return machine::handle_storage_error(world, id.machine, error),
+    }
+    world.pass_input(id, |replica, _| {
+        replica.handle_durable(durable_index);
+        replica.handle_disk_full(result.is_err());
+    });
 }

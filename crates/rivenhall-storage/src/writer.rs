@@ -37,6 +37,11 @@ impl StoreWriter {
         self.commit_unwritten().inspect_err(|error| self.has_failed = !error.is_disk_full())
     }
 
+    /// After a full disk, this may be in the middle of the last commit.
+    pub fn get_durable_index(&self) -> LogIndex {
+        self.store.catalog.read().progress.last_index
+    }
+
     fn commit_unwritten(&mut self) -> Result<()> {
         for (&(index, _), expected) in self.unwritten.iter().zip(self.get_end().index.0..) {
             if index.0 != expected {

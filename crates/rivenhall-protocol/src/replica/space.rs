@@ -5,6 +5,7 @@
 //! records, so that a full node still finishes what it has acked.
 
 use crate::batch::VerifiedBatch;
+use crate::committee::Limits;
 use crate::ids::NodeId;
 use crate::maintenance::DiskUsage;
 use crate::state::DurableState;
@@ -25,9 +26,11 @@ const DRAIN_LIMIT: u64 = 1;
 const PENDING_QUOTA: u64 = 4;
 
 impl DiskUsage {
-    /// G1, G2: whether the budget needs the space of data that could otherwise stay.
-    pub fn is_under_pressure(&self) -> bool {
+    /// G1, G2: whether the budget needs the space of data that could otherwise stay. Under a small
+    /// budget, that lasts until the largest batch fits.
+    pub fn is_under_pressure(&self, limits: &Limits) -> bool {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
+            || self.get_bytes_above(PUBLISH_LIMIT) < limits.max_batch_bytes as u64
     }
 
     fn get_bytes_above(&self, limit: u64) -> u64 {

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 use rivenhall_protocol::{Digest, MessageId, ProducerName, Receipt};
+use rivenhall_storage::StorageError;
 
 use super::check_read;
 use crate::machine::Machine;
@@ -39,12 +40,31 @@ pub(crate) fn check_conflict(
     );
 }
 
+/// The node has delivered `number`, and has deleted a message of its firm.
+pub(crate) fn check_too_old(world: &World, machine: usize, producer: &ProducerName, number: u64) {
+    let Machine { is_faulty: false, node, log, process: Some(process), .. } =
+        &world.machines[machine]
+    else {
+        return;
+    };
+    let (firm, earliest) = (world.committee.firm_name(*node), process.reader.get_earliest_cursor());
+    assert!(
+        world.history.get_highest_number(&log.delivered, firm, producer.as_str()) >= number
+            && earliest.entries().any(|id| world.committee.firm_name(id.sender) == firm),
+        "D1: node {node} could have compared number {number} of {producer}"
+    );
+}
+
 /// Verifies the certificates of a sample of the delivered messages, as an auditor does.
 pub(crate) fn check_certificate(world: &mut World, process: ProcessId, id: MessageId) {
     if !world.random.random_ratio(1, 32) {
         return;
     }
     let result = world.get_process(process).reader.get_certificate(id);
+    if let Err(StorageError::Deleted) = result {
+        let earliest = world.get_process(process).reader.get_earliest_cursor();
+        return assert!(earliest.covers(id), "G1: the certificate of {id} is deleted too early");
+    }
     let Some(certificate) = check_read(world, process.machine, result) else { return };
     let certificate = certificate.expect("B5: a delivered message has a certificate");
     assert_eq!(certificate.verify(&world.committee), Ok(()), "B5: the certificate of {id}");

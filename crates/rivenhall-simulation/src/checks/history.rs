@@ -24,6 +24,7 @@ pub(crate) struct History {
     pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
     pub(crate) has_disk_loss: bool,
+    pub(crate) is_consumer_abandoned: bool,
     /// The digest of every statement that has left its honest signer.
     pub(super) statements: BTreeMap<StatementSlot, Digest>,
     /// By fingerprint, the `after` of every message that a producer has created.
@@ -52,6 +53,7 @@ impl History {
             certified: vec![Height(0); committee.size()],
             certifying_votes: BTreeMap::new(),
             has_disk_loss: false,
+            is_consumer_abandoned: false,
             statements: BTreeMap::new(),
             after_cursors: BTreeMap::new(),
             committee,
@@ -112,6 +114,15 @@ impl History {
             self.get_delivered(chain, heights[chain.index()])?.numbers.get(producer).copied()
         };
         self.committee.get_firm_nodes(firm).iter().filter_map(get_number).max().unwrap_or(0)
+    }
+
+    /// The fingerprints of the delivered batches that `cursor` covers completely.
+    pub(crate) fn list_fingerprints(&self, cursor: &Cursor) -> impl Iterator<Item = Digest> {
+        let list_batches = |id: MessageId| {
+            (self.list_delivered(id.sender, Height(u64::MAX)))
+                .take_while(move |batch| batch.header().last_sequence() <= id.sequence)
+        };
+        cursor.entries().flat_map(list_batches).flat_map(|batch| batch.fingerprints()).copied()
     }
 
     /// Covers the messages of the delivered batches up to `heights`.

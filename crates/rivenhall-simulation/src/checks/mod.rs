@@ -14,17 +14,19 @@ mod log_model;
 mod memory;
 mod progress;
 mod recovery;
+mod retention;
 mod statements;
 
 use rand::RngExt;
 use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, RecoveryRecord};
 use rivenhall_storage::StorageError;
 
-pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt};
+pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt, check_too_old};
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
 pub(crate) use self::progress::start_progress_check;
 pub(crate) use self::recovery::list_witnesses;
+pub(crate) use self::retention::{check_deletion, check_maintenance};
 use crate::machine::{self, Machine};
 use crate::process::ProcessId;
 use crate::world::World;
@@ -40,6 +42,7 @@ impl World {
 pub(crate) fn check_restart(world: &mut World, machine: usize, state: &DurableState) {
     if !world.machines[machine].is_faulty {
         confirm_records(world, machine, state.last_index());
+        world.machines[machine].log.unconfirmed_records.clear();
         let Machine { log, disk_loss, .. } = &mut world.machines[machine];
         if disk_loss.is_some() {
             *log = durability::match_truncated_log(log, state);
@@ -98,9 +101,11 @@ pub(crate) fn check_read<T>(
     }
 }
 
-fn confirm_records(world: &mut World, machine: usize, last_index: LogIndex) {
-    let records = std::mem::take(&mut world.machines[machine].log.unconfirmed_records);
-    for (_, record) in records.into_iter().filter(|(index, _)| *index <= last_index) {
+/// The records up to `last_index` are durable, and later ones may be written.
+pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: LogIndex) {
+    let Machine { is_faulty: false, log, .. } = &mut world.machines[machine] else { return };
+    let records = Vec::from_iter(log.unconfirmed_records.extract_if(.., |it| it.0 <= last_index));
+    for (_, record) in records {
         check_record(world, machine, &record);
         world.machines[machine].log.apply_record(&record);
     }

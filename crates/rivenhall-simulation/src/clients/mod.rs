@@ -1,5 +1,6 @@
 //! The applications of a run.
 
+mod operator;
 mod producer;
 mod subscriber;
 
@@ -7,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{NodeId, ProducerName};
 
+pub(crate) use self::operator::CONSUMER_INDEX;
 pub(crate) use self::producer::{Producer, handle_session_event, start_producer};
 pub(crate) use self::subscriber::Subscriber;
 use crate::random::Draw;
@@ -16,6 +18,7 @@ pub(crate) fn start_clients(world: &mut World) {
     for _ in 0..world.random.random_range(1..=3) {
         subscriber::start_subscriber(world);
     }
+    operator::start_operators(world);
     let committee = world.committee.clone();
     let honest_nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
     let producer_count = world.random.random_range(1..=6);

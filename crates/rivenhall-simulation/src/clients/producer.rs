@@ -81,6 +81,8 @@ pub(crate) fn start_producer(
     message_count: u64,
 ) {
     let max_payload_bytes = world.committee.limits().max_payload_bytes;
+    // Deletion needs volume.
+    let small_bytes = if world.config.is_deleting { 4 << 10 } else { 8 };
     world.producers.push(Producer {
         name,
         firm: world.committee.firm_name(nodes[0]).into(),
@@ -93,7 +95,16 @@ pub(crate) fn start_producer(
         attempt: None,
         attempt_timeout: world.random.draw_duration(2 * MILLISECOND..=8 * SECOND),
         max_burst_count: world.random.draw_logarithmic(1..=16),
-        max_payload_bytes: world.random.draw_one([8, 8, 8, 64, 64, 700, 700, max_payload_bytes]),
+        max_payload_bytes: world.random.draw_one([
+            small_bytes,
+            small_bytes,
+            8,
+            64,
+            64,
+            700,
+            700,
+            max_payload_bytes,
+        ]),
     });
     let index = world.producers.len() - 1;
     create_burst(world, index);
@@ -288,6 +299,13 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
             checks::check_conflict(world, machine, &name, refusal.first_number, fingerprint);
             "D1: refusal, sequence conflict"
         }
+        RefusalReason::TooOldToCompare { .. } => {
+            world.producers[index].resolve_number(refusal.first_number);
+            let name = world.producers[index].name.clone();
+            checks::check_too_old(world, machine, &name, refusal.first_number);
+            "D1: refusal, too old to compare"
+        }
+        RefusalReason::DiskFull { .. } => "G4: refusal, disk full",
         RefusalReason::SequenceGap => {
             // A faulty node's message under the missing number may have been lost with a disk.
             if world.history.has_disk_loss {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{Cursor, Digest, MessageId, Sequence};
-use rivenhall_storage::{DeliveredBatch, Subscription};
+use rivenhall_storage::{DeliveredBatch, StorageError, Subscription};
 
 use crate::checks;
 use crate::describe::describe_batch;
@@ -48,7 +48,7 @@ fn open_stream(world: &mut World, index: usize) -> Option<(ProcessId, Subscripti
     let id = world.machines.choose(&mut world.random).filter(|it| !it.is_faulty)?.process_id()?;
     let cursor = world.subscribers[index].cursor.clone();
     let result = world.get_process(id).reader.subscribe(cursor.clone());
-    let subscription = checks::check_read(world, id.machine, result)?;
+    let subscription = check_read(world, index, id, result)?;
     let delivered = world.history.to_cursor(&world.machines[id.machine].log.delivered);
     assert_eq!(
         subscription.is_some(),
@@ -69,7 +69,7 @@ fn read_stream(
     mut subscription: Subscription,
 ) -> Option<Subscription> {
     let result = subscription.read_next(world.random.draw_logarithmic(64..=1 << 16) as usize);
-    let batches = checks::check_read(world, id.machine, result)?;
+    let batches = check_read(world, index, id, result)?;
     for delivered in &batches {
         let description = || describe_batch(delivered.batch.header());
         trace!(world, "subscriber {index} reads from machine {}: {}", id.machine, description());
@@ -77,6 +77,26 @@ fn read_stream(
         apply_batch(world, index, delivered)?;
     }
     (!batches.is_empty() || world.random.random_bool(0.9)).then_some(subscription)
+}
+
+/// After a deleted message, the subscriber tries other nodes, and finally skips what is deleted.
+fn check_read<T>(
+    world: &mut World,
+    index: usize,
+    id: ProcessId,
+    result: Result<T, StorageError>,
+) -> Option<T> {
+    let Err(StorageError::Deleted) = result else {
+        return checks::check_read(world, id.machine, result);
+    };
+    let earliest = checks::check_deletion(world, id, &world.subscribers[index].cursor.clone());
+    if world.random.random_bool(0.2) {
+        trace!(world, "subscriber {index} skips to {earliest:?} of machine {}", id.machine);
+        let subscriber = &mut world.subscribers[index];
+        subscriber.cursor.merge(&earliest);
+        subscriber.shown_fingerprints.extend(world.history.list_fingerprints(&earliest));
+    }
+    None
 }
 
 /// Returns `None` if the subscriber stops after one of the messages.

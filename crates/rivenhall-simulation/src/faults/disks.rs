@@ -15,7 +15,11 @@ pub(super) fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
     let others = world.list_honest_machines().filter(|machine| machine.node.index() != index);
     let lost_count = others.filter(|machine| machine.disk_loss.is_some()).count();
     let has_budget = world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty();
-    (has_budget && !world.machines[index].is_faulty && !world.is_healed()).then(|| {
+    (has_budget
+        && !world.config.is_deleting
+        && !world.machines[index].is_faulty
+        && !world.is_healed())
+    .then(|| {
         world.machines[index].disk_loss.get_or_insert(DiskLoss::Evident);
         world.history.has_disk_loss = true;
     })

@@ -41,13 +41,10 @@ pub(super) fn fail_write(world: &mut World) -> Option<()> {
 
 /// Another program takes the free space, so that a write stops at any byte.
 pub(super) fn fill_file_system(world: &mut World) -> Option<()> {
-    let index = draw_machine(world);
-    let machine = &mut world.machines[index];
-    let free_bytes = world.random.draw_logarithmic(1..=4096);
-    machine.disk.set_capacity_bytes(machine.disk.get_used_bytes() + free_bytes);
-    machine.disk_failure = Some(DiskFailure::WriteError);
-    let (disk, duration) = (machine.disk.clone(), draw_fault_duration(world));
-    world.schedule(duration, move |_| disk.set_capacity_bytes(u64::MAX / 2));
+    let (index, duration) = (draw_machine(world), draw_fault_duration(world));
+    let disk = world.machines[index].disk.clone();
+    disk.set_capacity_bytes(disk.get_used_bytes() + world.random.draw_logarithmic(1..=256 << 10));
+    world.schedule(duration, move |_| disk.set_capacity_bytes(u64::MAX));
     Some(())
 }
 

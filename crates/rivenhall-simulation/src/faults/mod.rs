@@ -28,7 +28,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: power loss", machines::cut_power_during_write),
     ("fault: power loss of all machines", machines::cut_all_power),
     ("fault: failed write or sync", machines::fail_write),
-    ("fault: partial write", machines::fill_file_system),
+    ("fault: full file system", machines::fill_file_system),
     ("fault: stalled disk", machines::stall_disk),
     ("fault: clock jump", machines::advance_clock),
     ("fault: empty disk", disks::erase_disk),

@@ -79,7 +79,9 @@ impl Maintainer {
             reader: &StoreReader { store: self.store.clone() },
             stable: &self.stable.clone(),
             unix_ms,
-            is_under_pressure: self.measure_disk()?.is_under_pressure(),
+            is_under_pressure: self
+                .measure_disk()?
+                .is_under_pressure(self.store.committee.limits()),
         };
         let mut report = MaintenanceReport::default();
         let is_reclaiming = match self.run_tasks(&step, &mut report) {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rivenhall_protocol::{
-    Comparison, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason,
+    Comparison, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason, Sequence,
     VerifiedBatch,
 };
 
@@ -24,8 +24,7 @@ impl StoreReader {
         }
         let (producer, number) =
             (comparison.producer.clone(), comparison.first_number + receipts.len() as u64);
-        let is_retained = self.search_runs(&producer, number..=number, |_, _| true)?;
-        let reason = if is_retained {
+        let reason = if self.retains_every_use(&producer, number)? {
             RefusalReason::SequenceConflict { producer, number }
         } else {
             RefusalReason::TooOldToCompare { producer, number }
@@ -47,6 +46,35 @@ impl StoreReader {
             receipts.iter().all(Option::is_some)
         })?;
         Ok(receipts.into_iter().map_while(|receipt| receipt).collect())
+    }
+
+    /// Whether every delivered message with `number` is retained. Two contents can share a number
+    /// only if neither is in the other's causal past (D2), so it is enough to find one, and to
+    /// retain whatever the firm has sent concurrently with it.
+    fn retains_every_use(&self, producer: &ProducerName, number: u64) -> Result<bool> {
+        let mut header = None;
+        self.search_runs(producer, number..=number, |batch, _| {
+            header = Some(batch.header().clone());
+            true
+        })?;
+        let Some(header) = header else { return Ok(false) };
+        let (committee, earliest) = (&self.store.committee, self.get_earliest_cursor());
+        for &chain in committee.get_firm_nodes(committee.firm_name(header.sender)) {
+            if chain == header.sender || earliest.get(chain) == Sequence(0) {
+                continue;
+            }
+            let dependency = header.dependencies[chain.index()];
+            let first_concurrent = self.find_delivery(chain, |it| it.height > dependency);
+            let Some(first_concurrent) = ignore_deleted(first_concurrent)? else {
+                return Ok(false);
+            };
+            if first_concurrent
+                .is_some_and(|it| it.is_skip() || it.first_sequence <= earliest.get(chain))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Visits the retained runs that overlap `numbers` until `visit` returns true, and returns

@@ -1,0 +1,50 @@
+//! What an honest node may delete (G1), and how much disk it may use (P7).
+
+use rivenhall_protocol::{Cursor, MaintenanceRequest};
+
+use crate::clients::CONSUMER_INDEX;
+use crate::process::ProcessId;
+use crate::world::World;
+
+/// A maintenance step has ended.
+pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
+    let (index, earliest) = (id.machine, world.get_process(id).reader.get_earliest_cursor());
+    let World { config, history, machines, .. } = &*world;
+    if machines[index].is_faulty {
+        return;
+    }
+    let used_bytes = machines[index].disk.get_peak_used_bytes();
+    let budget_bytes = config.store_options.disk_budget_bytes.max(config.get_min_budget_bytes());
+    assert!(
+        used_bytes <= budget_bytes,
+        "P7: node {index} uses {used_bytes} of {budget_bytes} bytes"
+    );
+    if history.has_disk_loss {
+        return;
+    }
+    for machine in world.list_honest_machines() {
+        assert!(
+            machine.log.has_delivered(&request.stable),
+            "G1: node {index} takes {:?} for stable before node {} has delivered it",
+            request.stable,
+            machine.node
+        );
+    }
+    let is_held = !config.settings.consumers.is_empty() && !history.is_consumer_abandoned;
+    assert!(
+        !is_held || world.subscribers[CONSUMER_INDEX].cursor.includes(&earliest),
+        "G1: node {index} retires {earliest:?} before its consumer has read it"
+    );
+}
+
+/// The node has answered that a message after `cursor` is deleted. Returns its earliest cursor.
+pub(crate) fn check_deletion(world: &mut World, id: ProcessId, cursor: &Cursor) -> Cursor {
+    let earliest = world.get_process(id).reader.get_earliest_cursor();
+    assert!(
+        !cursor.includes(&earliest),
+        "G1: node {} has deleted a message after its earliest cursor {earliest:?}",
+        id.machine
+    );
+    world.coverage.count("G1: read below the floor");
+    earliest
+}

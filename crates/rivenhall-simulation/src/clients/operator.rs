@@ -1,0 +1,87 @@
+//! The operators, who decide about the holders of retention (G4), and the named consumer's commits.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rivenhall_protocol::{CommitId, ConsumerName, Holder};
+
+use crate::machine;
+use crate::process::ProcessId;
+use crate::random::{Draw, MILLISECOND, SECOND};
+use crate::world::{World, trace};
+
+/// The subscriber that commits its cursor, if the nodes declare a consumer.
+pub(crate) const CONSUMER_INDEX: usize = 0;
+
+pub(super) fn start_operators(world: &mut World) {
+    if let Some(name) = world.config.settings.consumers.first().cloned() {
+        commit_cursor(world, name);
+    }
+    if world.config.is_deleting {
+        inspect_nodes(world);
+        world.schedule(world.config.fault_duration, raise_unsupported_budget);
+    }
+}
+
+fn commit_cursor(world: &mut World, name: ConsumerName) {
+    for id in list_processes(world) {
+        let (name, cursor) = (name.clone(), world.subscribers[CONSUMER_INDEX].cursor.clone());
+        let delay = world.random.draw_duration(MILLISECOND..=200 * MILLISECOND);
+        world.schedule_task(id, delay, move |world| {
+            // A deferred commit is repeated with the next cursor.
+            world.pass_input(id, |replica, _| {
+                drop(replica.commit_cursor(CommitId(0), name, cursor))
+            });
+        });
+    }
+    let delay = world.random.draw_duration(100 * MILLISECOND..=2 * SECOND);
+    world.schedule(delay, move |world| commit_cursor(world, name));
+}
+
+/// Once the faults have ended, only a faulty node that a full node names is abandoned.
+fn inspect_nodes(world: &mut World) {
+    for id in list_processes(world) {
+        for holder in world.get_process(id).replica.get_status().retention.holders {
+            let is_abandoned = match holder {
+                Holder::Node(node) if world.config.is_faulty(node) => world.random.random_bool(0.3),
+                Holder::Consumer(_) if !world.is_healed() => world.random.random_bool(0.1),
+                _ => false,
+            };
+            if is_abandoned {
+                world.coverage.count("G4: holder abandoned");
+                world.history.is_consumer_abandoned |= matches!(holder, Holder::Consumer(_));
+                set_abandoned(world, id, holder, true);
+            }
+        }
+        if let Some(&node) = world.config.faulty_nodes.choose(&mut world.random)
+            && !world.is_healed()
+            && world.random.random_bool(0.1)
+        {
+            let is_abandoned = world.random.random();
+            set_abandoned(world, id, Holder::Node(node), is_abandoned);
+        }
+    }
+    world.schedule(SECOND / 2, inspect_nodes);
+}
+
+fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is_abandoned: bool) {
+    world.schedule_task(id, MILLISECOND, move |world| {
+        trace!(world, "machine {} sets {holder} abandoned: {is_abandoned}", id.machine);
+        // A faulty node refuses to abandon itself.
+        world.pass_input(id, |replica, _| {
+            drop(replica.set_abandoned(CommitId(0), &holder, is_abandoned))
+        });
+    });
+}
+
+/// A budget that a few batches fill tests safety, but promises no progress.
+fn raise_unsupported_budget(world: &mut World) {
+    let min_budget_bytes = world.config.get_min_budget_bytes();
+    if world.config.store_options.disk_budget_bytes < min_budget_bytes {
+        world.config.store_options.disk_budget_bytes = min_budget_bytes;
+        (0..world.machines.len()).for_each(|index| machine::stop_process(world, index));
+    }
+}
+
+fn list_processes(world: &World) -> Vec<ProcessId> {
+    world.machines.iter().filter_map(|machine| machine.process_id()).collect()
+}
