@@ -1,6 +1,5 @@
 //! What stays in memory for each sealed segment: enough to choose which index to load.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
@@ -167,12 +166,16 @@ impl ProducerFilter {
 }
 
 fn merge_ranges(ranges: impl Iterator<Item = (u64, (u64, u64))>) -> Vec<(u64, (u64, u64))> {
-    let mut merged = BTreeMap::new();
-    for (prefix, (lowest, highest)) in ranges {
-        let range = merged.entry(prefix).or_insert((lowest, highest));
-        *range = (range.0.min(lowest), range.1.max(highest));
-    }
-    merged.into_iter().collect()
+    // The log thread runs this, on input that is already sorted.
+    let mut ranges = Vec::from_iter(ranges);
+    ranges.sort_by_key(|&(prefix, _)| prefix);
+    ranges.dedup_by(|(prefix, (lowest, highest)), (merged_prefix, merged)| {
+        if prefix == merged_prefix {
+            *merged = (merged.0.min(*lowest), merged.1.max(*highest));
+        }
+        prefix == merged_prefix
+    });
+    ranges
 }
 
 #[cfg(test)]

@@ -19,8 +19,7 @@ const MAX_SPARE_COUNT: usize = 6;
 /// Large enough for the allocation's cost to be small, and small enough that a commit that shares
 /// the disk with it waits for a few milliseconds at most.
 const FILL_STEP_BYTES: u64 = 2 << 20;
-/// The log is busy if it grows by this much, or an eighth of a segment, per [`BUSY_INTERVAL`]. A
-/// slower one is not worth writing twice.
+/// The log is busy if it grows by this much, or an eighth of a segment, per [`BUSY_INTERVAL`].
 const BUSY_BYTES: u64 = 8 << 20;
 const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -61,10 +60,10 @@ impl SparePool {
             // The writer cannot use an incomplete spare, so the log needs its space.
             return Ok(!self.incomplete.is_empty() && self.remove_spare(store)?);
         }
-        if self.incomplete.is_empty()
-            && self.is_log_busy
-            && self.count_spares(store) < MIN_SPARE_COUNT
-        {
+        // Once there is something to delete, one spare is the space for that on a full file system.
+        let has_sealed_segment = !store.catalog.read().sealed.is_empty();
+        let min_count = if self.is_log_busy { MIN_SPARE_COUNT } else { has_sealed_segment.into() };
+        if self.incomplete.is_empty() && self.count_spares(store) < min_count {
             self.last_number += 1;
             store.identity.create_file(&store.directory, FileName::Spare(self.last_number))?;
             self.incomplete
