@@ -9,6 +9,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
 | [pacing](pacing.md) | Intervals follow the lateness of timeouts |
 | [log-index](log-index.md) | One immutable index per segment |
+| [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |

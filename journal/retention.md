@@ -1,0 +1,63 @@
+# Deleting from one interleaved log
+
+## Problem
+
+The log interleaves all chains, and a record refers to earlier ones: a delivery to its batch and its quorum, a quorum to q
+acks. Stability is a vector of heights, but space comes back only in whole files. At 100 MB/s, about 30 MB of batches are in
+flight across every segment boundary. Every pause of the log thread is added to the latency of everything in flight.
+
+## What to delete
+
+| Option | Why not |
+|---|---|
+| Delete a segment once nothing refers to it | One batch with an invented dependency is never delivered, and would keep its segment forever. A liar needs one such batch per segment. |
+| Append the live records to the log again | Their indexes change, so it needs a record that rewrites references, and the copy passes through the log thread. |
+| Copy all live records out at each deletion | The batches in flight are 30 MB of a 64 MiB segment (calculated), copied only to be deleted a moment later. |
+| **Retire first, delete later, and carry what is left** | Chosen. |
+
+Retiring moves the floor past a segment's deliveries. Its file goes once the next segment no longer needs it, so only
+long-lived records are copied, and they keep their indexes. The floor is a prefix of the local delivery order and hence causally
+closed. The stable heights are not, because a liar chooses its part of the minimum; a subscriber that started there could see an
+order and never its cancellation.
+
+## Holding the budget
+
+The first version compared the store's size with the budget after each commit, so it overshot by whatever was queued: up to
+32 MiB plus the windows. Now the replica spends a lower bound: the last measurement less every record since. A late
+measurement makes publishers wait and cannot overshoot. File sizes are counted in a wrapper of the file system, so a new kind of
+file cannot be forgotten.
+
+Reserved space alone does not prevent a deadlock. The protocol lets a node store two windows per chain, 4 GiB at 64 nodes, and
+none of it can be deleted before it is delivered. A returning node would fill its disk with batches that wait for one that no
+longer fits. Hence the quota for undelivered batches, and the exemption for a batch that is delivered at once.
+
+## Keeping the log thread free
+
+| Work on the log thread | Syncs before | Syncs now |
+|---|---|---|
+| A commit | 1 | 1 |
+| Switching segments | 4 | 0 with a spare, otherwise 2 |
+| A checkpoint | 2 | 0 |
+
+The rename of a spare is not synced. Record tags cover the segment's first index, so start-up recognizes a spare whose first
+record is valid and above the floor, and renames it again. Naming segments by a counter would avoid the rename too, but a
+file's name would no longer say which records it holds.
+
+Tags do not protect against one case. After a torn commit, the restarted node reuses the same first index and offsets, so
+surviving records of the torn commit would verify. Start-up therefore truncates the active segment and removes all spares.
+
+Spares are filled with zeros rather than by `fallocate`, whose unwritten extents still need a metadata update at the first
+write. That doubles the bytes written in the first pass. Whether it pays on a disk that is already saturated is not measured.
+
+The replica's state is still encoded on the engine's thread. That is small under the reference load, and grows with the
+number of producers.
+
+## Wrong guesses
+
+- A maintenance request waits until the records before it are durable, which makes everything in it safe to act on. But a log
+  that waits for space then holds back the deletion that would provide it. The thread now repeats the last request's deletions.
+- A retained message with other content seemed to prove a conflict. Two nodes of a firm can certify two contents under one
+  number, and the equal one may be the deleted one; `SEQUENCE_CONFLICT` would then call a delivered message refused. A conflict
+  now requires that everything concurrent with the retained message is retained too.
+- Pinning every ack that a later quorum might use keeps 256 acks of each dead or lying peer forever. Old ones are unpinned, and
+  written again if a quorum needs them.
