@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use rivenhall_api::{FileError, load_toml, resolve_path, save_toml};
-use rivenhall_protocol::{ConsumerName, InvalidInput, MAX_CONSUMERS, NodeId, Settings};
+use rivenhall_protocol::{Committee, ConsumerName, InvalidInput, MAX_CONSUMERS, NodeId, Settings};
 use rivenhall_storage::StoreOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{NodeError, Result};
 
-/// Eight batches of the default size limit, so that one fits between the limits of G4.
-const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(16);
+/// A smaller value is a mistake in the unit.
+const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(1);
 
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,12 +86,17 @@ impl Default for StorageConfig {
 }
 
 impl StorageConfig {
-    pub(crate) fn to_options(&self) -> StoreOptions {
-        StoreOptions {
+    pub(crate) fn to_options(&self, committee: &Committee) -> Result<StoreOptions> {
+        let minimum = ByteSize(committee.limits().get_min_disk_budget_bytes(committee.size()));
+        if self.disk_budget < minimum {
+            let rule = format!("expected at least {minimum}: twice max_batch_bytes for each node");
+            return Err(InvalidInput::new("storage.disk_budget", self.disk_budget, rule).into());
+        }
+        Ok(StoreOptions {
             disk_budget_bytes: self.disk_budget.as_u64(),
             replay_retention: self.replay_retention,
             ..StoreOptions::default()
-        }
+        })
     }
 }
 

@@ -59,11 +59,12 @@ impl Node {
         // configuration reports the directory lock.
         let recovery = tokio::task::spawn_blocking(move || -> Result<_> {
             let identity = Identity::load(&config)?;
+            let options = config.storage.to_options(&identity.committee)?;
             let file_system = Arc::new(OsFileSystem::create(&config.storage.data_directory)?);
             let committee = identity.committee.clone();
             let is_restored = config.storage.is_restored;
             prepare_store(file_system.clone(), &committee, node, rand::random(), is_restored)?;
-            Ok((identity, open_store(file_system, committee, node, config.storage.to_options())?))
+            Ok((identity, open_store(file_system, committee, node, options)?))
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;

@@ -83,7 +83,7 @@ impl Config {
     fn draw_retention(&mut self, random: &mut Random) {
         self.is_deleting = true;
         self.store_options.disk_budget_bytes =
-            random.draw_logarithmic(96 << 10..=2 * self.get_min_budget_bytes());
+            random.draw_logarithmic(96 << 10..=3 * self.get_min_budget_bytes() / 2);
         if random.random_bool(0.5) {
             self.store_options.replay_retention = random.draw_duration(MILLISECOND..=4 * SECOND);
         }
@@ -92,9 +92,8 @@ impl Config {
         }
     }
 
-    /// Each faulty node can keep one undeliverable batch on a disk, whatever its size.
     pub(crate) fn get_min_budget_bytes(&self) -> u64 {
-        (self.limits.max_batch_bytes * (self.node_count + self.faulty_nodes.len())) as u64
+        self.limits.get_min_disk_budget_bytes(self.node_count)
     }
 
     pub(crate) fn create_committee(&self) -> Committee {

@@ -1,5 +1,6 @@
 //! What stays in memory for each sealed segment: enough to choose which index to load.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 

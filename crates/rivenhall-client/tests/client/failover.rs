@@ -152,12 +152,16 @@ async fn subscriber_leaves_a_node_whose_disk_is_full() {
     let mut cluster = Cluster::generate();
     cluster.start_nodes(1..NODE_COUNT).await;
     let mut config = cluster.load_config(0);
-    config.storage.disk_budget = "1 B".parse().unwrap();
+    config.storage.disk_budget = "16 MiB".parse().unwrap();
+    config.consumers.insert("absent".parse().unwrap());
     cluster.start_node_with(config).await;
     let client = connect_to_firm(&cluster).await;
     let mut subscriber = client.subscribe(SubscribeOptions::default()).unwrap();
     let producer = client.create_producer(create_options(1)).unwrap();
-    let receipt = expect_receipt(producer.publish(create_order(1)).await).await;
-    assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), receipt.id);
+    for _ in 0..16 {
+        let publication = rivenhall_client::Publication::new("report", vec![0; 1 << 20]);
+        let receipt = expect_receipt(producer.publish(publication).await).await;
+        assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), receipt.id);
+    }
     assert_eq!(subscriber.node_id(), Some(NodeId(1)));
 }

@@ -108,3 +108,11 @@ async fn credentials_of_another_identity_are_refused_at_start() {
         assert_contains_all(&get_start_error(config).await, expected_parts);
     }
 }
+
+#[tokio::test]
+async fn disk_budget_that_undelivered_batches_could_fill_is_refused_at_start() {
+    let cluster = generate_four_firms();
+    let mut config = cluster.load_config(3);
+    config.storage.disk_budget = ByteSize::mib(15);
+    assert_contains_all(&get_start_error(config).await, &["storage.disk_budget", "16.0 MiB"]);
+}

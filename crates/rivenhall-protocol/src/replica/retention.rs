@@ -41,7 +41,7 @@ impl Replica {
         self.repair.bulk.set_missing_ranges(report.missing_ranges.clone());
         let delay = if report.has_more_work || report.is_checkpoint_due {
             Duration::ZERO
-        } else if report.disk.is_under_pressure(self.state.committee().limits()) {
+        } else if report.disk.is_under_pressure() {
             PRESSURE_INTERVAL
         } else {
             IDLE_INTERVAL

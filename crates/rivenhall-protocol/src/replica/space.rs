@@ -25,12 +25,18 @@ const DRAIN_LIMIT: u64 = 1;
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
 const PENDING_QUOTA: u64 = 4;
 
+impl Limits {
+    /// Every chain may exceed its share of the quota by one batch. With a smaller budget, those
+    /// batches alone could fill the disk.
+    pub fn get_min_disk_budget_bytes(&self, node_count: usize) -> u64 {
+        2 * (node_count * self.max_batch_bytes) as u64
+    }
+}
+
 impl DiskUsage {
-    /// G1, G2: whether the budget needs the space of data that could otherwise stay. Under a small
-    /// budget, that lasts until the largest batch fits.
-    pub fn is_under_pressure(&self, limits: &Limits) -> bool {
+    /// G1, G2: whether the budget needs the space of data that could otherwise stay.
+    pub fn is_under_pressure(&self) -> bool {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
-            || self.get_bytes_above(PUBLISH_LIMIT) < limits.max_batch_bytes as u64
     }
 
     fn get_bytes_above(&self, limit: u64) -> u64 {

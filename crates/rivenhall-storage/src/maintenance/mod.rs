@@ -79,9 +79,7 @@ impl Maintainer {
             reader: &StoreReader { store: self.store.clone() },
             stable: &self.stable.clone(),
             unix_ms,
-            is_under_pressure: self
-                .measure_disk()?
-                .is_under_pressure(self.store.committee.limits()),
+            is_under_pressure: self.measure_disk()?.is_under_pressure(),
         };
         let mut report = MaintenanceReport::default();
         let is_reclaiming = match self.run_tasks(&step, &mut report) {

@@ -44,11 +44,6 @@ impl Cluster {
         panic!("no node refuses publishes");
     }
 
-    /// Longer than the interval of maintenance.
-    fn run_idle_steps(&mut self) {
-        (0..60).for_each(|_| self.run_step());
-    }
-
     fn assert_within_budget(&self, node_index: usize) {
         let used_bytes = self.nodes[node_index].file_system.get_peak_used_bytes();
         assert!(used_bytes <= BUDGET_BYTES, "node {node_index} has used {used_bytes} bytes");
@@ -123,4 +118,15 @@ fn file_system_smaller_than_the_budget_acts_as_the_budget() {
     cluster.nodes[0].file_system.clear_faults();
     cluster.run_idle_steps();
     cluster.run_round();
+}
+
+#[test]
+fn node_deletes_stable_data_when_another_program_fills_the_file_system() {
+    let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
+    (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+    cluster.run_idle_steps();
+    let file_system = cluster.nodes[0].file_system.clone();
+    file_system.set_capacity_bytes(file_system.get_used_bytes());
+    cluster.run_idle_steps();
+    (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
 }

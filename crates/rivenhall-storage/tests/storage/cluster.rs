@@ -176,6 +176,11 @@ impl Cluster {
         }
     }
 
+    /// Runs for longer than the interval of maintenance.
+    pub(crate) fn run_idle_steps(&mut self) {
+        (0..60).for_each(|_| self.run_step());
+    }
+
     pub(crate) fn run_step(&mut self) {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
@@ -237,6 +242,12 @@ impl Node {
         list_peers(committee, id).for_each(|peer| replica.handle_connected(peer));
         let maintainer = Maintainer::new(&reader).unwrap();
         Self { replica, writer, maintainer, reader, file_system, options, groups: Vec::new() }
+    }
+
+    pub(crate) fn write_checkpoint(&mut self) {
+        self.commit_records();
+        let state = self.replica.durable_state();
+        self.maintainer.write_checkpoint(state.last_index(), &state.encode()).unwrap();
     }
 
     fn commit_records(&mut self) {

@@ -41,8 +41,12 @@ fn damaged_payload_before_the_checkpoint_is_neither_served_nor_skipped() {
 #[test]
 fn each_metadata_file_can_be_damaged_removed_or_foreign() {
     let file_system = store_history(SMALL_OPTIONS, Some(HISTORY.len() / 2));
-    let foreign = Cluster::with_traffic(SMALL_OPTIONS, 6).nodes.swap_remove(1).file_system;
-    for name in list_files(&file_system, "").iter().filter(|name| !name.ends_with(".log")) {
+    let mut cluster = Cluster::with_traffic(SMALL_OPTIONS, 3);
+    cluster.nodes[1].write_checkpoint();
+    cluster.run_idle_steps();
+    let foreign = cluster.nodes.swap_remove(1).file_system;
+    let is_metadata = |name: &&String| !name.ends_with(".log") && !name.ends_with(".spare");
+    for name in list_files(&file_system, "").iter().filter(is_metadata) {
         let content = read_file(&file_system, name);
         let check_repair = || {
             assert_history_is_complete(&file_system);
