@@ -8,19 +8,11 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::NodeId;
-use rivenhall_simulation::liar::Behavior::{self, *};
-use rivenhall_simulation::liar::Coalition;
+use rivenhall_simulation::liar::{Behavior, Coalition};
 use rivenhall_simulation::{LatencyRun, compute_p99};
 use serde::Deserialize;
 
-/// Each is combined with [`WithholdAcks`], so that every honest batch needs the victims' acks.
-const STRATEGIES: [&[Behavior]; 5] = [
-    &[SelectiveBatches, SelectiveAcks],
-    &[SelectiveBatches, IgnoreFetches],
-    &[SelectiveAcks],
-    &[DelayFrames],
-    &[Equivocate, AckEverything],
-];
+type Strategy = Vec<Behavior>;
 
 #[derive(Parser)]
 struct Arguments {
@@ -31,6 +23,9 @@ struct Arguments {
     /// The simulated duration of each run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Each a comma-separated list of behaviors, such as withhold_acks,delay_frames
+    #[arg(required = true, value_parser = parse_strategy)]
+    strategies: Vec<Strategy>,
 }
 
 #[derive(Deserialize)]
@@ -43,9 +38,10 @@ fn main() {
     let regions = toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML");
     let mut runs: Vec<_> =
         (0..arguments.placements).map(|seed| create_run(&arguments, &regions, seed)).collect();
-    let baselines_ms: Vec<_> = runs.iter_mut().map(|run| measure_p99_ms(run, &[Silent])).collect();
+    let baselines_ms: Vec<_> =
+        runs.iter_mut().map(|run| measure_p99_ms(run, &[Behavior::Silent])).collect();
     println!("median increase   largest increase   placements above the largest round trip");
-    for strategy in STRATEGIES {
+    for strategy in &arguments.strategies {
         let (mut increases_ms, mut miss_count) = (Vec::new(), 0);
         for (run, baseline_ms) in runs.iter_mut().zip(&baselines_ms) {
             let increase_ms = measure_p99_ms(run, strategy) - baseline_ms;
@@ -57,6 +53,10 @@ fn main() {
         let (median_ms, max_ms) = (increases_ms[runs.len() / 2], increases_ms[runs.len() - 1]);
         println!("{median_ms:>12} ms {max_ms:>15} ms {miss_count:>5}   {strategy:?}");
     }
+}
+
+fn parse_strategy(names: &str) -> Result<Strategy, serde::de::value::Error> {
+    names.split(',').map(str::parse).collect()
 }
 
 fn create_run(arguments: &Arguments, Regions { round_trip_ms }: &Regions, seed: u64) -> LatencyRun {
@@ -76,7 +76,6 @@ fn create_run(arguments: &Arguments, Regions { round_trip_ms }: &Regions, seed: 
 }
 
 fn measure_p99_ms(run: &mut LatencyRun, strategy: &[Behavior]) -> i64 {
-    let behaviors = strategy.iter().chain(&[WithholdAcks]);
-    run.coalition.behaviors = behaviors.map(|&behavior| (behavior, Duration::ZERO)).collect();
+    run.coalition.behaviors = strategy.iter().map(|&behavior| (behavior, Duration::ZERO)).collect();
     compute_p99(&run.measure_completions()).as_millis() as i64
 }

@@ -121,3 +121,13 @@ fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_lease_ends() {
     let result = PeerMessage::RelayRequest(request).decode_frame(&fixture);
     assert_eq!(result.err(), Some(PeerFault::UnknownNode(NodeId(4))));
 }
+
+#[test]
+fn r6_unanswered_fetch_is_sent_to_another_peer_before_it_times_out() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_acks([1, 2], &fixture.draft_first(3).sign());
+    node.run_for(200 * MILLISECOND);
+    let peers = node.list_requests(FetchKind::Batches).into_iter().map(|(peer, _)| peer);
+    assert_eq!(Vec::from_iter(peers), [1, 2]);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, Height, Incarnation, Knowledge, NodeId, Progress, Tip, VerifiedAck, encode_ack,
+    Ack, Encoded, Height, Incarnation, Knowledge, NodeId, Progress, Tip, VerifiedAck, encode_ack,
 };
 
 use super::Behavior;
@@ -75,6 +75,8 @@ pub(super) struct AckForger {
     replica_ack: Option<Arc<VerifiedAck>>,
     /// The counter of the last forged ack. Peers ignore an ack whose counter does not rise.
     forged_counter: u64,
+    /// That ack, which every peer that is told the same gets.
+    forged_ack: Option<(Claims, Encoded)>,
 }
 
 impl AckForger {
@@ -114,9 +116,14 @@ impl AckForger {
         if claims == true_claims && original.statement.counter > self.forged_counter {
             return context.send_frame(peer, encode_ack(original));
         }
+        if let Some((_, frame)) = self.forged_ack.as_ref().filter(|it| it.0 == claims) {
+            return context.send_frame(peer, frame.clone());
+        }
         self.forged_counter = self.forged_counter.max(original.statement.counter) + 1;
-        let ack = sign_ack(context.node, self.forged_counter, claims, context);
-        context.send_frame(peer, encode_ack(&ack));
+        let frame =
+            encode_ack(&sign_ack(context.node, self.forged_counter, claims.clone(), context));
+        context.send_frame(peer, frame.clone());
+        self.forged_ack = Some((claims, frame));
     }
 }
 

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::View;
 use super::gap::get_stall_timeout;
 use super::leases::{LEASE_DURATION, Leases};
+use super::source::Sources;
+use super::{Offer, View};
 use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
@@ -25,16 +26,9 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// R3: a peer is not tried again until its claim has come true, or for this long.
 const UNPROVEN_CLAIM_BACKOFF: Duration = Duration::from_secs(8);
 
-/// A height that a peer claimed a stall timeout ago, and that this node still lacks.
-#[derive(Clone, Copy, Debug)]
-struct LateClaim {
-    peer: NodeId,
-    fetch: Fetch,
-}
-
 #[derive(Clone, Copy, Debug)]
 struct Trial {
-    fetch: Fetch,
+    claim: Offer,
     started_at: Duration,
 }
 
@@ -43,15 +37,22 @@ pub(super) struct LatenessDetector {
     checked_at: Duration,
     /// The peers' claims at that time, indexed by chain.
     claims: Vec<Claims>,
-    /// This node's height when it was last found late, and the time.
-    late_heights: BTreeMap<(NodeId, FetchKind), (Height, Duration)>,
-    /// The end of the last trial for each chain's batches and, under `None`, for acks.
-    trial_ends: BTreeMap<Option<NodeId>, Duration>,
-    last_trials: BTreeMap<(NodeId, FetchKind), Trial>,
+    /// When each chain was last found late.
+    late_times: BTreeMap<(NodeId, FetchKind), Duration>,
+    /// The last trial for each chain's batches and, under `None`, for acks.
+    current_trials: BTreeMap<Option<NodeId>, Trial>,
+    /// The last trial of each peer.
+    peer_trials: BTreeMap<(NodeId, FetchKind), Trial>,
 }
 
 impl LatenessDetector {
-    pub(super) fn advance(&mut self, view: View, leases: &mut Leases, outbox: &mut Outbox) {
+    pub(super) fn advance(
+        &mut self,
+        view: View,
+        sources: &Sources,
+        leases: &mut Leases,
+        outbox: &mut Outbox,
+    ) {
         if view.now < self.checked_at + get_stall_timeout(view) {
             return;
         }
@@ -68,8 +69,12 @@ impl LatenessDetector {
             let late_batches =
                 self.find_late_claims(chain, FetchKind::Batches, acked, min_count, view);
             if leases.has_budget(view.now)
-                && let Some((relay, _)) = self.start_trial(Some(chain), &late_batches, view, outbox)
+                && let Some(trial) =
+                    self.start_trial(Some(chain), &late_batches, sources, view, outbox)
             {
+                // Trials in quick succession may fetch the same batches.
+                leases.charge_duplicates(view.now, estimate_missing_bytes(&late_batches, view));
+                let relay = trial.claim.peer;
                 leases.request_lease(Feed::Batches(chain), relay, LEASE_DURATION, view.now, outbox);
             }
             late_certificates.extend(self.find_late_claims(
@@ -81,15 +86,16 @@ impl LatenessDetector {
             ));
         }
         // Any signer's acks may be the late ones. Only their leases will be renewed.
-        if let Some((relay, duration)) = self.start_trial(None, &late_certificates, view, outbox) {
+        if let Some(trial) = self.start_trial(None, &late_certificates, sources, view, outbox) {
+            let (relay, duration) = (trial.claim.peer, trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
                 leases.request_lease(Feed::Acks(signer), relay, duration, view.now, outbox);
             }
         }
     }
 
-    /// The claims that are still ahead of this node, if there are `min_count` and a lower height
-    /// was late recently too. A single gap, or one beyond a window, is left to the fetchers.
+    /// The claims that are still ahead of this node, if there are `min_count` and an earlier check
+    /// found the chain late too. A gap beyond the chain's capacity is left to the catch-up.
     fn find_late_claims(
         &mut self,
         chain: NodeId,
@@ -97,11 +103,11 @@ impl LatenessDetector {
         claims: &[Height],
         min_count: usize,
         view: View,
-    ) -> Vec<LateClaim> {
+    ) -> Vec<Offer> {
         let height = view.get_height(chain, kind);
         let first = height.next();
         let late_claims: Vec<_> = (view.peers.connected_ids())
-            .map(|peer| LateClaim {
+            .map(|peer| Offer {
                 peer,
                 fetch: Fetch { kind, chain, first, last: claims[peer.index()] },
             })
@@ -114,46 +120,74 @@ impl LatenessDetector {
         if late_claims.len() < min_count || (kind == FetchKind::Certificate && lacks_batch) {
             return Vec::new();
         }
-        let previous = self.late_heights.insert((chain, kind), (height, view.now));
-        let is_repeated = previous
-            .is_some_and(|(previous, time)| previous < height && view.now < time + LEASE_DURATION);
+        let previous_time = self.late_times.insert((chain, kind), view.now);
+        let is_repeated = previous_time.is_some_and(|time| view.now < time + LEASE_DURATION);
         if is_repeated { late_claims } else { Vec::new() }
     }
 
-    /// Chooses the peer that was tried least recently, or else the nearest, and fetches what it
-    /// will not forward because it already has it. Returns it with the duration of its trial.
+    /// Chooses a relay for the batches of `chain`, or for acks, and fetches what that peer will not
+    /// forward because it already has it. That also hedges a fetcher's unanswered request.
     fn start_trial(
         &mut self,
         chain: Option<NodeId>,
-        claims: &[LateClaim],
+        claims: &[Offer],
+        sources: &Sources,
         view: View,
         outbox: &mut Outbox,
-    ) -> Option<(NodeId, Duration)> {
-        if self.trial_ends.get(&chain).is_some_and(|&end| view.now < end) {
+    ) -> Option<Trial> {
+        if self.current_trials.get(&chain).is_some_and(|trial| trial.is_running(view)) {
             return None;
         }
-        let get_last_trial =
-            |claim: &LateClaim| self.last_trials.get(&(claim.peer, claim.fetch.kind));
-        let get_round_trip =
-            |peer| view.peers[peer].round_trip.map_or(MAX_ROUND_TRIP, |it| it.min(MAX_ROUND_TRIP));
-        let &LateClaim { peer, fetch } = (claims.iter())
-            .filter(|claim| get_last_trial(claim).is_none_or(|trial| trial.is_settled(view)))
+        let get_last_trial = |claim: &Offer| self.peer_trials.get(&(claim.peer, claim.fetch.kind));
+        let &claim = (claims.iter())
+            .filter(|claim| get_last_trial(claim).is_none_or(|trial| trial.allows_retry(view)))
             .min_by_key(|claim| {
-                (get_last_trial(claim).map(|trial| trial.started_at), get_round_trip(claim.peer))
+                let tried_at = get_last_trial(claim).map(|trial| trial.started_at);
+                (tried_at, sources.has_request(claim.peer), get_round_trip(claim.peer, view))
             })?;
-        let duration = get_round_trip(peer) + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view);
-        self.trial_ends.insert(chain, view.now + duration);
-        self.last_trials.insert((peer, fetch.kind), Trial { fetch, started_at: view.now });
+        let trial = Trial { claim, started_at: view.now };
+        self.current_trials.insert(chain, trial);
+        self.peer_trials.insert((claim.peer, claim.fetch.kind), trial);
         outbox.counters.increment(Counter::RelayTried);
-        let fetch = Fetch { last: view.state.get_max_pending_height(fetch.chain), ..fetch };
-        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
-        Some((peer, duration))
+        let last = view.state.get_max_pending_height(claim.fetch.chain);
+        let request = PeerMessage::Fetch(Fetch { last, ..claim.fetch });
+        outbox.push_output(Output::Send(claim.peer, Outgoing::Message(request)));
+        Some(trial)
     }
 }
 
 impl Trial {
-    fn is_settled(&self, view: View) -> bool {
-        self.fetch.last <= view.get_height(self.fetch.chain, self.fetch.kind)
-            || view.now >= self.started_at + UNPROVEN_CLAIM_BACKOFF
+    fn get_duration(&self, view: View) -> Duration {
+        get_round_trip(self.claim.peer, view) + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view)
     }
+
+    /// A trial ends early if the peer does not even answer the fetch request.
+    fn is_running(&self, view: View) -> bool {
+        let response_timeout = get_round_trip(self.claim.peer, view) + get_stall_timeout(view);
+        let duration =
+            if self.is_proven(view) { self.get_duration(view) } else { response_timeout };
+        view.now < self.started_at + duration
+    }
+
+    fn allows_retry(&self, view: View) -> bool {
+        self.is_proven(view) || view.now >= self.started_at + UNPROVEN_CLAIM_BACKOFF
+    }
+
+    fn is_proven(&self, view: View) -> bool {
+        let Fetch { kind, chain, last, .. } = self.claim.fetch;
+        last <= view.get_height(chain, kind)
+    }
+}
+
+fn get_round_trip(peer: NodeId, view: View) -> Duration {
+    view.peers[peer].round_trip.map_or(MAX_ROUND_TRIP, |it| it.min(MAX_ROUND_TRIP))
+}
+
+/// From the lowest of f + 1 claims, which no liar can inflate, and the size of the last batch.
+fn estimate_missing_bytes(claims: &[Offer], view: View) -> u64 {
+    let estimate_bytes = |&Offer { fetch, .. }: &Offer| {
+        let header = view.state.get_chain(fetch.chain).stored_header()?;
+        Some((fetch.last.0 - fetch.first.0 + 1) * u64::from(header.body_bytes))
+    };
+    claims.iter().filter_map(estimate_bytes).min().unwrap_or(0)
 }

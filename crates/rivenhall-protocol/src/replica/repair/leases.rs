@@ -60,8 +60,7 @@ impl Leases {
         let position = (header.incarnation, header.height.0);
         if peer == header.sender {
             lease.sample.take_if(|sample| sample.position == position);
-            let cost = Duration::from_secs(header.body_bytes.into()) / DUPLICATE_BYTES_PER_SECOND;
-            self.budget_restored_at = self.budget_restored_at.max(now) + cost;
+            self.charge_duplicates(now, header.body_bytes.into());
         } else if is_new {
             lease.record_sample(now, peer, position);
         }
@@ -90,6 +89,11 @@ impl Leases {
                 self.request_lease(feed, relay, LEASE_DURATION, view.now, outbox);
             }
         }
+    }
+
+    pub(super) fn charge_duplicates(&mut self, now: Duration, size_bytes: u64) {
+        let cost = Duration::from_secs(size_bytes) / DUPLICATE_BYTES_PER_SECOND;
+        self.budget_restored_at = self.budget_restored_at.max(now) + cost;
     }
 
     /// Whether batches may be requested from a relay. A second's worth of duplicates is a burst.

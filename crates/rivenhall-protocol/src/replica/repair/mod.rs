@@ -105,7 +105,7 @@ impl Repair {
             self.bulk.advance(view, outbox);
             self.is_active = self.bulk.is_active();
             self.leases.advance(view, outbox);
-            self.lateness.advance(view, &mut self.leases, outbox);
+            self.lateness.advance(view, &self.sources, &mut self.leases, outbox);
             for fetcher in self.fetchers.values_mut() {
                 self.is_active |= fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
             }

@@ -64,6 +64,10 @@ impl Sources {
         Some(*nearest)
     }
 
+    pub(super) fn has_request(&self, peer: NodeId) -> bool {
+        self.0[peer.index()].request_count > 0
+    }
+
     pub(super) fn release_peer(&mut self, peer: NodeId) {
         self.0[peer.index()].request_count -= 1;
     }
