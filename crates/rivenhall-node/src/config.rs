@@ -11,6 +11,7 @@ use rivenhall_protocol::{Committee, ConsumerName, InvalidInput, MAX_CONSUMERS, N
 use rivenhall_storage::StoreOptions;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveConfig;
 use crate::error::{NodeError, Result};
 
 /// A smaller value is a mistake in the unit.
@@ -39,6 +40,7 @@ pub struct NodeConfig {
     pub storage: StorageConfig,
     #[serde(default)]
     pub protocol: ProtocolConfig,
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// Behind a proxy or address translation, these differ from the addresses that others dial.
@@ -215,14 +217,14 @@ mod size_text {
 }
 
 /// Serde adapter. `humantime` alone accepts only lower-case units.
-mod duration_text {
+pub(crate) mod duration_text {
     use std::time::Duration;
 
-    pub(super) use humantime_serde::serialize;
+    pub(crate) use humantime_serde::serialize;
     use serde::de::Error;
     use serde::{Deserialize, Deserializer};
 
-    pub(super) fn deserialize<'de, D: Deserializer<'de>, T: From<Duration>>(
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: From<Duration>>(
         deserializer: D,
     ) -> Result<T, D::Error> {
         let text = String::deserialize(deserializer).ok();

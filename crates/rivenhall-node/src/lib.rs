@@ -8,6 +8,7 @@
 //! Hashing, signature verification, TLS and reads from the store run in the connections' tasks, so
 //! the engine handles only verified messages and references to the log.
 
+mod archive;
 mod config;
 mod engine;
 mod error;
@@ -26,6 +27,7 @@ mod supervisor;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use archive::ArchiveConfig;
 pub use config::{ListenAddresses, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};

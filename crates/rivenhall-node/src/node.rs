@@ -9,6 +9,7 @@ use rivenhall_protocol::{Committee, NodeId, Replica};
 use rivenhall_storage::{Maintainer, OsFileSystem, format_store, open_store, prepare_store};
 use tokio_util::sync::DropGuard;
 
+use crate::archive::start_archiver;
 use crate::config::NodeConfig;
 use crate::engine::{Engine, EngineHandle, Maintenance};
 use crate::error::{NodeError, Result};
@@ -76,6 +77,9 @@ impl Node {
         let supervisor = Supervisor::default();
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
 
+        if let Some(archive) = &start_config.archive {
+            start_archiver(archive, &start_config.committee, &store, &supervisor)?;
+        }
         let transport = TransportConfig {
             committee: committee.clone(),
             node,
@@ -85,6 +89,7 @@ impl Node {
         };
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
         let mut settings = protocol.to_settings();
+        settings.has_archive = start_config.archive.is_some();
         settings.consumers.clone_from(&start_config.consumers);
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
         let maintainer = Maintainer::new(&store)?;

@@ -18,6 +18,7 @@ mod copies;
 mod counters;
 mod crypto;
 mod cursor;
+mod damage;
 mod equivocation_proof;
 mod error;
 mod header;
@@ -61,13 +62,15 @@ pub use copies::{Copies, CopySearch};
 pub use counters::{Counter, Counters};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use cursor::Cursor;
+pub use damage::{BatchId, DamageStatus, Patch, Refetched};
 pub use equivocation_proof::{EquivocationProof, EvidenceError};
 pub use error::{InvalidInput, PeerFault};
 pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use maintenance::{
-    DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
+    ArchiveStatus, DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus,
+    covers_heights,
 };
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::consumer::ConsumerName;
+use crate::damage::{BatchId, DamageStatus, Refetched};
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::range::{RangeId, VerifiedRange};
 
@@ -18,6 +19,10 @@ pub struct MaintenanceRequest {
     pub last_index: LogIndex,
     /// What this node has released.
     pub released: Vec<Height>,
+    /// G3. It is below `released` after an archive is added. `None` without an archive.
+    pub archived: Option<Vec<Height>>,
+    /// S1: the results for damaged batches of earlier reports.
+    pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Vec<Height>,
     /// G2: what a quorum reports as delivered.
@@ -36,6 +41,10 @@ pub struct MaintenanceReport {
     /// Whether the next step is due at once.
     pub has_more_work: bool,
     pub is_checkpoint_due: bool,
+    /// S1: the batches to fetch again next.
+    pub damaged: Vec<BatchId>,
+    pub damage: DamageStatus,
+    pub archive: Option<ArchiveStatus>,
     pub disk: DiskUsage,
     /// The records up to this index are about to be deleted, or copied if they are pinned.
     pub retired_index: LogIndex,
@@ -59,6 +68,19 @@ pub struct DiskUsage {
     pub capacity_bytes: u64,
     /// The part of the capacity that holds no data. It includes preallocated space.
     pub free_bytes: u64,
+}
+
+/// G3
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveStatus {
+    /// The log's deliveries up to these heights are verified in the archive.
+    pub heights: Vec<Height>,
+    pub chunk_count: u64,
+    /// Whether this node is the one that may rely on the archive instead of its shards. `None`
+    /// until the archive has answered.
+    pub is_owner: Option<bool>,
+    /// Why the last step failed, if it did.
+    pub error: Option<String>,
 }
 
 /// G4: who keeps a node from deleting data.
@@ -89,6 +111,8 @@ pub struct RetentionStatus {
     pub abandoned_nodes: Vec<NodeId>,
     /// G2: the node counts as a lost disk until it has rebuilt its shards.
     pub is_missing_shards: bool,
+    pub damage: DamageStatus,
+    pub archive: Option<ArchiveStatus>,
 }
 
 /// Whether `heights` is at least `required` on every chain. A missing entry is height 0.

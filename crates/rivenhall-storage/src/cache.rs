@@ -6,15 +6,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rivenhall_protocol::LogIndex;
 
-pub(crate) struct Cache<V> {
+pub(crate) struct Cache<V, K = LogIndex> {
     capacity_bytes: usize,
     estimate_bytes: fn(&V) -> usize,
-    state: Mutex<State<V>>,
+    state: Mutex<State<V, K>>,
 }
 
-struct State<V> {
-    entries: BTreeMap<LogIndex, Entry<V>>,
-    keys_by_last_use: BTreeMap<u64, LogIndex>,
+struct State<V, K> {
+    entries: BTreeMap<K, Entry<V>>,
+    keys_by_last_use: BTreeMap<u64, K>,
     use_count: u64,
     size_bytes: usize,
 }
@@ -25,7 +25,7 @@ struct Entry<V> {
     last_use: u64,
 }
 
-impl<V> Cache<V> {
+impl<V, K: Copy + Ord> Cache<V, K> {
     pub(crate) fn new(capacity_bytes: usize, estimate_bytes: fn(&V) -> usize) -> Self {
         let state = State {
             entries: BTreeMap::new(),
@@ -36,16 +36,20 @@ impl<V> Cache<V> {
         Self { capacity_bytes, estimate_bytes, state: Mutex::new(state) }
     }
 
-    pub(crate) fn get(&self, key: LogIndex) -> Option<Arc<V>> {
+    pub(crate) fn get(&self, key: K) -> Option<Arc<V>> {
         let mut state = self.state.lock();
         let Entry { value, size_bytes, .. } = state.remove(key)?;
         state.insert(key, value.clone(), size_bytes);
         Some(value)
     }
 
+    pub(crate) fn remove(&self, key: K) {
+        self.state.lock().remove(key);
+    }
+
     /// The newest entry stays even if it alone exceeds the capacity, so that a reader does not
     /// load it again for every look-up.
-    pub(crate) fn insert(&self, key: LogIndex, value: Arc<V>) {
+    pub(crate) fn insert(&self, key: K, value: Arc<V>) {
         let size_bytes = (self.estimate_bytes)(&value);
         // Declared before the guard, so that values are deallocated after the lock is released.
         let mut evicted = Vec::new();
@@ -60,15 +64,15 @@ impl<V> Cache<V> {
     }
 }
 
-impl<V> State<V> {
-    fn insert(&mut self, key: LogIndex, value: Arc<V>, size_bytes: usize) {
+impl<V, K: Copy + Ord> State<V, K> {
+    fn insert(&mut self, key: K, value: Arc<V>, size_bytes: usize) {
         self.use_count += 1;
         self.size_bytes += size_bytes;
         self.keys_by_last_use.insert(self.use_count, key);
         self.entries.insert(key, Entry { value, size_bytes, last_use: self.use_count });
     }
 
-    fn remove(&mut self, key: LogIndex) -> Option<Entry<V>> {
+    fn remove(&mut self, key: K) -> Option<Entry<V>> {
         let entry = self.entries.remove(&key)?;
         self.keys_by_last_use.remove(&entry.last_use);
         self.size_bytes -= entry.size_bytes;

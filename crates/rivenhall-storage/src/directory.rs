@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_protocol::LogIndex;
+use rivenhall_protocol::{BatchId, Height, LogIndex, NodeId};
 
 use crate::error::{Result, StorageError};
 use crate::file_system::{File, FileSystem};
@@ -30,6 +30,7 @@ pub(crate) enum FileName {
     Shards(u64),
     Segment(LogIndex),
     Index(LogIndex),
+    Patch(BatchId),
 }
 
 impl FileName {
@@ -39,6 +40,11 @@ impl FileName {
             Some((number, "outlines")) => Self::Outlines(number.parse().ok()?),
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
+            Some((id, "patch")) => {
+                let (chain, height) = id.split_once('-')?;
+                let (chain, height) = (NodeId(chain.parse().ok()?), Height(height.parse().ok()?));
+                Self::Patch(BatchId { chain, height })
+            }
             None if text == "disk-loss" => Self::DiskLoss,
             Some((number, "carry")) => Self::Carry(number.parse().ok()?),
             Some((number, "shards")) => Self::Shards(number.parse().ok()?),
@@ -57,6 +63,7 @@ impl FileName {
 impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Patch(BatchId { chain, height }) => write!(formatter, "{chain}-{height}.patch"),
             Self::DiskLoss => formatter.write_str("disk-loss"),
             Self::Base => formatter.write_str("base"),
             Self::Outlines(number) => write!(formatter, "{number:020}.outlines"),

@@ -1,5 +1,7 @@
 //! The envelope that every file starts with: magic, format version, checksum, length and body.
 
+use std::path::Path;
+
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
@@ -31,23 +33,40 @@ impl Envelope<'_> {
 
     /// Returns the body of the envelope at `offset`, or `None` if the envelope is damaged.
     pub(crate) fn read_body(self, file: &NamedFile, offset: u64) -> Result<Option<Bytes>> {
-        let Some(available_bytes) = file.get_size_bytes()?.checked_sub(offset + PREFIX_BYTES)
-        else {
+        let read = |offset, size_bytes| file.read_at(offset, size_bytes);
+        self.read_from(&file.path, file.get_size_bytes()?, offset, read)
+    }
+
+    /// Like [`Self::read_body`], for an object in memory.
+    pub(crate) fn decode_body(self, path: &Path, content: &Bytes) -> Result<Option<Bytes>> {
+        let read =
+            |offset, size_bytes| Ok(content.slice(offset as usize..(offset + size_bytes) as usize));
+        self.read_from(path, content.len() as u64, 0, read)
+    }
+
+    fn read_from(
+        self,
+        path: &Path,
+        size_bytes: u64,
+        offset: u64,
+        read: impl Fn(u64, u64) -> Result<Bytes>,
+    ) -> Result<Option<Bytes>> {
+        let Some(available_bytes) = size_bytes.checked_sub(offset + PREFIX_BYTES) else {
             return Ok(None);
         };
-        let mut prefix = file.read_at(offset, PREFIX_BYTES)?;
+        let mut prefix = read(offset, PREFIX_BYTES)?;
         let magic = prefix.split_to(self.magic.len());
         let (version, checksum, body_bytes) =
             (prefix.get_u32_le(), prefix.get_u32_le(), prefix.get_u64_le());
         if magic != self.magic[..] || body_bytes > available_bytes {
             return Ok(None);
         }
-        let body = file.read_at(offset + PREFIX_BYTES, body_bytes)?;
+        let body = read(offset + PREFIX_BYTES, body_bytes)?;
         if checksum != self.compute_checksum(version, &body) {
             return Ok(None);
         }
         if version != FORMAT_VERSION {
-            return Err(StorageError::UnsupportedVersion { path: file.path.clone(), version });
+            return Err(StorageError::UnsupportedVersion { path: path.to_owned(), version });
         }
         Ok(Some(body))
     }

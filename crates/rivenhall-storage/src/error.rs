@@ -40,6 +40,10 @@ pub enum StorageError {
     Damaged { path: PathBuf, offset: u64, damage: Damage },
     #[error("log segment {path} is missing")]
     MissingSegment { path: PathBuf },
+    #[error("archive object {key} is damaged or missing")]
+    DamagedObject { key: String },
+    #[error("cannot {operation} archive object {key}: {error}")]
+    Archive { operation: &'static str, key: String, error: io::Error },
     /// G1: the requested data is below the retention floor.
     #[error("the requested data is older than what the node retains")]
     Deleted,
@@ -70,7 +74,10 @@ pub enum Damage {
 impl StorageError {
     /// Whether stored data is lost, as opposed to an operation having failed.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Damaged { .. } | Self::MissingSegment { .. })
+        matches!(
+            self,
+            Self::Damaged { .. } | Self::MissingSegment { .. } | Self::DamagedObject { .. }
+        )
     }
 
     /// Whether the operation can be repeated once the file system has space. A failed sync cannot.

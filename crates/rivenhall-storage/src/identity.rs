@@ -85,11 +85,7 @@ impl Identity {
             return Err(StorageError::WrongCommittee { path, stored, expected });
         }
         if self.node != node.0 {
-            return Err(StorageError::WrongNode {
-                path,
-                stored: NodeId(self.node),
-                expected: node,
-            });
+            return Err(StorageError::WrongNode { path, stored: self.node(), expected: node });
         }
         Ok(())
     }

@@ -92,6 +92,13 @@ impl SegmentIndex {
         }
     }
 
+    /// An index without record offsets.
+    pub(crate) fn from_deliveries(deliveries: Vec<IndexedDelivery>, salt: Salt) -> Self {
+        let mut index = Self::new(LogIndex(0), salt);
+        deliveries.into_iter().for_each(|entry| index.add_delivery(entry));
+        index
+    }
+
     pub(crate) fn add_record(&mut self, record_bytes: u64, entry: IndexEntry) {
         let Position { index, offset } = self.get_end();
         self.entries.offsets.push(offset + record_bytes);
@@ -173,12 +180,12 @@ impl SegmentIndex {
         self.positions_with_duplicates.iter().map(|&position| &self.get_entry(position).delivery)
     }
 
-    /// The runs of `producer` that overlap `numbers`, with their batches, in delivery order.
+    /// The runs of `producer` that overlap `numbers`, with their deliveries, in order.
     pub(crate) fn find_runs(
         &self,
         producer: ProducerHash,
         numbers: &RangeInclusive<u64>,
-    ) -> Vec<(LogIndex, ProducerRun)> {
+    ) -> Vec<(Arc<Delivery>, ProducerRun)> {
         let first_number = numbers.start().saturating_sub(self.max_run_length.into());
         let start = RunKey { producer, first_number, delivery_position: 0, run_position: 0 };
         let mut keys: Vec<_> = (self.runs.range(start..))
@@ -187,7 +194,7 @@ impl SegmentIndex {
             .collect();
         keys.sort_by_key(|key| key.delivery_position);
         keys.into_iter()
-            .map(|key| (self.get_entry(key.delivery_position).delivery.batch, *self.get_run(key)))
+            .map(|key| (self.get_entry(key.delivery_position).delivery.clone(), *self.get_run(key)))
             .collect()
     }
 
@@ -200,10 +207,6 @@ impl SegmentIndex {
                 *first = id.min(*first);
             }
         }
-        let runs = self
-            .runs
-            .iter()
-            .map(|key| (key.producer, key.first_number..=self.get_run(key).last_number()));
         SegmentSummary {
             first_index: self.first_index(),
             segment_bytes: self.get_end().offset,
@@ -211,8 +214,13 @@ impl SegmentIndex {
             oldest_reference: self.references().first().copied(),
             finished_unix_ms: None,
             first_duplicates: first_duplicates.into_values().collect(),
-            producers: ProducerFilter::new(runs),
+            producers: self.build_producer_filter(),
         }
+    }
+
+    pub(crate) fn build_producer_filter(&self) -> ProducerFilter {
+        let get_numbers = |key: &RunKey| key.first_number..=self.get_run(key).last_number();
+        ProducerFilter::new(self.runs.iter().map(|key| (key.producer, get_numbers(key))))
     }
 
     pub(crate) fn estimate_memory_bytes(&self) -> usize {

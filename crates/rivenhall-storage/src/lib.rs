@@ -7,9 +7,11 @@
 //!
 //! `docs/storage.md` specifies the file formats and the recovery cases.
 
+mod archive;
 mod cache;
 mod catalog;
 mod checkpoint;
+mod damage;
 mod directory;
 mod envelope;
 mod error;
@@ -30,6 +32,9 @@ mod store;
 mod summary;
 mod writer;
 
+#[cfg(feature = "simulation")]
+pub use archive::MemoryArchive;
+pub use archive::{ArchiveBackend, ArchiveOptions, Archiver};
 pub use error::{Damage, StorageError};
 pub use file_system::{File, FileSystem, OsFileSystem};
 #[cfg(feature = "simulation")]

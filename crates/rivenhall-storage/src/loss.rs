@@ -11,6 +11,7 @@ use crate::directory::{Directory, FileName};
 use crate::error::Result;
 use crate::file_system::FileSystem;
 use crate::identity::{Identity, Salt};
+use crate::reader::StoreReader;
 use crate::segment::{Position, Segment};
 use crate::writer::StoreWriter;
 
@@ -76,10 +77,31 @@ pub(crate) fn truncate_log(
     file.sync_data()
 }
 
-pub(crate) fn remove_files(
-    directory: &Directory,
-    is_obsolete: impl Fn(FileName) -> bool,
-) -> Result<()> {
+/// Makes the next attempt replay the whole log, or empty it if its start is deleted. The loss must
+/// be marked.
+pub(crate) fn discard_checkpoint(directory: &Directory) -> Result<()> {
+    use FileName::{DiskLoss, Identity, Index, Segment, Shards};
+    remove_files(directory, |name| {
+        !matches!(name, DiskLoss | Identity | Index(_) | Segment(_) | Shards(_))
+    })
+}
+
+/// B1: possibly no peer has an uncertified batch of this node, which would then block its chain
+/// forever. Returns false, with the loss marked, if one is damaged.
+pub(crate) fn verify_own_batches(state: &DurableState, reader: &StoreReader) -> Result<bool> {
+    match state
+        .list_uncertified_own_indexes()
+        .try_for_each(|index| reader.load_batch(index).map(drop))
+    {
+        Err(error) if error.is_damage() => {
+            mark_loss(&reader.store.directory, &error.to_string())?;
+            discard_checkpoint(&reader.store.directory).map(|()| false)
+        }
+        result => result.map(|()| true),
+    }
+}
+
+fn remove_files(directory: &Directory, is_obsolete: impl Fn(FileName) -> bool) -> Result<()> {
     for name in directory.list_files()?.into_iter().filter(|&name| is_obsolete(name)) {
         directory.remove_file(name)?;
     }

@@ -24,7 +24,7 @@ use crate::directory::{Directory, FileName};
 use crate::error::{Damage, Result, StorageError};
 use crate::identity::Identity;
 use crate::index::read_summary;
-use crate::loss::{mark_loss, remove_files, truncate_log};
+use crate::loss::{discard_checkpoint, mark_loss, truncate_log};
 use crate::maintenance::prepare_directory;
 use crate::scan::Scanner;
 use crate::segment::{Position, Segment, SegmentReader};
@@ -98,11 +98,8 @@ impl<'a> Recovery<'a> {
     fn discard_unreadable_suffix(&self, cause: &StorageError) -> Result<()> {
         let (first_index, end) = (self.catalog.active.first_index(), self.catalog.active.get_end());
         mark_loss(self.directory, &cause.to_string())?;
-        if end.index <= self.state.last_index() {
-            // A log whose start is deleted cannot be replayed, so the next attempt empties it.
-            use FileName::{Checkpoint, CheckpointCopy, Manifest, ManifestCopy};
-            let names = [Checkpoint, CheckpointCopy, Manifest, ManifestCopy];
-            remove_files(self.directory, |name| names.contains(&name))?;
+        if end.index <= self.state.last_index().max(self.catalog.retired.last_index) {
+            discard_checkpoint(self.directory)?;
         }
         truncate_log(self.directory, &self.identity, first_index, end)
     }

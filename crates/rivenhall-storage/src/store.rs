@@ -1,21 +1,23 @@
 //! Formatting and opening a store, and the state that its writer and readers share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
 
+use crate::archive::Archive;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
+use crate::damage::DamageQueue;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::file_system::{FileSystem, MeteredFileSystem};
 use crate::history::{HistoryStore, recover_history};
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
-use crate::loss::commit_loss;
+use crate::loss::{commit_loss, verify_own_batches};
 use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
 use crate::recovery::Recovery;
@@ -111,11 +113,17 @@ pub fn open_store(
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
         history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),
+        damage: DamageQueue::default(),
+        archive: OnceLock::new(),
     });
+    let reader = StoreReader { store: store.clone() };
+    if !verify_own_batches(&state, &reader)? {
+        return open_store(file_system, store.committee.clone(), node, options);
+    }
     let mut writer = StoreWriter::new(store.clone(), segment);
     recover_history(&store, &mut state, &mut writer)?;
     commit_loss(&store.directory, &mut state, &mut writer)?;
-    Ok((state, writer, StoreReader { store }))
+    Ok((state, writer, reader))
 }
 
 pub(crate) struct Store {
@@ -141,9 +149,16 @@ pub(crate) struct Store {
     pub(crate) history: HistoryStore,
     /// Excludes two readers from one temporary file. Only ever tried, so nothing waits for it.
     pub(crate) index_repair: Mutex<()>,
+    pub(crate) damage: DamageQueue,
+    pub(crate) archive: OnceLock<Arc<Archive>>,
 }
 
 impl Store {
+    /// For a read of what the log has deleted, which fails without an archive.
+    pub(crate) fn get_archive(&self) -> Result<&Archive> {
+        self.archive.get().map(Arc::as_ref).ok_or(StorageError::Deleted)
+    }
+
     pub(crate) fn get_segment_bytes(&self) -> u64 {
         self.segment_bytes.load(Ordering::Relaxed)
     }

@@ -10,6 +10,7 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Salt;
+use crate::index::IndexedDelivery;
 
 /// One entry for each client connection that a node accepts by default; 96 KiB at most.
 const MAX_PRODUCER_RANGES: usize = 4096;
@@ -93,6 +94,29 @@ impl LogProgress {
         }
     }
 
+    /// Skips the records before `entry`, which must not include a delivery.
+    pub(crate) fn add_delivery(&mut self, entry: &IndexedDelivery) {
+        self.add_record(Some(&entry.delivery));
+        self.last_index = entry.index;
+    }
+
+    pub(crate) fn next_index(&self) -> LogIndex {
+        LogIndex(self.last_index.0 + 1)
+    }
+
+    pub(crate) fn has_same_heights(&self, other: &Self) -> bool {
+        self.to_heights() == other.to_heights()
+    }
+
+    /// The lowest cursor that the deliveries after this point can serve.
+    pub(crate) fn to_floor_cursor(&self) -> Cursor {
+        self.to_cursor().entries().chain(self.snapshot_cursor.iter().copied()).collect()
+    }
+
+    pub(crate) fn estimate_memory_bytes(&self) -> usize {
+        size_of_val(&self.chains[..]) + size_of_val(&self.snapshot_cursor[..])
+    }
+
     pub(crate) fn to_position(&self, committee: &Committee) -> Vec<Height> {
         committee.node_ids().map(|chain| self.get_chain(chain).height).collect()
     }
@@ -143,14 +167,27 @@ pub(crate) struct ProducerFilter {
 
 impl ProducerFilter {
     pub(crate) fn new(runs: impl Iterator<Item = (ProducerHash, RangeInclusive<u64>)>) -> Self {
-        let mut ranges = merge_ranges(runs.map(|(hash, numbers)| (hash.0, numbers.into_inner())));
-        let mut dropped_bits = 0;
+        Self::from_ranges(0, runs.map(|(hash, numbers)| (hash.0, numbers.into_inner())).collect())
+    }
+
+    pub(crate) fn merge(&self, other: &Self) -> Self {
+        let ranges = [self, other].into_iter().flat_map(|filter| {
+            filter.ranges.iter().map(|&(prefix, range)| (prefix << filter.dropped_bits, range))
+        });
+        Self::from_ranges(self.dropped_bits.max(other.dropped_bits), ranges.collect())
+    }
+
+    fn from_ranges(dropped_bits: u32, by_hash: Vec<(u64, (u64, u64))>) -> Self {
+        let ranges =
+            merge_ranges(by_hash.iter().map(|&(hash, range)| (hash >> dropped_bits, range)));
         if ranges.len() > MAX_PRODUCER_RANGES {
-            dropped_bits = u64::BITS - MAX_PRODUCER_RANGES.ilog2();
-            ranges =
-                merge_ranges(ranges.into_iter().map(|(hash, range)| (hash >> dropped_bits, range)));
+            return Self::from_ranges(u64::BITS - MAX_PRODUCER_RANGES.ilog2(), by_hash);
         }
         Self { dropped_bits, ranges }
+    }
+
+    pub(crate) fn estimate_memory_bytes(&self) -> usize {
+        size_of_val(&self.ranges[..])
     }
 
     pub(crate) fn may_contain(
@@ -203,7 +240,8 @@ mod tests {
     #[test]
     fn filter_of_many_producers_is_bounded_and_has_no_false_negative() {
         let runs = (0..20_000).map(|number| (hash_producer(number), number..=number));
-        let filter = ProducerFilter::new(runs.clone());
+        let filter = ProducerFilter::new(runs.clone().skip(10))
+            .merge(&ProducerFilter::new(runs.clone().take(10)));
         assert!(filter.ranges.len() <= MAX_PRODUCER_RANGES);
         assert!(runs.into_iter().all(|(producer, numbers)| filter.may_contain(producer, &numbers)));
     }

@@ -30,6 +30,15 @@ pub(super) fn encode_status(
         earliest: encode_cursor(&service.store.get_earliest_cursor()),
         budget_bytes: status.disk.budget_bytes,
         free_bytes: status.disk.free_bytes,
+        damaged_batch_count: status.damage.damaged_count,
+        repaired_batch_count: status.damage.repaired_count,
+        scrub_pass_count: status.damage.scrub_pass_count,
+        archive: status.archive.as_ref().map(|archive| proto::ArchiveStatus {
+            batch_count: archive.heights.iter().map(|height| height.0).sum(),
+            chunk_count: archive.chunk_count,
+            owner: archive.is_owner == Some(true),
+            error: archive.error.clone(),
+        }),
         holders: status.holders.iter().map(Holder::to_string).collect(),
         abandoned_nodes: status.abandoned_nodes.iter().map(|node| node.0.into()).collect(),
     }

@@ -1,11 +1,13 @@
 //! What the handlers of all calls share, and the unary calls.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageId, NodeId, Phase,
+    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageCertificate,
+    MessageId, NodeId, Phase,
 };
 use rivenhall_storage::{StorageError, StoreReader};
 use tonic::{Request, Response, Status};
@@ -14,6 +16,10 @@ use tracing::error;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::supervisor::Supervisor;
+
+/// Longer than an idle node's maintenance interval, and shorter than a client's call timeout.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct NodeService {
@@ -44,6 +50,21 @@ impl NodeService {
     /// What a call reserves before it reads the store: the largest response that it can build.
     pub(super) fn get_read_bytes(&self) -> usize {
         TARGET_RESPONSE_BYTES + self.committee.limits().max_payload_bytes
+    }
+
+    /// Clients try each node once for a certificate, so this waits for the repair of damage (S1).
+    async fn load_certificate(&self, id: MessageId) -> Result<Option<MessageCertificate>, Status> {
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        loop {
+            let read = self.read_store(move |store| match store.get_certificate(id) {
+                Err(error) if error.is_damage() && Instant::now() < deadline => Ok(None),
+                result => result.map(Some),
+            });
+            match read.await? {
+                Some(certificate) => return Ok(certificate),
+                None => tokio::time::sleep(REPAIR_POLL_INTERVAL).await,
+            }
+        }
     }
 
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
@@ -156,8 +177,7 @@ impl BroadcastService for NodeService {
         let id = request.get_ref().id.ok_or_else(|| Status::invalid_argument("id is required"))?;
         let id = MessageId::try_from(id).map_err(reject_input)?;
         Cursor::from_iter([id]).validate(&self.committee).map_err(reject_input)?;
-        let Some(certificate) = self.read_store(move |store| store.get_certificate(id)).await?
-        else {
+        let Some(certificate) = self.load_certificate(id).await? else {
             // S2: the node may have delivered the message before it lost its disk.
             let phase = self.engine.get_status().await?.phase;
             if phase != Phase::Active {

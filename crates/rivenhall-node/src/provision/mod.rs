@@ -124,6 +124,7 @@ impl ClusterWriter<'_> {
 
     fn write_node(&self, node: NodeId, seed: [u8; 32], authority: &FirmAuthority) -> Result<()> {
         let config = NodeConfig {
+            archive: None,
             node_id: node,
             committee: get_relative_layout().committee_path(),
             signing_key: "signing.key".into(),

@@ -16,6 +16,7 @@ mod pacer;
 mod peers;
 mod ranges;
 mod recovery;
+mod refetch;
 mod relay;
 mod repair;
 mod retention;
@@ -37,6 +38,7 @@ use self::pacer::Pacer;
 pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::recovery::Recovery;
+use self::refetch::Refetcher;
 use self::relay::Relay;
 use self::repair::{Repair, View};
 use self::retention::Retention;
@@ -71,6 +73,7 @@ pub struct Replica {
     acker: Acker,
     repair: Repair,
     relay: Relay,
+    refetcher: Refetcher,
     recovery: Recovery,
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
@@ -99,6 +102,7 @@ impl Replica {
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
             relay: Relay::default(),
+            refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
             timeout: None,
@@ -121,6 +125,7 @@ impl Replica {
         self.repair.activate();
         self.snapshots.activate(now);
         self.relay.expire_leases(now);
+        self.refetcher.handle_message(&message);
         match message {
             // B1: a complete log has every batch that this node has sent.
             PeerMessage::Batch(batch)
@@ -264,6 +269,7 @@ impl Replica {
         }
         self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
+        self.refetcher.advance(now, self.state.committee().limits(), &self.peers, &mut self.outbox);
         self.request_maintenance(now);
         let repair = self.repair.get_timeout(self.pacer.ack_interval());
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
@@ -274,6 +280,7 @@ impl Replica {
             self.batcher.get_timeout(),
             self.recovery.get_timeout(),
             self.retention.get_timeout(),
+            self.refetcher.get_timeout(),
             self.snapshots.get_timeout(),
         ];
         self.timeout = timeouts.into_iter().flatten().min();

@@ -39,6 +39,10 @@ impl Replica {
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
         self.outbox.space.finish_measurement(report.disk);
         self.repair.bulk.set_missing_ranges(report.missing_ranges.clone());
+        self.refetcher.handle_damage(&report.damaged);
+        if let Some(archive) = &report.archive {
+            self.handle_archived(&archive.heights);
+        }
         let delay = if report.has_more_work || report.is_checkpoint_due {
             Duration::ZERO
         } else if report.disk.is_under_pressure() {
@@ -94,6 +98,7 @@ impl Replica {
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= *next_step_at
+            || self.refetcher.has_patch()
             || self.outbox.space.unmeasured_bytes() > interval_bytes
             || self.repair.bulk.has_restored_ranges();
         if *is_step_running || !is_due {
@@ -105,6 +110,8 @@ impl Replica {
             now,
             last_index: self.state.last_index(),
             released: self.state.released_heights().to_vec(),
+            archived: self.state.archived_heights().map(<[_]>::to_vec),
+            refetched: self.refetcher.take_results(),
             stable: self.compute_stable_heights(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
             restored_ranges: self.repair.bulk.take_restored_ranges(),
@@ -143,6 +150,8 @@ impl Replica {
             disk: self.retention.report.disk,
             holders: self.list_holders(),
             is_missing_shards: !self.retention.report.missing_ranges.is_empty(),
+            damage: self.retention.report.damage,
+            archive: self.retention.report.archive.clone(),
             abandoned_nodes: nodes.filter(|&node| self.state.is_abandoned(node)).collect(),
         }
     }

@@ -218,6 +218,11 @@ impl DurableState {
         self.chains.iter().flat_map(Chain::list_pinned_indexes)
     }
 
+    /// The log indexes of this node's batches that no certificate covers yet.
+    pub fn list_uncertified_own_indexes(&self) -> impl Iterator<Item = LogIndex> {
+        self.own_chain().uncertified_batches().map(|batch| batch.index)
+    }
+
     /// G4: whether an operator has given up retaining data for `node`.
     pub fn is_abandoned(&self, node: NodeId) -> bool {
         self.get_chain(node).is_sender_abandoned

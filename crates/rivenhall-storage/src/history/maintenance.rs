@@ -1,5 +1,7 @@
 //! Moves the base forward, and saves the outlines that it still needs before a segment is retired.
 
+use std::sync::Arc;
+
 use rivenhall_protocol::position::{compute_intersection, compute_union, is_within};
 use rivenhall_protocol::{Delivery, Height, LogIndex, Outline};
 
@@ -118,8 +120,12 @@ fn find_boundary_after(store: &Store, end: &[Height]) -> Vec<Height> {
         .unwrap_or_else(|| catalog.progress.to_position(&store.committee))
 }
 
-fn add_delivery(reader: &StoreReader, delivery: &Delivery, file: &mut OutlineFile) -> Result<()> {
-    let (store, &Delivery { chain, height, .. }) = (&reader.store, delivery);
+fn add_delivery(
+    reader: &StoreReader,
+    delivery: &Arc<Delivery>,
+    file: &mut OutlineFile,
+) -> Result<()> {
+    let (store, &Delivery { chain, height, .. }) = (&reader.store, &**delivery);
     let catalog = store.history.catalog.read();
     let (base_height, horizon) =
         (catalog.headers.get_height(chain), catalog.horizon[chain.index()]);
@@ -129,10 +135,10 @@ fn add_delivery(reader: &StoreReader, delivery: &Delivery, file: &mut OutlineFil
     }
     let mut outline = Outline::new(delivery);
     if store.committee.get_firm_of(chain).len() > 1 {
-        outline = outline.with_fingerprints(&*reader.load_batch(delivery.batch)?);
+        outline = outline.with_fingerprints(&*reader.open_delivery(delivery.clone()).load_batch()?);
     }
     if height > base_height {
-        file.headers.push(reader.read_signed_header(delivery.batch)?);
+        file.headers.push(reader.open_delivery(delivery.clone()).load_signed_header()?);
     }
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
     file.set.ranges.insert(chain, height..=height);

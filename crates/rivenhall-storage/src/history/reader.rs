@@ -61,13 +61,13 @@ impl History for StoreReader {
             return Ok(outline);
         }
         let delivery = self.load_delivery(chain, height)?;
-        Ok(Outline::new(&delivery).with_fingerprints(&*self.load_batch(delivery.batch)?))
+        Ok(Outline::new(&delivery).with_fingerprints(&*self.open_delivery(delivery).load_batch()?))
     }
 
     fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {
         match self.find_in_files(chain, height, |file| file.find_header(chain, height).cloned())? {
             Some(header) => Ok(header),
-            None => self.read_signed_header(self.load_delivery(chain, height)?.batch),
+            None => self.open_delivery(self.load_delivery(chain, height)?).load_signed_header(),
         }
     }
 }

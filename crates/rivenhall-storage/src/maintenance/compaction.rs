@@ -71,7 +71,7 @@ impl Maintainer {
         let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
         let mut step_bytes = 0;
         for id in BTreeSet::from_iter(ids) {
-            let heights = step.stable[id.chain.index()].next()..=compactable[id.chain.index()];
+            let heights = step.dispensable[id.chain.index()].next()..=compactable[id.chain.index()];
             if self.find_entry(id).is_none()
                 && let Some(last) = step.reader.find_range_end(id)?
                 && heights.contains(&last.height)
@@ -184,7 +184,8 @@ impl Maintainer {
         }
         self.compaction.intact_counts.resize(self.store.committee.size(), 0);
         let mut missing = Vec::from_iter(self.compaction.unreadable.take());
-        if self.is_buffer_full() {
+        // An archive that has not answered yet may hold them.
+        if self.is_buffer_full() || self.store.archive.get().is_some_and(|it| !it.is_open()) {
             return Ok(Vec::new());
         }
         for chain in self.store.committee.node_ids() {
@@ -192,7 +193,7 @@ impl Maintainer {
             let floor = std::cmp::max_by_key(self.get_floor(chain), skipped, |it| it.height);
             missing.extend(self.list_missing_below(step, chain, floor)?);
             let id = RangeId { chain, number: floor.closed_range_count };
-            if step.stable[chain.index()] < floor.height
+            if step.dispensable[chain.index()] < floor.height
                 && self.find_entry(id).is_none()
                 && step.reader.find_range_end(id)?.is_some()
                 && has_unstable_gap(step, id)?
@@ -216,7 +217,7 @@ impl Maintainer {
         for number in (self.compaction.intact_counts[chain.index()]..floor.closed_range_count).rev()
         {
             let id = RangeId { chain, number };
-            if min_last_height <= step.stable[chain.index()].0
+            if min_last_height <= step.dispensable[chain.index()].0
                 || missing.len() == MAX_MISSING_PER_CHAIN
             {
                 break;
@@ -255,7 +256,7 @@ impl Maintainer {
     /// A range is encoded whole, so the stable start of an unstable range stays too. A budget that
     /// is too small for that gives it up, and the rest of that range then stays uncompacted.
     pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Vec<Height>> {
-        let (committee, mut heights) = (&self.store.committee, step.stable.to_vec());
+        let (committee, mut heights) = (&self.store.committee, step.dispensable.to_vec());
         let limits = committee.limits();
         let range_bytes = limits.range_bytes + limits.window_batches * BATCH_OVERHEAD_BYTES;
         let min_budget_bytes =
@@ -277,7 +278,8 @@ impl Maintainer {
 /// Whether the log lacks an unstable batch of the closed range `id`.
 fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
     let Some(last) = step.reader.find_range_end(id)? else { return Ok(true) };
-    let first = last.range.get_first_height(last.height).max(step.stable[id.chain.index()].next());
+    let first =
+        last.range.get_first_height(last.height).max(step.dispensable[id.chain.index()].next());
     for height in first.0..last.height.0 {
         if step.reader.find_height(id.chain, Height(height))?.is_none() {
             return Ok(true);
@@ -290,5 +292,5 @@ fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
 fn get_compactable_height(step: &Step, chain: NodeId) -> Height {
     let get_height = |heights: &[Height]| heights.get(chain.index()).copied().unwrap_or_default();
     let delivered = get_height(&step.request.quorum_delivered);
-    delivered.min(get_height(&step.request.released)).max(get_height(step.stable))
+    delivered.min(get_height(&step.request.released)).max(get_height(step.dispensable))
 }

@@ -9,6 +9,7 @@ mod checkpoints;
 mod compaction;
 mod deletion;
 mod retirement;
+mod scrub;
 mod spares;
 mod startup;
 
@@ -19,6 +20,7 @@ use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
+use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
@@ -35,6 +37,8 @@ pub(crate) struct Step<'a> {
     pub(crate) reader: &'a StoreReader,
     /// G1. Unlike `request.stable`, these heights never decrease.
     pub(crate) stable: &'a [Height],
+    /// G3: what needs no shard, because it is stable or in an archive that this node owns.
+    pub(crate) dispensable: &'a [Height],
     pub(crate) unix_ms: u64,
     pub(crate) is_under_pressure: bool,
 }
@@ -47,6 +51,7 @@ pub struct Maintainer {
     checkpoints: Checkpoints,
     compaction: Compaction,
     history: HistoryMaintainer,
+    scrubber: Scrubber,
 }
 
 impl Maintainer {
@@ -60,6 +65,7 @@ impl Maintainer {
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
             history: HistoryMaintainer::default(),
+            scrubber: Scrubber::new(&store)?,
             store,
         })
     }
@@ -78,6 +84,7 @@ impl Maintainer {
             request,
             reader: &StoreReader { store: self.store.clone() },
             stable: &self.stable.clone(),
+            dispensable: &self.compute_dispensable_heights(),
             unix_ms,
             is_under_pressure: self.measure_disk()?.is_under_pressure(),
         };
@@ -89,6 +96,8 @@ impl Maintainer {
         report.has_more_work |= is_reclaiming;
         report.missing_ranges = self.list_missing_ranges(&step)?;
         report.disk = self.measure_disk()?;
+        self.scrubber.report_damage(&step, &mut report);
+        report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         report.retired_index = self.store.catalog.read().retired.last_index;
         report.stable = self.stable.clone();
         report.snapshot_floor = Some(get_snapshot_floor(&step));
@@ -105,7 +114,14 @@ impl Maintainer {
             return Ok(());
         }
         let (reader, stable) = (&StoreReader { store: self.store.clone() }, &self.stable.clone());
-        let step = Step { request: last_request, reader, stable, unix_ms, is_under_pressure: true };
+        let step = Step {
+            request: last_request,
+            reader,
+            stable,
+            dispensable: &self.compute_dispensable_heights(),
+            unix_ms,
+            is_under_pressure: true,
+        };
         match self.reclaim_space(&step) {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(()),
@@ -121,6 +137,14 @@ impl Maintainer {
         })
     }
 
+    fn compute_dispensable_heights(&self) -> Vec<Height> {
+        let mut heights = self.stable.clone();
+        if let Some(archive) = self.store.archive.get() {
+            archive.raise_to_owned(&mut heights);
+        }
+        heights
+    }
+
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
         report.has_more_work |= self.finish_segment(step.unix_ms)?;
@@ -129,6 +153,7 @@ impl Maintainer {
         let is_reclaiming = self.history.run_step(step)? | self.reclaim_space(step)?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
+        self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;
         report.is_checkpoint_due = self.is_checkpoint_due();
         Ok(is_reclaiming)
     }

@@ -51,17 +51,25 @@ impl Maintainer {
         // The request's pins say nothing about later records.
         if segment.progress.last_index > step.request.last_index
             || !covers_heights(&step.request.released, &heights)
+            || step.request.archived.as_ref().is_some_and(|it| !covers_heights(it, &heights))
         {
             return Ok(false);
         }
-        if !covers_heights(step.stable, &heights) {
+        if !covers_heights(step.dispensable, &heights) {
             match self.compact_segment(step, segment)? {
                 Progress::Done => {}
                 Progress::Incomplete => return Ok(true),
                 Progress::Blocked => return Ok(false),
             }
         }
-        save_outlines(step, segment)?;
+        // D4: a batch's fingerprints may outlive it, so one that is found damaged is fetched first.
+        let is_fetching = || self.store.damage.is_fetching_within(&heights);
+        if !is_fetching() {
+            save_outlines(step, segment)?;
+        }
+        if is_fetching() {
+            return Ok(false);
+        }
         self.store.catalog.write().retired = segment.progress.clone();
         Ok(true)
     }

@@ -1,9 +1,9 @@
 //! Assembly of certificates, on request, from the records that a delivery refers to.
 
-use rivenhall_protocol::{Certificate, Delivery, MessageCertificate, MessageId, Quorum, Record};
+use rivenhall_protocol::{MessageCertificate, MessageId};
 
 use super::StoreReader;
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 
 impl StoreReader {
     /// Returns `None` unless the message is delivered.
@@ -19,41 +19,14 @@ impl StoreReader {
         max_count: usize,
     ) -> Result<Vec<MessageCertificate>> {
         let MessageId { sender, sequence } = first;
-        let delivery = self.find_delivery(sender, |chain| chain.sequence >= sequence)?;
+        let delivery = self.locate_delivery(sender, |chain| chain.sequence >= sequence)?;
         let Some(delivery) = delivery.filter(|delivery| delivery.first_sequence <= sequence) else {
             return Ok(Vec::new());
         };
-        let (batch, proof) = (self.load_batch(delivery.batch)?, self.load_proof(&delivery)?);
+        let (batch, proof) = (delivery.load_batch()?, delivery.locate_proof()?);
         let committee = &self.store.committee;
         Ok(MessageCertificate::prove_messages(committee, &batch, sequence, proof)
             .take(max_count)
             .collect())
-    }
-
-    /// The certificate whose first header is that of `delivery`.
-    pub(super) fn load_proof(&self, delivery: &Delivery) -> Result<Certificate> {
-        let certificate = match self.load_record(delivery.proof)? {
-            Record::Quorum(quorum) => self.assemble_certificate(&quorum)?,
-            Record::Certificate(certificate) => Certificate::clone(&certificate),
-            _ => {
-                return Err(StorageError::from_record(
-                    delivery.proof,
-                    "expected a quorum or a certificate",
-                ));
-            }
-        };
-        Ok(certificate.start_at(delivery.height))
-    }
-
-    fn assemble_certificate(&self, quorum: &Quorum) -> Result<Certificate> {
-        let headers = quorum.batches.iter().map(|&index| self.load_header(index));
-        let acks = quorum.acks.iter().map(|&index| match self.load_record(index)? {
-            Record::Ack(ack) => Ok(ack),
-            _ => Err(StorageError::from_record(index, "expected an ack")),
-        });
-        Ok(Certificate::assemble(
-            headers.collect::<Result<_>>()?,
-            acks.collect::<Result<Vec<_>>>()?,
-        ))
     }
 }

@@ -1,6 +1,8 @@
 //! The read side of a store: finding and loading indexes, records and batches.
 
 mod certificates;
+mod delivery;
+mod extract;
 mod outgoing;
 mod queries;
 mod ranges;
@@ -9,18 +11,21 @@ mod subscription;
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{
-    Cursor, Delivery, Header, LogIndex, NodeId, Record, SignedHeader, VerifiedBatch,
-};
+use rivenhall_protocol::{Batch, Cursor, Delivery, LogIndex, NodeId, Record, VerifiedBatch};
 
+use self::delivery::{Extent, StoredDelivery, decode_raw_batch};
+pub(crate) use self::extract::Extract;
 pub use self::subscription::{DeliveredBatch, Subscription};
 use crate::directory::FileName;
 use crate::error::{Result, StorageError};
-use crate::index::SegmentIndex;
+use crate::index::{IndexedDelivery, SegmentIndex};
 use crate::scan::{Scanner, decode_record};
 use crate::segment::{Position, Segment, SegmentReader};
 use crate::store::Store;
 use crate::summary::{ChainProgress, LogProgress, SegmentSummary};
+
+/// Copying this many references holds the catalog's lock for a few microseconds.
+const MAX_DELIVERIES_PER_QUERY: usize = 256;
 
 /// Reads committed records. Methods that return a `Result` may block on the disk.
 #[derive(Clone)]
@@ -34,8 +39,16 @@ impl StoreReader {
         self.store.catalog.read().progress.to_cursor()
     }
 
-    /// The lowest cursor from which every later message is retained.
+    /// The lowest cursor from which every later message is retained or archived.
     pub fn get_earliest_cursor(&self) -> Cursor {
+        match self.store.archive.get() {
+            Some(archive) => archive.extend_floor(self.get_floor_cursor()),
+            None => self.get_floor_cursor(),
+        }
+    }
+
+    /// The lowest cursor from which every later message is in the log.
+    pub fn get_floor_cursor(&self) -> Cursor {
         let catalog = self.store.catalog.read();
         let mut cursor = catalog.progress.get_snapshot_cursor();
         cursor.merge(&catalog.retired.to_cursor());
@@ -63,18 +76,12 @@ impl StoreReader {
         Ok(batch)
     }
 
-    /// Loads the header of the batch at `index` without its payload.
-    pub(crate) fn load_header(&self, index: LogIndex) -> Result<Header> {
-        Ok(self.read_signed_header(index)?.content)
-    }
-
-    pub(crate) fn read_signed_header(&self, index: LogIndex) -> Result<SignedHeader> {
-        if let Some(batch) = self.get_cached_batch(index) {
-            return Ok(batch.signed_header().clone());
+    /// Loads the batch at `index` without decoding or hashing its body.
+    fn load_raw_batch(&self, index: LogIndex, extent: Extent) -> Result<Batch> {
+        match self.get_cached_batch(index) {
+            Some(batch) => Ok(batch.to_batch()),
+            None => decode_raw_batch(index, self.read_encoded(index, extent)?),
         }
-        let (_, metadata) = self.read_stored(index, SegmentReader::read_metadata)?;
-        Record::decode_signed_header(&metadata)
-            .map_err(|fault| StorageError::from_record(index, fault))
     }
 
     pub(crate) fn load_record(&self, index: LogIndex) -> Result<Record> {
@@ -133,6 +140,18 @@ impl StoreReader {
         result.or_else(|error| {
             let kept = self.store.catalog.read().manifest.find_kept_delivery(chain, &is_reached);
             kept.map(Some).ok_or(error)
+        })
+    }
+
+    /// Returns deliveries of one segment from `start` on, and the index at which to continue.
+    pub(crate) fn list_deliveries(
+        &self,
+        start: LogIndex,
+    ) -> Result<(Vec<IndexedDelivery>, LogIndex)> {
+        self.query_index_at(start, |segment| {
+            let entries = segment.list_deliveries(start);
+            let (taken, remaining) = entries.split_at(entries.len().min(MAX_DELIVERIES_PER_QUERY));
+            (taken.to_vec(), remaining.first().map_or(segment.get_end().index, |entry| entry.index))
         })
     }
 

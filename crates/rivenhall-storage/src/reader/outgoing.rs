@@ -1,15 +1,12 @@
 //! Resolution of a replica's references to the log into frames for a peer (R1, R2, R4).
 
-use std::sync::Arc;
-
 use rivenhall_protocol::{
-    Batch, Delivery, Encoded, FetchKind, FetchResponse, Height, LogIndex, Outgoing, PeerMessage,
-    Record, encode_batch, encode_certificate,
+    Batch, Encoded, FetchKind, FetchResponse, Height, LogIndex, Outgoing, PeerMessage,
+    encode_batch, encode_certificate,
 };
 
-use super::StoreReader;
+use super::{Extent, StoreReader, StoredDelivery};
 use crate::error::{Result, StorageError, ignore_deleted};
-use crate::segment::SegmentReader;
 
 impl StoreReader {
     /// Returns the frames to send, in order. The records that `outgoing` names must be committed.
@@ -35,28 +32,19 @@ impl StoreReader {
         }
     }
 
-    /// Loads the batch at `index` without decoding or hashing its body.
-    pub(crate) fn load_raw_batch(&self, index: LogIndex) -> Result<Batch> {
-        if let Some(batch) = self.get_cached_batch(index) {
-            return Ok(batch.to_batch());
-        }
-        let (_, Encoded { metadata, payload }) =
-            self.read_stored(index, SegmentReader::read_record)?;
-        let header = Record::decode_signed_header(&metadata)
-            .map_err(|fault| StorageError::from_record(index, fault))?;
-        Ok(Batch { header, body: payload })
-    }
-
     fn load_batch_frame(&self, index: LogIndex) -> Result<Encoded> {
-        self.load_raw_batch(index).map(|batch| encode_batch(&batch.header, &batch.body))
+        self.load_raw_batch(index, Extent::Whole).map(encode_frame)
     }
 
     fn load_batch_range(&self, response: &FetchResponse) -> Result<Vec<Encoded>> {
-        let delivered = self.list_delivered_range(response).map(|delivery| Ok(delivery?.batch));
+        let delivered = self
+            .list_delivered_range(response)
+            .map(|delivery| delivery?.load_raw_batch().map(encode_frame));
+        let undelivered = response.undelivered.iter().map(|&index| self.load_batch_frame(index));
         let mut frames = Vec::new();
         let mut body_bytes = 0;
-        for index in delivered.chain(response.undelivered.iter().copied().map(Result::Ok)) {
-            let frame = match index.and_then(|index| self.load_batch_frame(index)) {
+        for frame in delivered.chain(undelivered) {
+            let frame = match frame {
                 Ok(frame) => frame,
                 Err(error) if frames.is_empty() => return Err(error),
                 // The peer's next request starts at the batch that failed, and gets the error.
@@ -76,24 +64,24 @@ impl StoreReader {
             .map_while(|delivery| ignore_deleted(delivery).transpose())
             .collect::<Result<_>>()?;
         let Some(last) = deliveries.last() else { return Ok(None) };
-        let mut certificate = match self.load_proof(last) {
+        let mut certificate = match last.locate_proof() {
             // Below the retention floor, only the end of a range is sure to have its proof.
             Err(StorageError::Deleted) => {
                 let Some(end) = deliveries.iter().position(|it| it.range.is_last) else {
                     return Ok(None);
                 };
                 deliveries.truncate(end + 1);
-                self.load_proof(&deliveries[end])?
+                deliveries[end].load_proof()?
             }
             result => result?,
         };
         let earlier = &deliveries[..deliveries.len() - 1];
-        let headers = earlier.iter().map(|delivery| self.load_header(delivery.batch));
+        let headers = earlier.iter().map(|delivery| Ok(delivery.load_signed_header()?.content));
         certificate.headers.splice(..0, headers.collect::<Result<Vec<_>>>()?);
         if !certificate.is_within_limit(&self.store.committee) {
             // A proof from a peer may already have the maximum number of headers. The proof of the
             // first delivery always fits, and a response may cover any prefix of the range.
-            certificate = self.load_proof(&deliveries[0])?;
+            certificate = deliveries[0].locate_proof()?;
         }
         Ok(Some(encode_certificate(&certificate)))
     }
@@ -101,10 +89,14 @@ impl StoreReader {
     fn list_delivered_range(
         &self,
         response: &FetchResponse,
-    ) -> impl Iterator<Item = Result<Arc<Delivery>>> {
+    ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
         let request = response.request;
         (request.first.0..=response.last_delivered.0).map_while(move |height| {
-            self.find_delivery(request.chain, |chain| chain.height >= Height(height)).transpose()
+            self.locate_delivery(request.chain, |chain| chain.height >= Height(height)).transpose()
         })
     }
+}
+
+fn encode_frame(batch: Batch) -> Encoded {
+    encode_batch(&batch.header, &batch.body)
 }

@@ -3,20 +3,18 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest, RangeResponse,
-    encode_range, encode_shard,
+    Certificate, Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest,
+    RangeResponse, encode_range, encode_shard,
 };
 
-use super::StoreReader;
+use super::{StoreReader, StoredDelivery};
 use crate::error::{Result, StorageError, ignore_deleted};
 
 impl StoreReader {
     pub(super) fn load_range_response(&self, request: RangeRequest) -> Result<Encoded> {
         // In this order, a range that is compacted meanwhile is found as a shard.
-        if !request.is_shard_only
-            && let Some(last) = self.find_range_end(request.id)?
-        {
-            match self.load_range(&last) {
+        if !request.is_shard_only {
+            match self.locate_range(request.id) {
                 Ok(Some(range)) => return Ok(encode_range(&range)),
                 Err(error) if self.store.shards.get_entry(request.id).is_none() => {
                     return Err(error);
@@ -50,12 +48,31 @@ impl StoreReader {
 
     /// The range that `last` closed, unless a part of it is deleted.
     pub(crate) fn load_range(&self, last: &Delivery) -> Result<Option<Range>> {
-        let load_batch = |height| {
-            let delivery = self.find_height(last.chain, Height(height))?;
-            self.load_raw_batch(delivery.ok_or(StorageError::Deleted)?.batch)
-        };
-        let heights = last.range.get_first_height(last.height).0..=last.height.0;
-        let batches = heights.map(load_batch).collect::<Result<Vec<_>>>();
-        ignore_deleted(batches.and_then(|it| Ok(Range::assemble(&it, self.load_proof(last)?))))
+        assemble_range(last, StoredDelivery::load_proof, |height| {
+            Ok(self.find_height(last.chain, height)?.map(|it| self.open_delivery(it)))
+        })
     }
+
+    /// The range if it is closed and whole. May wait for the archive.
+    fn locate_range(&self, id: RangeId) -> Result<Option<Range>> {
+        let last = self.locate_delivery(id.chain, |chain| chain.closed_range_count > id.number);
+        let Some(last) = ignore_deleted(last)?.flatten() else { return Ok(None) };
+        assemble_range(&last, StoredDelivery::locate_proof, |height| {
+            self.locate_delivery(id.chain, |chain| chain.height >= height)
+        })
+    }
+}
+
+fn assemble_range<'a>(
+    last: &Delivery,
+    load_proof: fn(&StoredDelivery<'a>) -> Result<Certificate>,
+    find_height: impl Fn(Height) -> Result<Option<StoredDelivery<'a>>>,
+) -> Result<Option<Range>> {
+    let open_height = |height| find_height(Height(height))?.ok_or(StorageError::Deleted);
+    let heights = last.range.get_first_height(last.height).0..=last.height.0;
+    let batches =
+        heights.map(|height| open_height(height)?.load_raw_batch()).collect::<Result<Vec<_>>>();
+    ignore_deleted(
+        batches.and_then(|it| Ok(Range::assemble(&it, load_proof(&open_height(last.height.0)?)?))),
+    )
 }

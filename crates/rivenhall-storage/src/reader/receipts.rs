@@ -1,13 +1,15 @@
 //! D1: the receipts of messages that a producer publishes again.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Comparison, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason, Sequence,
-    VerifiedBatch,
+    Comparison, Cursor, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason,
+    Sequence, VerifiedBatch,
 };
 
 use super::StoreReader;
+use crate::archive::Chunk;
 use crate::error::{Result, ignore_deleted};
 use crate::summary::ProducerHash;
 
@@ -86,22 +88,31 @@ impl StoreReader {
         mut visit: impl FnMut(&VerifiedBatch, &ProducerRun) -> bool,
     ) -> Result<bool> {
         let key = producer.to_key();
+        let mut visit_runs = |chunk: Option<Arc<Chunk>>, runs: Vec<(_, ProducerRun)>| {
+            for (delivery, run) in runs.into_iter().filter(|(_, run)| run.producer == key) {
+                let batch = self.open_delivery_in(chunk.clone(), delivery).load_batch();
+                if ignore_deleted(batch)?.is_some_and(|batch| visit(&batch, &run)) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
         let hash = ProducerHash::new(&self.store.identity.salt, key);
         let segments = self.list_segments(|summary| summary.producers.may_contain(hash, &numbers));
         // Newest first, because most retries repeat a recent publish.
         for first_index in segments.into_iter().rev() {
             let runs =
                 self.query_index_at(first_index, |segment| segment.find_runs(hash, &numbers));
-            for (batch, run) in ignore_deleted(runs)?.unwrap_or_default() {
-                if run.producer == key
-                    && let Some(batch) = ignore_deleted(self.load_batch(batch))?
-                    && visit(&batch, &run)
-                {
-                    return Ok(true);
-                }
+            if visit_runs(None, ignore_deleted(runs)?.unwrap_or_default())? {
+                return Ok(true);
             }
         }
-        Ok(false)
+        match self.store.archive.get() {
+            Some(archive) if self.get_floor_cursor() != Cursor::default() => {
+                archive.search_runs(key, &numbers, |chunk, runs| visit_runs(Some(chunk), runs))
+            }
+            _ => Ok(false),
+        }
     }
 }
 

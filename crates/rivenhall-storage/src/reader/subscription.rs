@@ -7,12 +7,10 @@ use std::sync::Arc;
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence, VerifiedBatch};
 
 use super::StoreReader;
+use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
-
-/// Copying this many references holds the catalog's lock for a few microseconds.
-const MAX_DELIVERIES_PER_QUERY: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct DeliveredBatch {
@@ -39,11 +37,24 @@ impl DeliveredBatch {
 pub struct Subscription {
     reader: StoreReader,
     cursor: Cursor,
-    /// `cursor` covers every delivery before this index.
+    source: Source,
+    /// The source has no delivery to show before this index.
     next_index: LogIndex,
-    /// By chain, the ascending and disjoint sequence ranges of the originals of which the starting
-    /// cursor covers another copy.
+    /// By chain, the ascending and disjoint sequence ranges of the originals of which the cursor
+    /// covered another copy when the source was chosen.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
+}
+
+enum Source {
+    Unknown,
+    Log,
+    Archive(Replay),
+}
+
+/// The result of one read.
+struct Page<'a> {
+    batches: &'a mut Vec<DeliveredBatch>,
+    remaining_bytes: usize,
 }
 
 impl StoreReader {
@@ -51,19 +62,21 @@ impl StoreReader {
     /// duplicates of those messages known (D3). If a later message is deleted, this or a read
     /// fails with [`StorageError::Deleted`](crate::StorageError).
     pub fn subscribe(&self, cursor: Cursor) -> Result<Option<Subscription>> {
-        // G5: duplicates within a snapshot are not linked.
-        if !cursor.includes(&self.store.catalog.read().progress.get_snapshot_cursor()) {
-            return Err(StorageError::Deleted);
+        if self.store.archive.get().is_none() {
+            self.check_floor(&cursor)?;
         }
-        if !self.get_delivered_cursor().includes(&cursor) {
-            return Ok(None);
-        }
-        let next_index = self.find_first_uncovered(&cursor)?;
-        let seen_originals = self.collect_seen_originals(&cursor, next_index)?;
-        Ok(Some(Subscription { reader: self.clone(), cursor, next_index, seen_originals }))
+        let mut subscription = Subscription {
+            reader: self.clone(),
+            cursor,
+            source: Source::Unknown,
+            next_index: LogIndex(0),
+            seen_originals: BTreeMap::new(),
+        };
+        Ok(subscription.choose_source()?.then_some(subscription))
     }
 
     fn find_first_uncovered(&self, cursor: &Cursor) -> Result<LogIndex> {
+        self.check_floor(cursor)?;
         self.query_index(
             |progress| !cursor.includes(&progress.to_cursor()),
             |segment| {
@@ -78,36 +91,25 @@ impl StoreReader {
         )
     }
 
-    /// An original is delivered before its duplicates, so links before `start` lead only to
-    /// messages that `cursor` covers.
-    fn collect_seen_originals(
-        &self,
-        cursor: &Cursor,
-        start: LogIndex,
-    ) -> Result<BTreeMap<NodeId, Vec<Range<u64>>>> {
+    /// Below the floor, batches may be deleted (G1) and duplicates may not be linked (G5).
+    fn check_floor(&self, cursor: &Cursor) -> Result<()> {
+        if cursor.includes(&self.get_floor_cursor()) { Ok(()) } else { Err(StorageError::Deleted) }
+    }
+
+    /// Visits the deliveries in the log that may link a covered message to an uncovered one. An
+    /// original is delivered before its duplicates, so there is none in a covered segment.
+    fn visit_links(&self, cursor: &Cursor, mut visit: impl FnMut(&Delivery)) -> Result<()> {
         let segments = self.list_segments(|summary| {
-            summary.progress.last_index >= start
-                && summary.first_duplicates.iter().any(|&id| cursor.covers(id))
+            summary.first_duplicates.iter().any(|&id| cursor.covers(id))
+                && !cursor.includes(&summary.progress.to_cursor())
         });
-        let mut originals = BTreeMap::<_, Vec<_>>::new();
         for first_index in segments {
-            let deliveries: Vec<_> = self.query_index_at(first_index, |segment| {
-                segment.list_deliveries_with_duplicates().cloned().collect()
-            })?;
-            for delivery in deliveries {
-                let first_uncovered = cursor.get(delivery.chain).0 + 1;
-                for run in &delivery.duplicates {
-                    let covered_count =
-                        first_uncovered.saturating_sub(run.first_sequence.0).min(run.count.into());
-                    let range = run.original.sequence.0..run.original.sequence.0 + covered_count;
-                    if covered_count > 0 && range.end - 1 > cursor.get(run.original.sender).0 {
-                        originals.entry(run.original.sender).or_default().push(range);
-                    }
-                }
-            }
+            let deliveries = self.query_index_at(first_index, |segment| {
+                Vec::from_iter(segment.list_deliveries_with_duplicates().cloned())
+            });
+            ignore_deleted(deliveries)?.iter().flatten().for_each(|delivery| visit(delivery));
         }
-        originals.values_mut().for_each(merge_ranges);
-        Ok(originals)
+        Ok(())
     }
 }
 
@@ -142,58 +144,128 @@ impl Subscription {
         self.cursor.advance(id);
     }
 
-    fn read_batches(&mut self, max_bytes: usize, batches: &mut Vec<DeliveredBatch>) -> Result<()> {
-        let last_index = self.reader.store.catalog.read().progress.last_index;
-        let mut body_bytes = 0;
-        while self.next_index <= last_index {
-            let Some((entries, end_index)) = ignore_deleted(self.list_next_deliveries())? else {
-                // This fails unless the cursor covers every message of the deleted segments.
-                self.next_index = self.reader.find_first_uncovered(&self.cursor)?;
-                continue;
-            };
-            for IndexedDelivery { index, delivery } in entries {
-                self.next_index = index;
-                let sequence = ChainProgress::from(delivery.as_ref()).sequence;
-                let last_id = MessageId { sender: delivery.chain, sequence };
-                // This also skips empty batches.
-                if self.cursor.covers(last_id) {
-                    continue;
-                }
-                if delivery.is_skip() {
-                    return Err(StorageError::Deleted);
-                }
-                let batch = self.reader.load_batch(delivery.batch)?;
-                body_bytes += batch.body().len();
-                batches.push(DeliveredBatch { batch, visible: self.compute_visible(&delivery) });
-                self.cursor.advance(last_id);
-                if body_bytes >= max_bytes {
-                    return Ok(());
+    /// Returns false if the node has not delivered everything that the cursor covers.
+    fn choose_source(&mut self) -> Result<bool> {
+        let Self { reader, cursor, .. } = &*self;
+        if !reader.get_delivered_cursor().includes(cursor) {
+            return Ok(false);
+        }
+        let mut originals = BTreeMap::<_, Vec<_>>::new();
+        let mut add_links = |delivery: &Delivery| {
+            for run in &delivery.duplicates {
+                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+                let covered_count = count_covered(cursor, first, run.count);
+                if covered_count > count_covered(cursor, run.original, run.count) {
+                    let range = to_range(run.original.sequence, covered_count);
+                    originals.entry(run.original.sender).or_default().push(range);
                 }
             }
-            self.next_index = end_index;
+        };
+        // The log is first: the links that it deletes meanwhile are then read from the archive.
+        reader.visit_links(cursor, &mut add_links)?;
+        (self.source, self.next_index) = match ignore_deleted(reader.find_first_uncovered(cursor))?
+        {
+            Some(index) => (Source::Log, index),
+            None => {
+                let (archive, floor) = (reader.store.get_archive()?, reader.get_floor_cursor());
+                (Source::Archive(archive.plan_replay(cursor, floor, add_links)?), LogIndex(0))
+            }
+        };
+        originals.values_mut().for_each(merge_ranges);
+        self.seen_originals = originals;
+        Ok(true)
+    }
+
+    fn read_batches(&mut self, max_bytes: usize, batches: &mut Vec<DeliveredBatch>) -> Result<()> {
+        let mut page = Page { batches, remaining_bytes: max_bytes.max(1) };
+        let mut may_retry = true;
+        while page.remaining_bytes > 0 {
+            match &self.source {
+                Source::Unknown => {
+                    if !self.choose_source()? {
+                        break;
+                    }
+                }
+                Source::Archive(replay) if self.cursor.includes(&replay.limit) => {
+                    self.source = Source::Unknown
+                }
+                Source::Archive(replay) => self.read_chunk(replay.clone(), &mut page)?,
+                Source::Log => match self.read_log(&mut page) {
+                    // The floor has passed the subscription.
+                    Err(StorageError::Deleted)
+                        if self.reader.check_floor(&self.cursor).is_err()
+                            || std::mem::take(&mut may_retry) =>
+                    {
+                        self.source = Source::Unknown
+                    }
+                    result => return result,
+                },
+            }
         }
         Ok(())
     }
 
-    /// Returns deliveries of one segment from `next_index` on, and the index at which to continue.
-    fn list_next_deliveries(&self) -> Result<(Vec<IndexedDelivery>, LogIndex)> {
-        self.reader.query_index_at(self.next_index, |segment| {
-            let entries = segment.list_deliveries(self.next_index);
-            let (taken, remaining) = entries.split_at(entries.len().min(MAX_DELIVERIES_PER_QUERY));
-            (taken.to_vec(), remaining.first().map_or(segment.get_end().index, |entry| entry.index))
-        })
+    fn read_log(&mut self, page: &mut Page) -> Result<()> {
+        let last_index = self.reader.store.catalog.read().progress.last_index;
+        while self.next_index <= last_index && page.remaining_bytes > 0 {
+            let (entries, end_index) = self.reader.list_deliveries(self.next_index)?;
+            if self.read_deliveries(entries.iter(), None, page)? {
+                self.next_index = end_index;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_chunk(&mut self, mut replay: Replay, page: &mut Page) -> Result<()> {
+        let number = replay.numbers.next().ok_or(StorageError::Deleted)?;
+        let chunk = self.reader.store.get_archive()?.load_chunk(number)?;
+        let entries = chunk.index.list_deliveries(self.next_index).iter();
+        let entries = entries.filter(|entry| replay.limit.covers(get_last_id(&entry.delivery)));
+        if self.read_deliveries(entries, Some(&chunk), page)? {
+            (self.source, self.next_index) = (Source::Archive(replay), LogIndex(0));
+        }
+        Ok(())
+    }
+
+    /// Returns false if `page` is full.
+    fn read_deliveries<'a>(
+        &mut self,
+        entries: impl Iterator<Item = &'a IndexedDelivery>,
+        chunk: Option<&Arc<Chunk>>,
+        page: &mut Page,
+    ) -> Result<bool> {
+        for IndexedDelivery { index, delivery } in entries {
+            self.next_index = *index;
+            // This also skips empty batches.
+            if self.cursor.covers(get_last_id(delivery)) {
+                continue;
+            }
+            if delivery.is_skip() {
+                return Err(StorageError::Deleted);
+            }
+            let batch =
+                self.reader.open_delivery_in(chunk.cloned(), delivery.clone()).load_batch()?;
+            page.remaining_bytes = page.remaining_bytes.saturating_sub(batch.body().len());
+            page.batches.push(DeliveredBatch { batch, visible: self.compute_visible(delivery) });
+            self.cursor.advance(get_last_id(delivery));
+            if page.remaining_bytes == 0 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {
-        let to_range = |first: Sequence, count: u32| first.0..first.0 + u64::from(count);
         let sequences = to_range(delivery.first_sequence, delivery.message_count);
         let seen = self.seen_originals.get(&delivery.chain).map_or(&[][..], Vec::as_slice);
         let seen = seen[seen.partition_point(|range| range.end <= sequences.start)..]
             .iter()
             .take_while(|range| range.start < sequences.end);
-        // A later copy is always hidden: its original is covered, shown, or hidden as seen.
-        let duplicates =
-            delivery.duplicates.iter().map(|run| to_range(run.first_sequence, run.count));
+        // An original is uncovered only if it is beyond the limit of a replay. The next source then
+        // has it as the duplicate.
+        let duplicates = delivery.duplicates.iter().map(|run| {
+            to_range(run.first_sequence, count_covered(&self.cursor, run.original, run.count))
+        });
         let mut hidden: Vec<_> = duplicates.chain(seen.cloned()).collect();
         merge_ranges(&mut hidden);
 
@@ -209,6 +281,19 @@ impl Subscription {
         }
         visible
     }
+}
+
+fn get_last_id(delivery: &Delivery) -> MessageId {
+    MessageId { sender: delivery.chain, sequence: ChainProgress::from(delivery).sequence }
+}
+
+/// How many of the `count` messages from `first` on `cursor` covers.
+fn count_covered(cursor: &Cursor, first: MessageId, count: u32) -> u32 {
+    (cursor.get(first.sender).0 + 1).saturating_sub(first.sequence.0).min(count.into()) as u32
+}
+
+fn to_range(first: Sequence, count: u32) -> Range<u64> {
+    first.0..first.0 + u64::from(count)
 }
 
 /// Sorts `ranges` and joins those that overlap or touch.

@@ -9,7 +9,8 @@ use rivenhall_protocol::{
     SessionId, Settings, SigningKey, SubmissionBuilder,
 };
 use rivenhall_storage::{
-    Maintainer, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, format_store, open_store,
+    ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StoreOptions,
+    StoreReader, StoreWriter, format_store, open_store, prepare_store,
 };
 
 use crate::fixture::{Group, SMALL_OPTIONS, open_node};
@@ -25,6 +26,13 @@ pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     Arc::new(Committee::new(members.collect(), limits).unwrap())
 });
 
+const ARCHIVE_OPTIONS: ArchiveOptions = ArchiveOptions {
+    chunk_bytes: 8 << 10,
+    part_bytes: 2 << 10,
+    flush_interval: Duration::from_secs(1),
+    scrub_interval: Duration::from_millis(200),
+};
+
 pub(crate) fn create_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed([node.0 as u8 + 1; 32])
 }
@@ -37,7 +45,8 @@ pub(crate) struct Node {
     pub(crate) replica: Replica,
     writer: StoreWriter,
     maintainer: Maintainer,
-    options: StoreOptions,
+    archiver: Option<Archiver>,
+    pub(crate) options: StoreOptions,
     pub(crate) reader: StoreReader,
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
@@ -69,7 +78,7 @@ impl Cluster {
         let nodes = committee.node_ids().map(|id| {
             let file_system = MemoryFileSystem::new();
             format_store(Arc::new(file_system.clone()), &committee, id, [id.0 as u8; 32]).unwrap();
-            Node::start(file_system, &committee, id, get_options(id), Settings::default())
+            Node::start(file_system, &committee, id, get_options(id), Settings::default(), None)
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -87,18 +96,28 @@ impl Cluster {
     /// A cluster in which each node has published `round_count` batches of three messages.
     pub(crate) fn with_traffic(options: StoreOptions, round_count: u64) -> Self {
         let mut cluster = Self::new(options);
-        for round in 0..round_count {
-            for node in COMMITTEE.node_ids() {
-                cluster.publish(
+        cluster.publish_rounds(round_count);
+        cluster
+    }
+
+    pub(crate) fn run_until_ready(&mut self) {
+        self.run_until(|it| it.nodes.iter().all(|node| node.replica.find_outage().is_none()));
+    }
+
+    pub(crate) fn publish_rounds(&mut self, round_count: u64) {
+        self.run_until_ready();
+        for _ in 0..round_count {
+            for node in self.committee.node_ids() {
+                let last = self.published.get(node).0;
+                self.publish(
                     node,
                     &format!("producer-{node}"),
-                    3 * round + 1..=3 * round + 3,
+                    last + 1..=last + 3,
                     create_payload,
                 );
             }
-            cluster.run_until_delivered();
+            self.run_until_delivered();
         }
-        cluster
     }
 
     pub(crate) fn publish(
@@ -135,8 +154,33 @@ impl Cluster {
         settings: Settings,
     ) {
         let node = &mut self.nodes[id.index()];
-        *node = Node::start(file_system, &self.committee, id, node.options, settings);
+        *node = Node::start(file_system, &self.committee, id, node.options, settings, None);
         self.notify_links(id, Replica::handle_connected);
+    }
+
+    /// Restarts `node` on its disk, with empty caches.
+    pub(crate) fn reopen_node(&mut self, id: NodeId, archive: Option<&MemoryArchive>) {
+        let node = &mut self.nodes[id.index()];
+        prepare_store(Arc::new(node.file_system.clone()), &self.committee, id, [9; 32], false)
+            .unwrap();
+        *node = Node::start(
+            node.file_system.clone(),
+            &self.committee,
+            id,
+            node.options,
+            Settings::default(),
+            archive,
+        );
+        self.notify_links(id, Replica::handle_connected);
+    }
+
+    #[track_caller]
+    pub(crate) fn run_until(&mut self, mut condition: impl FnMut(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(120);
+        while !condition(self) {
+            assert!(self.now < deadline, "the condition is false after 120 simulated seconds");
+            self.run_step();
+        }
     }
 
     pub(crate) fn isolate_node(&mut self, node: NodeId) {
@@ -187,6 +231,8 @@ impl Cluster {
         for (sender, node) in self.committee.node_ids().zip(&mut self.nodes) {
             node.replica.advance(self.now);
             node.commit_records();
+            // An error is in the status.
+            let _ = node.archiver.as_mut().map(|archiver| archiver.run_step(self.now));
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
@@ -206,7 +252,11 @@ impl Cluster {
                         continue;
                     }
                 };
-                for encoded in node.reader.load_outgoing(outgoing).unwrap() {
+                let result = node.reader.load_outgoing(outgoing);
+                if result.as_ref().is_err_and(|error| error.is_damage()) {
+                    continue;
+                }
+                for encoded in result.unwrap() {
                     let frame = encoded.to_frame();
                     frames.extend(
                         receivers.iter().map(|&receiver| (sender, receiver, frame.clone())),
@@ -235,13 +285,27 @@ impl Node {
         id: NodeId,
         options: StoreOptions,
         settings: Settings,
+        archive: Option<&MemoryArchive>,
     ) -> Self {
         let (state, writer, reader) =
             open_store(Arc::new(file_system.clone()), committee.clone(), id, options).unwrap();
+        let settings = Settings { has_archive: archive.is_some(), ..settings };
         let mut replica = Replica::new(state, create_key(id), settings, 0);
         list_peers(committee, id).for_each(|peer| replica.handle_connected(peer));
         let maintainer = Maintainer::new(&reader).unwrap();
-        Self { replica, writer, maintainer, reader, file_system, options, groups: Vec::new() }
+        let archiver = archive.map(|it| {
+            Archiver::new(&reader, Arc::new(it.clone()), "committee".into(), ARCHIVE_OPTIONS)
+        });
+        Self {
+            replica,
+            writer,
+            maintainer,
+            archiver,
+            options,
+            reader,
+            file_system,
+            groups: Vec::new(),
+        }
     }
 
     pub(crate) fn write_checkpoint(&mut self) {

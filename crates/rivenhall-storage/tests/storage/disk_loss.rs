@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, DurableState, NodeId, Record};
+use rivenhall_protocol::{Cursor, DurableState, LogIndex, NodeId, Record};
 use rivenhall_storage::{
     FileSystem, MemoryFileSystem, StorageError, StoreOptions, format_store, prepare_store,
 };
@@ -12,7 +12,7 @@ use rivenhall_storage::{
 use crate::cluster::COMMITTEE;
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
-    find_first_batch, get_record_bytes, list_delivered_ids, list_files, read_file,
+    find_first_batch, format_node, get_record_bytes, list_delivered_ids, list_files, read_file,
     read_from_cursor, store_history, write_file,
 };
 
@@ -92,6 +92,25 @@ fn bit_flip_in_any_byte_of_a_replayed_record_is_not_a_torn_tail() {
             assert_loss_after(&file_system, index.0 - 1);
         }
     }
+}
+
+#[test]
+fn damaged_own_batch_without_a_certificate_is_a_loss_even_before_the_checkpoint() {
+    let (file_system, (index, start, _)) = (format_node(NODE), find_first_batch());
+    let options = StoreOptions { segment_bytes: 1, ..SMALL_OPTIONS };
+    let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+    while store.state.list_uncertified_own_indexes().all(|other| other != index) {
+        store.commit_groups(1).unwrap();
+    }
+    store.write_checkpoint().unwrap();
+    // This commit seals the batch's segment, so that replay does not read it.
+    let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
+    let next_index = LogIndex(store.state.last_index().0 + 1);
+    store.writer.commit(vec![(next_index, Record::ProducerExpiry(1))]).unwrap();
+    start_store(&file_system, false).unwrap();
+    assert!(list_files(&file_system, ".index").contains(&FIRST_SEGMENT.replace("log", "index")));
+    file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
+    assert_loss_after(&file_system, index.0 - 1);
 }
 
 #[test]

@@ -167,6 +167,15 @@ pub(crate) fn read_from_cursor(reader: &StoreReader, cursor: Cursor) -> Vec<Mess
     read_visible_ids(&mut reader.subscribe(cursor).unwrap().unwrap()).unwrap()
 }
 
+/// Reads every message, and returns their IDs once each has a valid certificate.
+pub(crate) fn audit_messages(reader: &StoreReader) -> Result<Vec<MessageId>, StorageError> {
+    let ids = read_visible_ids(&mut reader.subscribe(Cursor::default())?.unwrap())?;
+    for &id in &ids {
+        reader.get_certificate(id)?.unwrap().verify(&COMMITTEE).unwrap();
+    }
+    Ok(ids)
+}
+
 /// Reads until `subscription` is current.
 pub(crate) fn read_visible_ids(
     subscription: &mut Subscription,

@@ -1,5 +1,6 @@
 //! Tests of the store through its public API, on records that real replicas produce.
 
+mod archive;
 mod budget;
 mod cluster;
 mod damage;
@@ -10,6 +11,7 @@ mod fixture;
 mod lookups;
 mod memory_file_system;
 mod power_loss;
+mod refetch;
 mod shards;
 mod snapshots;
 mod subscriptions;

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Counter, Limits, Member, NodeId, Outgoing, PeerMessage, RangeId, RangeRequest,
-    RangeResponse, Record, Shard,
+    Committee, Counter, Cursor, Limits, Member, NodeId, Outgoing, PeerMessage, RangeId,
+    RangeRequest, RangeResponse, Record, Shard,
 };
-use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions, prepare_store};
+use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{Cluster, Node, create_key};
-use crate::fixture::SMALL_OPTIONS;
+use crate::fixture::{SMALL_OPTIONS, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 2 << 20;
 const OPTIONS: StoreOptions = StoreOptions {
@@ -28,6 +28,12 @@ const ABSENT: NodeId = NodeId(9);
 /// Ten nodes, so k is 3, after the budget has passed through while `ABSENT` was cut off. Chain 0
 /// is busy, chain 1 closes one range and chain 2 none.
 fn create_compacted_cluster(range_bytes: usize) -> Cluster {
+    let cluster = run_without_member(range_bytes, &[]);
+    assert!(list_shard_files(&cluster, HOLDER).len() > 2);
+    cluster
+}
+
+fn run_without_member(range_bytes: usize, archives: &[(NodeId, MemoryArchive)]) -> Cluster {
     let create_member = |node| Member {
         firm: format!("firm-{node}"),
         public_key: create_key(NodeId(node)).public_key(),
@@ -41,6 +47,8 @@ fn create_compacted_cluster(range_bytes: usize) -> Cluster {
     };
     let committee = Committee::new((0..10).map(create_member).collect(), limits).unwrap();
     let mut cluster = Cluster::with_committee(Arc::new(committee), |_| OPTIONS);
+    archives.iter().for_each(|(node, archive)| cluster.reopen_node(*node, Some(archive)));
+    cluster.run_until_ready();
     // The first batch of these chains is stable, and the rest of its range is not.
     [1, 2].into_iter().for_each(|node| cluster.publish(NodeId(node), "p", 1..=1, |_| vec![1]));
     cluster.run_until_delivered();
@@ -54,7 +62,6 @@ fn create_compacted_cluster(range_bytes: usize) -> Cluster {
         cluster.publish(NodeId(0), "p", number..=number, |it| vec![it as u8; 32 << 10]);
         cluster.run_until_delivered();
     }
-    assert!(list_shard_files(&cluster, HOLDER).len() > 2);
     cluster
 }
 
@@ -91,19 +98,8 @@ fn restart_node(cluster: &mut Cluster, node: NodeId, file_system: MemoryFileSyst
     prepare_store(Arc::new(file_system.clone()), &cluster.committee, node, [77; 32], false)
         .unwrap();
     cluster.nodes[node.index()] =
-        Node::start(file_system, &cluster.committee, node, OPTIONS, Default::default());
+        Node::start(file_system, &cluster.committee, node, OPTIONS, Default::default(), None);
     cluster.nodes[node.index()].replica.handle_disconnected(ABSENT);
-}
-
-#[track_caller]
-fn run_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) {
-    for _ in 0..3000 {
-        if condition(cluster) {
-            return;
-        }
-        cluster.run_step();
-    }
-    panic!("the condition does not hold after 60 simulated seconds");
 }
 
 fn is_missing_shards(cluster: &Cluster) -> bool {
@@ -112,8 +108,8 @@ fn is_missing_shards(cluster: &Cluster) -> bool {
 
 /// Waits until `HOLDER` has noticed its loss and made up for it.
 fn assert_restored(cluster: &mut Cluster, expected: &[Shard]) {
-    run_until(cluster, is_missing_shards);
-    run_until(cluster, |cluster| !is_missing_shards(cluster));
+    cluster.run_until(is_missing_shards);
+    cluster.run_until(|cluster| !is_missing_shards(cluster));
     (0..150).for_each(|_| cluster.run_step());
     let actual = load_shards(cluster);
     assert!(expected.iter().all(|shard| actual.contains(shard)));
@@ -141,7 +137,7 @@ fn assert_absent_node_catches_up(mut cluster: Cluster) {
     let returned = &cluster.nodes[ABSENT.index()];
     assert!(collect_batches(returned) == expected);
     assert!(returned.replica.counters().get(Counter::RangeRebuilt) > 10);
-    run_until(&mut cluster, |cluster| {
+    cluster.run_until(|cluster| {
         cluster.committee.node_ids().all(|node| list_shard_files(cluster, node).is_empty())
     });
     assert!(cluster.nodes.iter().all(|it| it.file_system.get_peak_used_bytes() <= BUDGET_BYTES));
@@ -182,5 +178,36 @@ fn node_with_an_empty_disk_rebuilds_its_own_shards() {
     restart_node(&mut cluster, HOLDER, MemoryFileSystem::new());
     cluster.run_until_delivered();
     // The newest of these ranges may now be whole in its log.
-    run_until(&mut cluster, |cluster| load_shards(cluster).starts_with(&expected[..10]));
+    cluster.run_until(|cluster| load_shards(cluster).starts_with(&expected[..10]));
+}
+
+#[test]
+fn only_an_archives_owner_keeps_no_shard_and_it_repairs_objects_from_the_shards_of_others() {
+    let (owner, archive) = (NodeId(4), MemoryArchive::default());
+    let mut cluster =
+        run_without_member(RANGE_BYTES, &[owner, HOLDER].map(|it| (it, archive.clone())));
+    assert!(list_shard_files(&cluster, owner).is_empty());
+    assert!(list_shard_files(&cluster, HOLDER).len() > 2);
+
+    let read_messages = |it: &Cluster| read_from_cursor(&it.nodes[4].reader, Cursor::default());
+    let expected = read_messages(&cluster);
+    let parts = archive.list_keys().into_iter().filter(|key| key.contains("/parts/"));
+    parts.for_each(|key| archive.remove_object(&key));
+    cluster.run_until(|cluster| {
+        let damage = cluster.nodes[4].replica.get_status().retention.damage;
+        damage.scrub_pass_count > 2 && damage.damaged_count == 0
+    });
+    assert!(cluster.nodes[4].replica.counters().get(Counter::RangeRebuilt) > 0);
+    assert_eq!(read_messages(&cluster), expected);
+}
+
+#[test]
+fn absent_node_catches_up_from_archives_alone() {
+    let archives = Vec::from_iter((0..9).map(|node| (NodeId(node), MemoryArchive::default())));
+    let mut cluster = run_without_member(RANGE_BYTES, &archives);
+    assert!(archives.iter().all(|(node, _)| list_shard_files(&cluster, *node).is_empty()));
+    assert_ne!(cluster.nodes[0].reader.get_floor_cursor(), Cursor::default());
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    assert!(collect_batches(&cluster.nodes[ABSENT.index()]) == collect_batches(&cluster.nodes[0]));
 }

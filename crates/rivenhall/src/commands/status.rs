@@ -47,7 +47,19 @@ struct StatusReport {
     earliest_cursor: String,
     retention_holders: Vec<String>,
     abandoned_nodes: Vec<u32>,
+    damaged_batch_count: u64,
+    repaired_batch_count: u64,
+    scrub_pass_count: u64,
+    archive: Option<ArchiveReport>,
     members: Vec<MemberReport>,
+}
+
+#[derive(Serialize)]
+struct ArchiveReport {
+    chunk_count: u64,
+    pending_batch_count: u64,
+    owner: bool,
+    error: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -79,6 +91,7 @@ impl StatusReport {
     fn new(status: NodeStatus, committee: &Committee) -> Result<Self> {
         let delivered = decode_cursor(&status.delivered)?;
         let retention = status.retention.clone().unwrap_or_default();
+        let batch_count: u64 = status.members.iter().map(|member| member.delivered_height).sum();
         let members =
             committee.node_ids().zip(&status.members).map(|(node, member)| MemberReport {
                 node,
@@ -119,6 +132,15 @@ impl StatusReport {
             earliest_cursor: decode_cursor(&retention.earliest)?.to_token(committee),
             retention_holders: retention.holders,
             abandoned_nodes: retention.abandoned_nodes,
+            damaged_batch_count: retention.damaged_batch_count,
+            repaired_batch_count: retention.repaired_batch_count,
+            scrub_pass_count: retention.scrub_pass_count,
+            archive: retention.archive.map(|archive| ArchiveReport {
+                chunk_count: archive.chunk_count,
+                pending_batch_count: batch_count.saturating_sub(archive.batch_count),
+                owner: archive.owner,
+                error: archive.error,
+            }),
         })
     }
 
@@ -147,6 +169,14 @@ impl StatusReport {
             format!("Earliest:\t{}", self.earliest_cursor),
             format!("Held by:\t{}", format_list(self.retention_holders.iter().cloned())),
             format!("Abandoned:\t{}", format_list(abandoned)),
+            format!(
+                "Damage:\t{} batches, {} repaired",
+                self.damaged_batch_count, self.repaired_batch_count
+            ),
+            format!(
+                "Archive:\t{}",
+                format_list(self.archive.iter().flat_map(ArchiveReport::list_facts))
+            ),
         ])
     }
 
@@ -155,6 +185,14 @@ impl StatusReport {
             "NODE\tFIRM\tCONNECTION\tROUND TRIP\tDELIVERED\tPENDING BATCHES\tCONFLICTS\tFAULTS";
         let rows = self.members.iter().map(MemberReport::format_row);
         format_table(once(header.to_owned()).chain(rows))
+    }
+}
+
+impl ArchiveReport {
+    fn list_facts(&self) -> impl Iterator<Item = String> {
+        let Self { chunk_count, pending_batch_count, error, .. } = self;
+        once(format!("{chunk_count} chunks, {pending_batch_count} batches pending"))
+            .chain(error.clone())
     }
 }
 

@@ -104,11 +104,15 @@ impl Workspace {
         field: &str,
         expected: impl Into<Value>,
     ) {
-        let (command, expected) =
-            (format!("status --json --profile node-{node}/client.toml"), expected.into());
+        let expected = expected.into();
+        self.wait_until_status(node, |status| status[field] == expected).await;
+    }
+
+    pub(crate) async fn wait_until_status(&self, node: usize, condition: impl Fn(&Value) -> bool) {
+        let command = format!("status --json --profile node-{node}/client.toml");
         wait_until(async || {
             let result = self.run(&command).await;
-            result.status == Some(0) && result.expect_json_lines()[0][field] == expected
+            result.status == Some(0) && condition(&result.expect_json_lines()[0])
         })
         .await;
     }

@@ -1,9 +1,11 @@
 //! End-to-end tests of the `rivenhall` binary, against real node processes on loopback ports.
 
+mod archive;
 mod certificate;
 mod cluster;
 mod committee;
 mod consumer;
+mod damage;
 mod demo;
 mod dev;
 mod evidence;

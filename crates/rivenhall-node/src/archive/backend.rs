@@ -1,0 +1,77 @@
+//! The blocking [`ArchiveBackend`] over an asynchronous object store.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use rivenhall_storage::ArchiveBackend;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+/// Each call holds a thread of the blocking pool, which reads from the disk need too. Further calls
+/// fail at once, so that a slow archive cannot occupy its 512 threads.
+const MAX_CONCURRENT_CALLS: usize = 32;
+
+/// Bounds a call to a directory, such as a stalled NFS mount. An HTTP request times out earlier.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Must not be called from an asynchronous task.
+pub(super) struct ObjectStoreBackend {
+    store: Box<dyn ObjectStore>,
+    runtime: Handle,
+    stop_token: CancellationToken,
+    call_permits: Semaphore,
+}
+
+impl ObjectStoreBackend {
+    pub(super) fn new(store: Box<dyn ObjectStore>, stop_token: CancellationToken) -> Self {
+        let call_permits = Semaphore::new(MAX_CONCURRENT_CALLS);
+        Self { store, runtime: Handle::current(), stop_token, call_permits }
+    }
+
+    fn run_call<T>(&self, call: impl Future<Output = Result<T, Error>>) -> io::Result<T> {
+        let _permit = self.call_permits.try_acquire().map_err(|_| {
+            io::Error::other(format!("{MAX_CONCURRENT_CALLS} requests are already waiting"))
+        })?;
+        let call = async { Ok(tokio::time::timeout(CALL_TIMEOUT, call).await??) };
+        (self.runtime.block_on(self.stop_token.run_until_cancelled(call)))
+            .unwrap_or_else(|| Err(io::Error::other("the node is stopping")))
+    }
+}
+
+impl ArchiveBackend for ObjectStoreBackend {
+    fn get_objects(&self, keys: &[&str]) -> io::Result<Vec<Option<Bytes>>> {
+        let get_object = async |&key: &&str| match self.store.get(&key.into()).await {
+            Ok(response) => response.bytes().await.map(Some),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error),
+        };
+        self.run_call(try_join_all(keys.iter().map(get_object)))
+    }
+
+    fn put_objects(&self, objects: &[(String, Bytes)]) -> io::Result<()> {
+        let put_object = async |(key, content): &(String, Bytes)| {
+            self.store.put(&key.as_str().into(), content.clone().into()).await
+        };
+        self.run_call(try_join_all(objects.iter().map(put_object))).map(drop)
+    }
+
+    fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
+        self.run_call(async {
+            match self.store.put_opts(&key.into(), content.into(), PutMode::Create.into()).await {
+                Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
+    }
+
+    fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
+        let listing = self.run_call(self.store.list_with_delimiter(Some(&directory.into())))?;
+        let objects = listing.objects.iter().map(|object| &object.location);
+        let paths = listing.common_prefixes.iter().chain(objects);
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+}

@@ -1,0 +1,86 @@
+//! The `[archive]` table of `node.toml`, and the object store that it names.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreScheme, RetryConfig};
+use rivenhall_protocol::InvalidInput;
+use rivenhall_storage::ArchiveOptions;
+use serde::{Deserialize, Serialize};
+
+/// Enough for a throttled request. The uploader and the clients repeat a failed operation.
+const MAX_RETRIES: usize = 2;
+
+const URL_RULE: &str = "expected file:///DIRECTORY, s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or \
+                        az://CONTAINER/PREFIX";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    pub url: String,
+    /// The longest time for which a delivered batch waits to be uploaded.
+    #[serde(default, with = "crate::config::duration_text")]
+    pub flush_interval: Option<Duration>,
+    /// Configuration keys of `object_store`. They override its environment variables.
+    #[serde(default)]
+    pub options: BTreeMap<String, String>,
+}
+
+impl ArchiveConfig {
+    pub(crate) fn to_options(&self) -> ArchiveOptions {
+        let defaults = ArchiveOptions::default();
+        let flush_interval = self.flush_interval.unwrap_or(defaults.flush_interval);
+        ArchiveOptions { flush_interval, ..defaults }
+    }
+
+    /// Sends no request, so that a node also starts while its archive is unreachable.
+    pub(crate) fn build_store(&self) -> Result<Box<dyn ObjectStore>, InvalidInput> {
+        let reject_url = || InvalidInput::new("archive.url", &self.url, URL_RULE);
+        let url = self.url.parse().map_err(|_| reject_url())?;
+        let (scheme, prefix) = ObjectStoreScheme::parse(&url).map_err(|_| reject_url())?;
+
+        // The builders have the same methods but no common trait, and `parse_url_opts` would
+        // ignore an unknown key.
+        macro_rules! build_cloud_store {
+            ($builder:ty) => {{
+                let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
+                let mut builder = <$builder>::from_env().with_url(&self.url).with_retry(retry);
+                for (key, value) in &self.options {
+                    builder = builder.with_config(parse_key(key)?, value);
+                }
+                let store = builder.build();
+                Box::new(
+                    store.map_err(|error| {
+                        InvalidInput::new("archive", &self.url, error.to_string())
+                    })?,
+                )
+            }};
+        }
+        let store: Box<dyn ObjectStore> = match scheme {
+            ObjectStoreScheme::Local => match self.options.keys().next() {
+                Some(key) => return Err(reject_key(key)),
+                // By default, it syncs neither files nor directories.
+                None => Box::new(LocalFileSystem::new().with_fsync(true)),
+            },
+            ObjectStoreScheme::AmazonS3 => build_cloud_store!(AmazonS3Builder),
+            ObjectStoreScheme::GoogleCloudStorage => build_cloud_store!(GoogleCloudStorageBuilder),
+            ObjectStoreScheme::MicrosoftAzure => build_cloud_store!(MicrosoftAzureBuilder),
+            _ => return Err(reject_url()),
+        };
+        Ok(Box::new(PrefixStore::new(store, prefix)))
+    }
+}
+
+fn parse_key<K: FromStr>(key: &str) -> Result<K, InvalidInput> {
+    key.to_lowercase().parse().map_err(|_| reject_key(key))
+}
+
+fn reject_key(key: &str) -> InvalidInput {
+    InvalidInput::new("archive.options key", key, "the store in archive.url has no such option")
+}

@@ -1,0 +1,58 @@
+//! G3: connects the store's archiver to an object store, and runs it.
+
+mod backend;
+mod config;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rivenhall_storage::{Archiver, StoreReader};
+
+use self::backend::ObjectStoreBackend;
+pub use self::config::ArchiveConfig;
+use crate::error::{NodeError, Result};
+use crate::log_limiter::LogLimiter;
+use crate::supervisor::Supervisor;
+
+/// An idle step sends no request. At 100 MB/s, the log grows by 2 MB meanwhile.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Call it before `store` serves any reader.
+pub(crate) fn start_archiver(
+    config: &ArchiveConfig,
+    committee_path: &Path,
+    store: &StoreReader,
+    supervisor: &Supervisor,
+) -> Result<()> {
+    let committee_file = std::fs::read(committee_path)
+        .map_err(|error| NodeError::from_io("read", committee_path, error))?;
+    let backend = ObjectStoreBackend::new(config.build_store()?, supervisor.stop_token().clone());
+    let archiver =
+        Archiver::new(store, Arc::new(backend), committee_file.into(), config.to_options());
+    supervisor.spawn_service("archive", run_archiver(archiver, supervisor.clone()));
+    Ok(())
+}
+
+async fn run_archiver(mut archiver: Archiver, supervisor: Supervisor) {
+    let (origin, mut log_limiter) = (Instant::now(), LogLimiter::default());
+    loop {
+        let step =
+            supervisor.spawn_blocking(move || (archiver.run_step(origin.elapsed()), archiver));
+        let Ok((result, returned)) = step.await else {
+            return supervisor.report_failure(NodeError::Panicked("archive"));
+        };
+        archiver = returned;
+        match result {
+            Ok(true) => {}
+            Ok(false) => tokio::time::sleep(POLL_INTERVAL).await,
+            Err(error) => {
+                if let Some(suppressed_count) = log_limiter.admit_line(Instant::now()) {
+                    tracing::warn!(%error, suppressed_count, "cannot archive; retaining the data and retrying");
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}

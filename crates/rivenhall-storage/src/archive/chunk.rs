@@ -1,0 +1,134 @@
+//! A chunk: consecutive deliveries with every record that they refer to.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use crc_fast::crc32_iscsi;
+use rivenhall_protocol::{Committee, Encoded, LogIndex};
+use serde::{Deserialize, Serialize};
+
+use super::layout::Generation;
+use crate::index::{IndexedDelivery, SegmentIndex};
+use crate::reader::Extract;
+use crate::summary::{LogProgress, ProducerFilter};
+
+/// What a search needs of a chunk that it passes over.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ChunkHeader {
+    /// The chunk's generation, up to and including this chunk.
+    pub(super) generation: Generation,
+    /// The progress before the first delivery.
+    pub(super) start: LogProgress,
+    /// Covers the chunks after [`get_parent_number`], up to and including this one.
+    pub(super) producers: ProducerFilter,
+}
+
+/// Where a chunk's records are in its parts.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct RecordTable {
+    pub(super) part_hashes: Vec<[u8; 32]>,
+    /// By the record's index in the log that the chunk was taken from.
+    pub(super) locations: BTreeMap<LogIndex, Location>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Location {
+    pub(super) part_index: usize,
+    offset: usize,
+    metadata_bytes: usize,
+    payload_bytes: usize,
+    checksum: u32,
+}
+
+/// A decoded index object.
+pub(crate) struct Chunk {
+    pub(super) header: ChunkHeader,
+    pub(super) records: RecordTable,
+    pub(crate) index: SegmentIndex,
+}
+
+/// The producer filters form a Fenwick tree, so a search can skip 2^k chunks with one read.
+pub(super) fn get_parent_number(number: u64) -> u64 {
+    number & (number - 1)
+}
+
+/// Producer hashes are keyed with the committee digest, which outlives the salt of any disk.
+pub(super) fn index_deliveries(
+    deliveries: Vec<IndexedDelivery>,
+    committee: &Committee,
+) -> SegmentIndex {
+    SegmentIndex::from_deliveries(deliveries, committee.digest().0)
+}
+
+impl ChunkHeader {
+    pub(super) fn estimate_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + 3 * self.generation.end.estimate_memory_bytes()
+            + self.producers.estimate_memory_bytes()
+    }
+}
+
+impl Chunk {
+    pub(super) fn number(&self) -> u64 {
+        self.header.generation.last_number
+    }
+
+    pub(crate) fn deliveries(&self) -> &[IndexedDelivery] {
+        self.index.list_deliveries(LogIndex(0))
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        crate::envelope::encode_body(&(&self.header, &self.records, self.deliveries()))
+    }
+
+    pub(super) fn decode(body: &[u8], committee: &Committee) -> Option<Self> {
+        let (header, records, deliveries) = postcard::from_bytes(body).ok()?;
+        Some(Self { header, records, index: index_deliveries(deliveries, committee) })
+    }
+
+    pub(super) fn estimate_memory_bytes(&self) -> usize {
+        self.header.estimate_memory_bytes()
+            + 2 * self.records.locations.len() * size_of::<(LogIndex, Location)>()
+            + self.index.estimate_memory_bytes()
+    }
+}
+
+impl RecordTable {
+    /// Returns the table and the parts. Records are grouped by chain, because peers fetch by chain.
+    pub(super) fn pack_records(extract: Extract, part_bytes: usize) -> (Self, Vec<Bytes>) {
+        let mut records = Vec::from_iter(extract.records);
+        records.sort_by_key(|(_, (chain, _))| *chain);
+        let (mut locations, mut parts) = (BTreeMap::new(), Vec::<Vec<u8>>::new());
+        for (index, (_, Encoded { metadata, payload })) in records {
+            let (metadata_bytes, payload_bytes) = (metadata.len(), payload.len());
+            if parts
+                .last()
+                .is_none_or(|part| part.len() + metadata_bytes + payload_bytes > part_bytes)
+            {
+                parts.push(Vec::new());
+            }
+            let part_index = parts.len() - 1;
+            let (offset, part) = (parts[part_index].len(), &mut parts[part_index]);
+            part.extend_from_slice(&metadata);
+            part.extend_from_slice(&payload);
+            let checksum = crc32_iscsi(&part[offset..]);
+            locations.insert(
+                index,
+                Location { part_index, offset, metadata_bytes, payload_bytes, checksum },
+            );
+        }
+        let part_hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
+        (Self { part_hashes, locations }, parts.into_iter().map(Bytes::from).collect())
+    }
+}
+
+impl Location {
+    /// Returns `None` if the record is damaged. It is copied, so that it does not retain `part`.
+    pub(super) fn read_record(self, part: &[u8]) -> Option<Encoded> {
+        let record =
+            part.get(self.offset..self.offset + self.metadata_bytes + self.payload_bytes)?;
+        let mut metadata = Bytes::copy_from_slice(record);
+        let payload = metadata.split_off(self.metadata_bytes);
+        (crc32_iscsi(record) == self.checksum).then_some(Encoded { metadata, payload })
+    }
+}

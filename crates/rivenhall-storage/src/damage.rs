@@ -1,0 +1,147 @@
+//! S1: the delivered batches that are known to be unreadable, and the encoding of their patches.
+//!
+//! Damaged records stay where they are. A peer has other acks than this node had, so it could not
+//! supply the same bytes; a [`Patch`] replaces all records of one delivery instead.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rivenhall_protocol::{
+    BatchId, Committee, Delivery, Encoded, Height, Patch, RangeId, Record, Refetched,
+};
+
+use crate::directory::FileName;
+use crate::envelope::{Envelope, encode_body};
+use crate::error::{Result, StorageError};
+use crate::store::Store;
+
+const PATCH_MAGIC: &[u8; 8] = b"RVNHPTCH";
+
+/// Beyond this, the last entry is dropped; the next read or scrub finds it again.
+const MAX_DAMAGED_BATCHES: usize = 1024;
+/// Half of what the replica fetches at once, so that the log and the archive both progress.
+const MAX_REPORTED_BATCHES: usize = Refetched::MAX_COUNT / 2;
+
+/// The order in which batches are fetched again: the one that a reader needed last is first.
+#[derive(Default)]
+pub(crate) struct DamageQueue(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    entries: VecDeque<Entry>,
+    repaired_count: u64,
+}
+
+struct Entry {
+    id: BatchId,
+    range_number: u64,
+    /// Whether every peer was asked for the batch without success.
+    has_failed: bool,
+}
+
+impl DamageQueue {
+    pub(crate) fn insert(&self, delivery: &Delivery, error: &StorageError) {
+        let (id, mut state) = (BatchId::from(delivery), self.0.lock());
+        let entry = state.remove(id).unwrap_or_else(|| {
+            // A missing segment would otherwise log thousands of lines.
+            if state.entries.len() < MAX_REPORTED_BATCHES {
+                tracing::warn!(%error, ?id, "fetching a damaged batch again");
+            }
+            Entry { id, range_number: delivery.range.number, has_failed: false }
+        });
+        state.entries.push_front(entry);
+        state.entries.truncate(MAX_DAMAGED_BATCHES);
+    }
+
+    pub(crate) fn contains(&self, id: BatchId) -> bool {
+        self.0.lock().entries.iter().any(|entry| entry.id == id)
+    }
+
+    /// Whether a batch up to `heights` may still get its patch.
+    pub(crate) fn is_fetching_within(&self, heights: &[Height]) -> bool {
+        self.0.lock().entries.iter().any(|Entry { id, has_failed, .. }| {
+            !has_failed && Some(&id.height) <= heights.get(id.chain.index())
+        })
+    }
+
+    /// Lets the other batches go first.
+    pub(crate) fn postpone(&self, result: &Refetched) {
+        let mut state = self.0.lock();
+        if let Some(entry) = state.remove(result.id) {
+            state.entries.push_back(Entry { has_failed: result.patch.is_none(), ..entry });
+        }
+    }
+
+    pub(crate) fn mark_repaired(&self, id: BatchId) {
+        let mut state = self.0.lock();
+        state.repaired_count += u64::from(state.remove(id).is_some());
+    }
+
+    pub(crate) fn retain(&self, is_needed: impl Fn(&BatchId) -> bool) {
+        self.0.lock().entries.retain(|entry| is_needed(&entry.id));
+    }
+
+    pub(crate) fn list_first(&self) -> Vec<BatchId> {
+        self.0.lock().entries.iter().map(|entry| entry.id).take(MAX_REPORTED_BATCHES).collect()
+    }
+
+    /// G2: the lowest ranges with a batch that no peer holds whole, but that shards may hold.
+    pub(crate) fn list_sharded_ranges(
+        &self,
+        may_be_unstable: impl Fn(BatchId) -> bool,
+    ) -> Vec<RangeId> {
+        let ranges: BTreeSet<_> = (self.0.lock().entries.iter())
+            .filter(|entry| entry.has_failed && may_be_unstable(entry.id))
+            .map(|entry| RangeId { chain: entry.id.chain, number: entry.range_number })
+            .collect();
+        ranges.into_iter().take(MAX_REPORTED_BATCHES).collect()
+    }
+
+    pub(crate) fn count_damaged(&self) -> u64 {
+        self.0.lock().entries.len() as u64
+    }
+
+    pub(crate) fn count_repaired(&self) -> u64 {
+        self.0.lock().repaired_count
+    }
+}
+
+impl State {
+    fn remove(&mut self, id: BatchId) -> Option<Entry> {
+        self.entries.remove(self.entries.iter().position(|entry| entry.id == id)?)
+    }
+}
+
+impl Store {
+    /// Returns `None` if the patch file is missing or damaged.
+    pub(crate) fn read_patch(&self, id: BatchId) -> Result<Option<Patch>> {
+        let Some(file) = self.directory.open_file(FileName::Patch(id))? else { return Ok(None) };
+        let body =
+            Envelope { magic: PATCH_MAGIC, salt: &self.identity.salt }.read_body(&file, 0)?;
+        Ok(body.and_then(|body| decode_patch(id, &body, &self.committee)))
+    }
+
+    /// `body` is from [`encode_patch`].
+    pub(crate) fn write_patch(&self, id: BatchId, body: &[u8]) -> Result<()> {
+        let prefix = Envelope { magic: PATCH_MAGIC, salt: &self.identity.salt }.encode_prefix(body);
+        self.directory.replace_file(FileName::Patch(id), &[&prefix, body]).map(drop)
+    }
+}
+
+pub(crate) fn encode_patch(patch: &Patch) -> Vec<u8> {
+    let batch = Record::Batch(patch.batch().clone()).encode();
+    let certificate = Record::Certificate(patch.certificate().clone()).encode();
+    encode_body(&(batch.metadata, batch.payload, certificate.metadata))
+}
+
+pub(crate) fn decode_patch(id: BatchId, body: &[u8], committee: &Committee) -> Option<Patch> {
+    let (header, payload, certificate) = postcard::from_bytes(body).ok()?;
+    let decode = |metadata, payload| Record::decode(Encoded { metadata, payload }, committee).ok();
+    match (decode(header, payload)?, decode(certificate, Bytes::new())?) {
+        (Record::Batch(batch), Record::Certificate(certificate)) => {
+            Patch::new(batch, certificate).filter(|patch| patch.id() == id)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,145 @@
+//! S1: finds damage in the log before a reader does, and stores the patches that peers supply.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rivenhall_protocol::{BatchId, DamageStatus, LogIndex, MaintenanceReport, Patch, Refetched};
+
+use super::Step;
+use crate::damage::{DamageQueue, encode_patch};
+use crate::directory::FileName;
+use crate::error::Result;
+use crate::reader::{Extract, StoreReader};
+use crate::store::Store;
+
+/// 4 MiB/s reads the default budget in 85 minutes, and takes 4% of the peak write rate.
+const STEP_BYTES: usize = 4 << 20;
+/// Each record costs a few system calls, however small it is.
+const STEP_RECORDS: usize = 1024;
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps a short log from being read continuously.
+const PASS_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Scrubber {
+    next_index: LogIndex,
+    next_step_at: Duration,
+    pass_count: u64,
+    patch_files: BTreeSet<BatchId>,
+}
+
+impl Scrubber {
+    pub(super) fn new(store: &Store) -> Result<Self> {
+        let patch_files = (store.directory.list_files()?.into_iter())
+            .filter_map(|name| if let FileName::Patch(id) = name { Some(id) } else { None });
+        Ok(Self { patch_files: patch_files.collect(), ..Self::default() })
+    }
+
+    pub(super) fn run_step(&mut self, step: &Step, mut free_bytes: u64) -> Result<()> {
+        let store = &step.reader.store;
+        let is_damaged = |id| list_queues(store).any(|queue| queue.contains(id));
+        let rebuilt = (step.request.restored_ranges.iter())
+            .flat_map(|range| Patch::from_range(range, is_damaged))
+            .map(|patch| Refetched { id: patch.id(), patch: Some(patch) });
+        for result in step.request.refetched.iter().cloned().chain(rebuilt) {
+            self.store_patch(store, &result, &mut free_bytes)?;
+        }
+        self.remove_obsolete_patches(store)?;
+        if step.request.now >= self.next_step_at {
+            let mut interval = STEP_INTERVAL;
+            if self.read_deliveries(step.reader) {
+                self.pass_count += 1;
+                (self.next_index, interval) = (LogIndex(0), PASS_INTERVAL);
+            }
+            self.next_step_at = step.request.now + interval;
+        }
+        Ok(())
+    }
+
+    pub(super) fn report_damage(&self, step: &Step, report: &mut MaintenanceReport) {
+        let store = &step.reader.store;
+        let queues = || list_queues(store);
+        let max_range_length = store.committee.limits().window_batches;
+        let may_be_unstable =
+            |id: BatchId| id.height + (max_range_length - 1) > step.stable[id.chain.index()];
+        report
+            .missing_ranges
+            .extend(queues().flat_map(|it| it.list_sharded_ranges(may_be_unstable)));
+        report.damaged = store.damage.list_first();
+        report
+            .damaged
+            .extend(store.archive.get().into_iter().flat_map(|it| it.list_missing_patches()));
+        report.damage = DamageStatus {
+            damaged_count: queues().map(DamageQueue::count_damaged).sum(),
+            repaired_count: queues().map(DamageQueue::count_repaired).sum(),
+            scrub_pass_count: self.pass_count,
+        };
+    }
+
+    fn store_patch(
+        &mut self,
+        store: &Store,
+        result: &Refetched,
+        free_bytes: &mut u64,
+    ) -> Result<()> {
+        if let Some(archive) = store.archive.get() {
+            archive.handle_refetched(result);
+        }
+        let body =
+            result.patch.as_ref().filter(|_| store.damage.contains(result.id)).map(encode_patch);
+        match body.filter(|body| body.len() as u64 <= *free_bytes) {
+            Some(body) => {
+                store.write_patch(result.id, &body)?;
+                *free_bytes -= body.len() as u64;
+                self.patch_files.insert(result.id);
+                store.damage.mark_repaired(result.id);
+            }
+            None => store.damage.postpone(result),
+        }
+        Ok(())
+    }
+
+    fn remove_obsolete_patches(&mut self, store: &Store) -> Result<()> {
+        let manifest = store.catalog.read().manifest.clone();
+        let is_in_log = |id: &BatchId| {
+            id.height > manifest.deleted.get_chain(id.chain).height
+                || manifest.find_kept_delivery(id.chain, |it| it.height >= id.height).is_some()
+        };
+        store.damage.retain(is_in_log);
+        (self.patch_files.extract_if(.., |id| !is_in_log(id)))
+            .try_for_each(|id| store.directory.remove_file(FileName::Patch(id)))
+    }
+
+    /// Continues the pass, and returns whether it is complete.
+    fn read_deliveries(&mut self, reader: &StoreReader) -> bool {
+        let catalog = reader.store.catalog.read();
+        self.next_index = self.next_index.max(catalog.retired.next_index());
+        let last_index = catalog.progress.last_index;
+        drop(catalog);
+        let (mut extract, mut delivery_count) = (Extract::default(), 0);
+        while self.next_index <= last_index {
+            let (entries, end_index) =
+                reader.list_deliveries(self.next_index).unwrap_or_else(|error| {
+                    tracing::error!(%error, "cannot list the deliveries of a segment; skipping it");
+                    (Vec::new(), reader.list_segments(|it| it.first_index > self.next_index)[0])
+                });
+            for entry in entries.into_iter().filter(|entry| !entry.delivery.is_skip()) {
+                if extract.size_bytes >= STEP_BYTES
+                    || extract.records.len().max(delivery_count) >= STEP_RECORDS
+                {
+                    self.next_index = entry.index;
+                    return false;
+                }
+                delivery_count += 1;
+                // A read that meets damage has reported it.
+                let _ = extract.add_delivery(&reader.open_delivery(entry.delivery));
+            }
+            self.next_index = end_index;
+        }
+        true
+    }
+}
+
+fn list_queues(store: &Store) -> impl Iterator<Item = &DamageQueue> {
+    [&store.damage].into_iter().chain(store.archive.get().map(|archive| &archive.damage))
+}

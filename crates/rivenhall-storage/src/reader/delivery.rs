@@ -1,0 +1,198 @@
+//! The batch and the proof of a delivery, from the log, the archive (G3) or a patch (S1).
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rivenhall_protocol::{
+    Batch, BatchId, Certificate, Committee, Delivery, Encoded, Header, LogIndex, NodeId, Patch,
+    Quorum, Record, SignedHeader, VerifiedBatch,
+};
+
+use super::StoreReader;
+use crate::archive::{Archive, Chunk};
+use crate::error::{Result, StorageError};
+use crate::scan::decode_record;
+use crate::segment::SegmentReader;
+use crate::summary::ChainProgress;
+
+/// A read that meets damage without a patch fails, and has the batch fetched again.
+pub(crate) struct StoredDelivery<'a> {
+    reader: &'a StoreReader,
+    delivery: Arc<Delivery>,
+    /// `None` if the delivery's indexes refer to the log.
+    chunk: Option<(&'a Archive, Arc<Chunk>)>,
+}
+
+/// How much of a record to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    Metadata,
+    Whole,
+}
+
+impl StoreReader {
+    /// `delivery` must be from the log.
+    pub(crate) fn open_delivery(&self, delivery: Arc<Delivery>) -> StoredDelivery<'_> {
+        self.open_delivery_in(None, delivery)
+    }
+
+    pub(crate) fn open_delivery_in(
+        &self,
+        chunk: Option<Arc<Chunk>>,
+        delivery: Arc<Delivery>,
+    ) -> StoredDelivery<'_> {
+        StoredDelivery { reader: self, delivery, chunk: self.store.get_archive().ok().zip(chunk) }
+    }
+
+    /// Like [`Self::find_delivery`], but may wait for the archive.
+    pub(crate) fn locate_delivery(
+        &self,
+        chain: NodeId,
+        is_reached: impl Fn(ChainProgress) -> bool,
+    ) -> Result<Option<StoredDelivery<'_>>> {
+        match self.find_delivery(chain, &is_reached) {
+            Ok(Some(delivery)) if !delivery.is_skip() => Ok(Some(self.open_delivery(delivery))),
+            Ok(Some(_)) | Err(StorageError::Deleted) => {
+                self.locate_archived(chain, is_reached).map(Some)
+            }
+            result => result.map(|_| None),
+        }
+    }
+
+    fn locate_archived(
+        &self,
+        chain: NodeId,
+        is_reached: impl Fn(ChainProgress) -> bool,
+    ) -> Result<StoredDelivery<'_>> {
+        let (chunk, delivery) = self.store.get_archive()?.find_delivery(chain, is_reached)?;
+        Ok(self.open_delivery_in(Some(chunk), delivery))
+    }
+
+    /// Reads from the disk, never from a cache.
+    pub(crate) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
+        if extent == Extent::Whole {
+            return Ok(self.read_stored(index, SegmentReader::read_record)?.1);
+        }
+        let (_, metadata) = self.read_stored(index, SegmentReader::read_metadata)?;
+        Ok(Encoded { metadata, payload: Bytes::new() })
+    }
+}
+
+impl StoredDelivery<'_> {
+    pub(crate) fn load_batch(&self) -> Result<Arc<VerifiedBatch>> {
+        let result = match self.chunk {
+            None => self.reader.load_batch(self.batch),
+            Some(_) => self.load_record(self.batch).and_then(|record| match record {
+                Record::Batch(batch) => Ok(batch),
+                _ => Err(StorageError::from_record(self.batch, "expected a batch")),
+            }),
+        };
+        self.apply_patch(result, |patch| patch.batch().clone())
+    }
+
+    /// Neither decodes nor hashes the body.
+    pub(crate) fn load_raw_batch(&self) -> Result<Batch> {
+        self.apply_patch(self.read_batch(self.batch, Extent::Whole), |it| it.batch().to_batch())
+    }
+
+    pub(crate) fn load_signed_header(&self) -> Result<SignedHeader> {
+        let result = self.read_batch(self.batch, Extent::Metadata).map(|batch| batch.header);
+        self.apply_patch(result, |patch| patch.batch().signed_header().clone())
+    }
+
+    /// The certificate whose first header is that of the batch.
+    pub(crate) fn load_proof(&self) -> Result<Certificate> {
+        let result = self.load_record(self.proof).and_then(|record| match record {
+            Record::Quorum(quorum) => self.assemble_certificate(&quorum),
+            Record::Certificate(certificate) => Ok(Certificate::clone(&certificate)),
+            _ => Err(StorageError::from_record(self.proof, "expected a quorum or a certificate")),
+        });
+        Ok(self
+            .apply_patch(result, |it| Certificate::clone(it.certificate()))?
+            .start_at(self.height))
+    }
+
+    /// Like [`Self::load_proof`], but may wait for the archive, since the log can keep a batch
+    /// for longer than its proof.
+    pub(crate) fn locate_proof(&self) -> Result<Certificate> {
+        match self.load_proof() {
+            Err(StorageError::Deleted) => {
+                self.reader.locate_archived(self.chain, |it| it.height >= self.height)?.load_proof()
+            }
+            result => result,
+        }
+    }
+
+    /// Replaces the `result` of reading the delivery's records if they are damaged.
+    pub(crate) fn apply_patch<T>(
+        &self,
+        result: Result<T>,
+        read_patch: impl FnOnce(Patch) -> T,
+    ) -> Result<T> {
+        let error = match result {
+            // A disk reports a bad sector as an I/O error.
+            Err(error @ StorageError::Io { operation: "read", .. }) => error,
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        let (store, id) = (&self.reader.store, BatchId::from(&**self));
+        let (patch, damage) = match self.chunk {
+            None => (store.read_patch(id)?, &store.damage),
+            Some((archive, _)) => (archive.read_patch(id)?, &archive.damage),
+        };
+        if patch.is_none() {
+            damage.insert(self, &error);
+        }
+        patch.map(read_patch).ok_or(error)
+    }
+
+    pub(super) fn committee(&self) -> &Committee {
+        &self.reader.store.committee
+    }
+
+    fn assemble_certificate(&self, quorum: &Quorum) -> Result<Certificate> {
+        let headers = (quorum.batches.iter())
+            .map(|&index| Ok(Header::clone(&self.read_batch(index, Extent::Metadata)?.header)));
+        let acks = quorum.acks.iter().map(|&index| match self.load_record(index)? {
+            Record::Ack(ack) => Ok(ack),
+            _ => Err(StorageError::from_record(index, "expected an ack")),
+        });
+        Ok(Certificate::assemble(
+            headers.collect::<Result<_>>()?,
+            acks.collect::<Result<Vec<_>>>()?,
+        ))
+    }
+
+    fn read_batch(&self, index: LogIndex, extent: Extent) -> Result<Batch> {
+        match self.chunk {
+            None => self.reader.load_raw_batch(index, extent),
+            Some(_) => decode_raw_batch(index, self.read_encoded(index, extent)?),
+        }
+    }
+
+    fn load_record(&self, index: LogIndex) -> Result<Record> {
+        decode_record(index, self.read_encoded(index, Extent::Whole)?, self.committee())
+    }
+
+    pub(super) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
+        match &self.chunk {
+            None => self.reader.read_encoded(index, extent),
+            Some((archive, chunk)) => archive.read_record(chunk, index),
+        }
+    }
+}
+
+impl Deref for StoredDelivery<'_> {
+    type Target = Delivery;
+
+    fn deref(&self) -> &Delivery {
+        &self.delivery
+    }
+}
+
+pub(super) fn decode_raw_batch(index: LogIndex, record: Encoded) -> Result<Batch> {
+    let header = Record::decode_signed_header(&record.metadata)
+        .map_err(|fault| StorageError::from_record(index, fault))?;
+    Ok(Batch { header, body: record.payload })
+}

@@ -1,0 +1,257 @@
+//! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rivenhall_protocol::{ArchiveStatus, Comparison, Cursor, NodeId, RefusalReason};
+use rivenhall_storage::{MemoryArchive, MemoryFileSystem, StorageError, StoreOptions, StoreReader};
+
+use crate::cluster::{Cluster, create_payload};
+use crate::fixture::{
+    NODE, SMALL_OPTIONS, audit_messages, create_id, read_from_cursor, read_visible_ids,
+};
+
+const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+
+/// Every node deletes what is stable at once, and node 0 has an archive.
+fn create_cluster() -> (Cluster, MemoryArchive) {
+    let (mut cluster, archive) = (Cluster::new(OPTIONS), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_ready();
+    (cluster, archive)
+}
+
+impl Cluster {
+    fn reader(&self) -> &StoreReader {
+        &self.nodes[0].reader
+    }
+
+    fn get_archive_status(&self, node_index: usize) -> ArchiveStatus {
+        self.nodes[node_index].replica.get_status().retention.archive.unwrap_or_default()
+    }
+
+    /// Adds traffic until no node's log has any of the messages so far.
+    fn delete_history(&mut self) {
+        let published = self.published.clone();
+        self.publish_rounds(2);
+        self.run_until(|it| {
+            it.nodes.iter().all(|node| node.reader.get_floor_cursor().includes(&published))
+        });
+    }
+
+    #[track_caller]
+    fn assert_history_is_complete(&self) {
+        let mut cursor = Cursor::default();
+        for id in audit_messages(self.reader()).unwrap() {
+            assert_eq!(id.sequence.0, cursor.get(id.sender).0 + 1);
+            cursor.advance(id);
+        }
+        assert_eq!(cursor, self.published);
+    }
+}
+
+fn list_keys(archive: &MemoryArchive, pattern: &str) -> Vec<String> {
+    archive.list_keys().into_iter().filter(|key| key.contains(pattern)).collect()
+}
+
+#[test]
+fn subscription_from_any_cursor_is_unchanged_by_deletion() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(3);
+    let mut overtaken = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
+    let prefix = read_from_cursor(cluster.reader(), Cursor::default());
+    cluster.delete_history();
+    let ids = read_visible_ids(&mut overtaken).unwrap();
+    assert!(ids.starts_with(&prefix));
+
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+    assert_eq!(cluster.reader().get_earliest_cursor(), Cursor::default());
+    for count in 0..ids.len() {
+        assert_eq!(
+            read_from_cursor(cluster.reader(), ids[..count].iter().copied().collect()),
+            ids[count..]
+        );
+    }
+}
+
+#[test]
+fn old_retry_and_certificate_read_few_objects_of_a_long_archive() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish(NODE, "producer-0", 1..=3, create_payload);
+    cluster.run_until_delivered();
+    let batches = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap().read_next(1);
+    let fingerprints = batches.unwrap()[0].batch.fingerprints().to_vec();
+    cluster.publish_rounds(150);
+    cluster.delete_history();
+    assert!(cluster.get_archive_status(0).chunk_count > 128);
+    cluster.reopen_node(NODE, Some(&archive));
+
+    let initial_count = archive.get_read_count();
+    let producer = "producer-0".parse().unwrap();
+    let mut comparison = Comparison { producer, first_number: 1, fingerprints, next_number: 4 };
+    let (receipts, refusal) = cluster.reader().resolve_comparison(&comparison).unwrap();
+    assert_eq!((receipts[2].id, refusal), (create_id(0, 3), None));
+    assert!(cluster.reader().get_certificate(create_id(3, 200)).unwrap().is_some());
+    let read_count = archive.get_read_count() - initial_count;
+    assert!(read_count < 64, "{read_count} objects were read");
+
+    comparison.fingerprints.reverse();
+    let refusal = cluster.reader().resolve_comparison(&comparison).unwrap().1.unwrap();
+    assert!(matches!(refusal.reason, RefusalReason::SequenceConflict { .. }));
+}
+
+#[test]
+fn history_outlives_the_disk() {
+    let (mut cluster, archive) = create_cluster();
+    for _ in 0..3 {
+        // Peers keep an open range, which has up to 16 batches.
+        cluster.publish_rounds(16);
+        cluster.delete_history();
+        cluster.nodes[0].file_system = MemoryFileSystem::new();
+        cluster.reopen_node(NODE, Some(&archive));
+        cluster.publish_rounds(1);
+        assert_ne!(cluster.reader().get_floor_cursor(), Cursor::default());
+        cluster.assert_history_is_complete();
+    }
+}
+
+#[test]
+fn each_archived_instruction_is_shown_once_whichever_copies_the_cursor_covers() {
+    let (mut cluster, _) = create_cluster();
+    for number in 1..=4 {
+        (0..3).for_each(|node| {
+            cluster.publish(NodeId(node), "orders", number..=number, create_payload)
+        });
+        cluster.run_until_delivered();
+    }
+    let copies = cluster.published.clone();
+    for number in 1..=10 {
+        cluster.publish(NodeId(3), "filler", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    cluster.run_until(|it| it.reader().get_floor_cursor().includes(&copies));
+    for combination in 0..5 * 5 * 5 {
+        let covered = [combination % 5, combination / 5 % 5, combination / 25];
+        let cursor = (0..).zip(covered).map(|(sender, number)| create_id(sender, number)).collect();
+        let ids = read_from_cursor(cluster.reader(), cursor);
+        let numbers = ids.iter().filter(|&&id| copies.covers(id)).map(|id| id.sequence.0);
+        assert!(numbers.eq(covered.into_iter().max().unwrap() + 1..=4), "{covered:?}: {ids:?}");
+    }
+}
+
+#[test]
+fn unreachable_archive_stops_only_deletion_and_reads_of_deleted_data() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(2);
+    cluster.delete_history();
+    let before_outage = cluster.published.clone();
+    archive.fail_after_requests(0);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(5);
+    cluster.run_until(|it| it.get_damage_status().scrub_pass_count > 1);
+    assert!(cluster.get_archive_status(0).error.is_some());
+    for node in &cluster.nodes {
+        assert_eq!(read_from_cursor(&node.reader, before_outage.clone()).len(), 60);
+    }
+    assert!(matches!(audit_messages(cluster.reader()), Err(StorageError::Archive { .. })));
+
+    archive.clear_faults();
+    cluster.delete_history();
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn failed_delayed_or_corrupted_write_at_any_request_loses_nothing() {
+    let (mut cluster, archive) = create_cluster();
+    for request_count in 0..16 {
+        archive.fail_after_requests(request_count);
+        cluster.publish_rounds(1);
+        archive.clear_faults();
+        // The delayed writes arrive before the next attempt, or after it.
+        cluster.publish_rounds(request_count % 2);
+        archive.apply_late_writes();
+        archive.corrupt_after_writes(request_count);
+        cluster.publish_rounds(2);
+    }
+    archive.clear_faults();
+    cluster.delete_history();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+    assert!(list_keys(&archive, "/patches/").is_empty());
+}
+
+#[test]
+fn scrub_restores_damaged_and_missing_objects_from_a_peer() {
+    let mut cluster =
+        Cluster::with_options(|node| if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS });
+    let archive = MemoryArchive::default();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(2);
+    let (keys, published) = (list_keys(&archive, "/node-0/"), cluster.published.clone());
+    cluster.publish_rounds(4);
+    cluster.run_until(|it| it.reader().get_floor_cursor().includes(&published));
+    for (key, index) in keys.iter().filter(|key| !key.ends_with(".copy")).zip(0..) {
+        if index % 2 == 0 {
+            archive.flip_bit(key, 1000 * index)
+        } else {
+            archive.remove_object(key)
+        }
+    }
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until(|it| {
+        let status = it.get_damage_status();
+        status.scrub_pass_count > 1 && status.damaged_count == 0
+    });
+    assert!(cluster.get_damage_status().repaired_count > 0);
+    list_keys(&archive, ".copy").iter().for_each(|key| archive.remove_object(key));
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn chunk_without_any_index_is_an_error_only_for_its_own_messages() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(10);
+    cluster.delete_history();
+    let ids = audit_messages(cluster.reader()).unwrap();
+    list_keys(&archive, "/000/000/005.").iter().for_each(|key| archive.remove_object(key));
+    cluster.reopen_node(NODE, Some(&archive));
+    assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    let errors =
+        Vec::from_iter(ids.iter().filter_map(|&id| cluster.reader().get_certificate(id).err()));
+    assert!(errors.iter().all(StorageError::is_damage) && (1..=24).contains(&errors.len()));
+}
+
+#[test]
+fn archive_added_later_takes_everything_that_the_log_retains() {
+    let (mut cluster, archive) =
+        (Cluster::with_traffic(SMALL_OPTIONS, 4), MemoryArchive::default());
+    archive.fail_after_requests(0);
+    cluster.nodes.iter_mut().for_each(|node| node.options = OPTIONS);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(2);
+    cluster.run_until(|it| it.get_damage_status().scrub_pass_count > 1);
+    assert_eq!(cluster.reader().get_floor_cursor(), Cursor::default());
+    archive.clear_faults();
+    cluster.run_until(|it| it.reader().get_floor_cursor().covers(create_id(0, 12)));
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn only_the_first_node_of_an_archive_owns_it() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.reopen_node(NodeId(1), Some(&archive));
+    cluster.reopen_node(NodeId(2), Some(&MemoryArchive::default()));
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(1);
+    cluster.run_until(|it| (0..3).all(|node| it.get_archive_status(node).chunk_count > 0));
+    assert_eq!(
+        [0, 1, 2].map(|node| cluster.get_archive_status(node).is_owner),
+        [true, false, true].map(Some)
+    );
+    let directories = BTreeSet::from_iter(
+        archive.list_keys().iter().map(|key| key.split('/').nth(1).unwrap().to_owned()),
+    );
+    assert!(directories.iter().eq(["committee.toml", "node-0", "node-1", "owner"]));
+}

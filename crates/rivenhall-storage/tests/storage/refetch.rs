@@ -1,0 +1,107 @@
+//! S1: damaged batches and proofs are found, fetched again from peers and patched.
+
+use std::time::Duration;
+
+use rivenhall_protocol::{DamageStatus, MessageId, Record};
+use rivenhall_storage::{FileSystem, Maintainer, StoreOptions};
+
+use crate::cluster::Cluster;
+use crate::fixture::{
+    FIRST_SEGMENT, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, audit_messages, get_record_bytes,
+    list_files, read_file,
+};
+
+/// The offset of the metadata length in a record's header.
+const LENGTH_OFFSET: u64 = 16;
+
+impl Cluster {
+    pub(crate) fn get_damage_status(&self) -> DamageStatus {
+        self.nodes[0].replica.get_status().retention.damage
+    }
+
+    /// Nothing but the scrub reads the log meanwhile. Returns the number of repaired batches.
+    fn run_until_scrubbed(&mut self) -> u64 {
+        self.run_until(|cluster| {
+            let status = cluster.get_damage_status();
+            status.scrub_pass_count > 0 && status.damaged_count == 0
+        });
+        assert!(!self.nodes[0].replica.durable_state().is_recovering());
+        self.get_damage_status().repaired_count
+    }
+}
+
+/// Returns a cluster whose checkpoints cover the first segment, and the messages of node 0.
+fn create_cluster() -> (Cluster, Vec<MessageId>) {
+    let mut cluster = Cluster::with_traffic(SMALL_OPTIONS, 3);
+    assert_eq!(cluster.run_until_scrubbed(), 0);
+    cluster.reopen_node(NODE, None);
+    let node = &cluster.nodes[0];
+    let state = node.replica.durable_state();
+    Maintainer::new(&node.reader)
+        .unwrap()
+        .write_checkpoint(state.last_index(), &state.encode())
+        .unwrap();
+    let ids = audit_messages(&node.reader).unwrap();
+    (cluster, ids)
+}
+
+#[test]
+fn scrub_repairs_a_bit_flip_in_the_length_or_content_of_any_old_record() {
+    let records = Cluster::with_traffic(SMALL_OPTIONS, 3).nodes.swap_remove(0).groups.concat();
+    let segment_bytes =
+        read_file(&create_cluster().0.nodes[0].file_system, FIRST_SEGMENT).len() as u64;
+    let (mut start, mut repaired_ack_count) = (SEGMENT_HEADER_BYTES, 0);
+    for (_, record) in records {
+        let end = start + get_record_bytes(&record);
+        for offset in [start + LENGTH_OFFSET, end - 1].into_iter().filter(|&it| it < segment_bytes)
+        {
+            let (mut cluster, expected) = create_cluster();
+            cluster.nodes[0].file_system.flip_bit(FIRST_SEGMENT, 8 * offset).unwrap();
+            cluster.reopen_node(NODE, None);
+            let repaired_count = cluster.run_until_scrubbed();
+            match record {
+                Record::Batch(_) | Record::Quorum(_) => assert!(repaired_count > 0),
+                Record::Ack(_) => repaired_ack_count += repaired_count,
+                _ => assert_eq!(repaired_count, 0),
+            }
+            cluster.nodes[0].file_system.lose_power(|_| false);
+            assert_eq!(audit_messages(&cluster.reopen_reader(NODE)).unwrap(), expected);
+        }
+        start = end;
+    }
+    assert!(repaired_ack_count > 0);
+}
+
+#[test]
+fn reader_of_a_missing_segment_fails_until_peers_are_reachable() {
+    let (mut cluster, expected) = create_cluster();
+    cluster.nodes[0].file_system.remove_file(FIRST_SEGMENT).unwrap();
+    cluster.reopen_node(NODE, None);
+    cluster.isolate_node(NODE);
+    cluster.run_until(|cluster| cluster.get_damage_status().scrub_pass_count > 1);
+    assert!(audit_messages(&cluster.nodes[0].reader).unwrap_err().is_damage());
+    let damaged_count = cluster.get_damage_status().damaged_count;
+
+    cluster.reconnect_node();
+    assert_eq!(cluster.run_until_scrubbed(), damaged_count);
+    assert_eq!(audit_messages(&cluster.nodes[0].reader).unwrap(), expected);
+}
+
+#[test]
+fn damaged_patch_is_fetched_again_and_patches_are_deleted_with_their_segment() {
+    let (mut cluster, expected) = create_cluster();
+    let file_system = cluster.nodes[0].file_system.clone();
+    file_system.remove_file(FIRST_SEGMENT).unwrap();
+    cluster.reopen_node(NODE, None);
+    cluster.run_until_scrubbed();
+    file_system.flip_bit(&list_files(&file_system, ".patch")[0], 800).unwrap();
+    cluster.reopen_node(NODE, None);
+    assert_eq!(cluster.run_until_scrubbed(), 1);
+    assert_eq!(audit_messages(&cluster.nodes[0].reader).unwrap(), expected);
+
+    cluster.nodes[0].options = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+    cluster.reopen_node(NODE, None);
+    // The batches of an open range outlive their segment.
+    cluster.publish_rounds(16);
+    cluster.run_until(|_| list_files(&file_system, ".patch").is_empty());
+}

@@ -1,0 +1,129 @@
+//! A node's archive in a directory and on an S3 server.
+
+use std::net::Ipv4Addr;
+use std::process::Stdio;
+
+use rivenhall_node::provision::reserve_ports;
+use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+
+use crate::cluster::{Cluster, NODE_COUNT, Workspace};
+use crate::process::{FAILED, get_column, wait_until};
+
+const MESSAGE_COUNT: usize = 120;
+
+/// Every node has a budget of 16 MiB, and node 0 has the `[archive]` table `table`.
+async fn generate_workspace(table: &str) -> Workspace {
+    let workspace = Workspace::generate().await;
+    for node in 0..NODE_COUNT {
+        let name = format!("node-{node}/node.toml");
+        let archive = if node == 0 { format!("\n[archive]\n{table}") } else { String::new() };
+        workspace
+            .write_file(&name, workspace.read_file(&name).replace("20GiB", "16MiB") + &archive);
+    }
+    workspace
+}
+
+/// The endpoint key is the one that takes precedence over any in the environment.
+fn format_s3_table(port: u16) -> String {
+    format!(
+        r#"url = "s3://history/firm-0"
+        [archive.options]
+        aws_endpoint_url_s3 = "http://127.0.0.1:{port}"
+        allow_http = "true"
+        region = "us-east-1"
+        access_key_id = "test"
+        secret_access_key = "test""#
+    )
+}
+
+/// Publishes more than the budget, and checks every kind of read before and after a disk loss.
+async fn check_archive(table: &str) {
+    let cluster = Cluster::start_in(generate_workspace(table).await).await;
+    let line = "x".repeat(200_000) + "\n";
+    cluster.write_file("input", line.repeat(MESSAGE_COUNT));
+    cluster
+        .publish("node-0", "--producer payments --timeout 1h --lines input", "")
+        .await
+        .expect_success();
+    for node in 0..NODE_COUNT {
+        let first_segment = cluster.get_path(format!("node-{node}/data/{:020}.log", 1));
+        wait_until(async || !first_segment.exists()).await;
+    }
+    let check_reads = async || {
+        let messages = cluster.read_messages(0, "", MESSAGE_COUNT).await;
+        assert_eq!(get_column(&messages, "sequence"), Vec::from_iter(1..=MESSAGE_COUNT));
+        // A slow machine may exceed the call's timeout.
+        let command = "certificate get --profile node-0/client.toml 0:1";
+        wait_until(async || cluster.run(command).await.status == Some(0)).await;
+        let retry = cluster.publish("node-0", "--producer payments --lines", &line).await;
+        assert_eq!(get_column(&retry.expect_json_lines(), "duplicate"), [true]);
+    };
+    check_reads().await;
+
+    cluster.kill_node(0).await;
+    std::fs::remove_dir_all(cluster.get_path("node-0/data")).unwrap();
+    let _node = cluster.spawn_node(0);
+    cluster.wait_for_status(0, "ready", true).await;
+    check_reads().await;
+}
+
+#[tokio::test]
+async fn directory_serves_deleted_messages_also_after_a_disk_loss() {
+    let directory = tempfile::tempdir().unwrap();
+    check_archive(&format!(r#"url = "file://{}/archive""#, directory.path().display())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MOTO_SERVER, the path of moto's S3 server; scripts/test installs it"]
+async fn s3_serves_deleted_messages_also_after_a_disk_loss() {
+    let reservation = reserve_ports(1).unwrap();
+    let address = (Ipv4Addr::LOCALHOST, reservation.first_port());
+    let _server = Command::new(std::env::var_os("MOTO_SERVER").expect("MOTO_SERVER is not set"))
+        .args(["--host", "127.0.0.1", "--port", &address.1.to_string()])
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_until(async || TcpStream::connect(address).await.is_ok()).await;
+    let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    let request = "PUT /history HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n";
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains(" 200 "), "cannot create the bucket: {response}");
+    check_archive(&format_s3_table(address.1)).await;
+}
+
+#[tokio::test]
+async fn server_that_never_answers_delays_neither_clients_nor_shutdown() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let workspace =
+        generate_workspace(&format_s3_table(listener.local_addr().unwrap().port())).await;
+    let mut cluster = Cluster::start_in(workspace).await;
+    let _connection = listener.accept().await.unwrap();
+    cluster.publish("node-0", "", "order").await.expect_success();
+    cluster.read_messages(0, "", 1).await;
+    cluster
+        .wait_until_status(0, |it| it["archive"]["pending_batch_count"].as_u64() > Some(0))
+        .await;
+    cluster.dev.send_signal(Signal::TERM);
+    cluster.dev.wait_for_exit().await.expect_success();
+}
+
+#[tokio::test]
+async fn invalid_url_or_unknown_option_is_named() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    for (table, expected) in [
+        (r#"url = "/var/archive""#.to_owned(), "file:///DIRECTORY"),
+        (r#"url = "memory:///""#.to_owned(), "archive.url"),
+        (
+            format_s3_table(listener.local_addr().unwrap().port()) + "\nsecret = \"x\"",
+            "archive.options",
+        ),
+    ] {
+        let workspace = generate_workspace(&table).await;
+        workspace.spawn_node(0).wait_for_exit().await.expect_failure(FAILED, &[expected]);
+    }
+}

@@ -1,0 +1,42 @@
+# The archive's layout
+
+## Problem
+
+G3 asks that batches and certificates reach an object store before deletion, and that subscribers, auditors, retries and
+peers read from it, also after the node has lost its disk. At 360 GB an hour, nothing in memory may grow with the archive.
+
+## Options
+
+These were compared on paper; only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| Upload sealed segments and their indexes, and read them through the file trait | No second read path | A delivery refers to records in earlier segments and carry files, so one lost object damages others. The reader keeps a summary of each segment in memory, which is 5,400 an hour at peak. A restored backup writes other content under the same segment names. A lost disk's segments need a second store instance. |
+| Per-chain ranges, identical on every node | A firm's nodes share objects; a peer can supply the same bytes | A subscription must merge chains causally and find duplicates again, which is a second implementation of B5 and D3. A quiet chain's range stays open indefinitely. |
+| Chunks: consecutive deliveries with the records that they refer to | Self-contained. Delivery records, the segment index and certificate assembly are reused. Independent of how the log is deleted. | Each node stores its own copy. The delivery order and duplicate links exist nowhere else, so the index is stored twice. |
+
+## What the design missed
+
+**A lost disk changes the delivery order.** Concatenating the old and the new order is wrong for duplicates: the old log may
+have B as the original and A as its duplicate, the new log the reverse, and a subscriber who gets A from the old and B from
+the new sees neither. Rewriting links at upload needs the new log to have delivered everything archived first, which may
+exceed its disk. So each log gets its own generation, and a replay leaves a generation exactly at the next one's base. A
+duplicate is now hidden only if the cursor covers its original, which is D3 as written; within one log that is always true.
+
+**A write that timed out can arrive later.** Chunk boundaries depend on time, so a second attempt has other content. Parts
+are therefore named by their hash and the index is create-only. A manifest object was rejected for the same reason: a delayed
+write would roll it back. The last chunk is found by listing three levels of at most 1,000 names.
+
+**"At most one node per archive deletes its shard"** cannot be a setting, because a copied `node.toml` would break it
+silently, nor "the firm's first node", because nodes with separate archives should all benefit. A create-only `owner` object
+decides it.
+
+**`released` is not enough to guard deletion.** It never decreases, so on a node that gets an archive later it is already
+ahead. Retirement checks the archived heights too.
+
+**Retries are not searchable by position.** Chunk i stores the merged producer filter of the chunks after `i & (i - 1)`, a
+Fenwick tree that is never rewritten. A test bounds the oldest retry plus one certificate at 64 reads, with cold caches and
+more than 128 chunks.
+
+`object_store` 0.14 does not sync local files unless `with_fsync` is set, and its `parse_url_opts` neither sets that nor
+rejects unknown options, so the node uses the builders.
