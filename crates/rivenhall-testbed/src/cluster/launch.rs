@@ -18,8 +18,8 @@ pub(super) struct NodeCommand {
 }
 
 impl NodeCommand {
-    /// Writes the node's configuration beside its data, so that relative paths in the scenario's
-    /// settings lead to the same disk. With `wan`, the node dials its peers through the proxies.
+    /// Writes the node's configuration beside its data, in the `{directory}` of the scenario's
+    /// settings. With `wan`, the node dials its peers through the proxies.
     pub(super) fn prepare(node: usize, setup: &HostSetup, wan: Option<&Wan>) -> Result<Self> {
         let (node_id, scenario) = (NodeId(node as u16), &setup.workload.scenario);
         let [directory, log_directory] =
@@ -40,7 +40,8 @@ impl NodeCommand {
             committee.save(&config.committee)?;
         }
         let config_path = setup.data_layout.node_config_path(node_id);
-        apply_node_settings(scenario, &config)?.save(&config_path)?;
+        let text = toml::to_string(&apply_node_settings(scenario, &config)?)?;
+        fs::write(&config_path, text.replace("{directory}", &directory.to_string_lossy()))?;
 
         let mut binary_path = setup.node_binary.clone();
         if !scenario.is_honest(node) {
