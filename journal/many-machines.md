@@ -26,7 +26,7 @@ two corrected clocks after the run.
 
 **Latencies take two bytes**, with four significant digits, instead of three or four. With a larger budget the sample of a
 64-node run grows from 39,000 to 150,000 messages, which puts 15 above p99.99 instead of 4. A sample still misses the
-maximum, so subscribers also keep it per producer and second. The busiest machine's summaries take 410 KB in
+maximum, so subscribers also keep it per producer and second. The busiest machine's summaries take 666 KB in
 `checker::tests::scale`.
 
 **A node is current** when its subscriber has everything that any other had a second earlier. Readiness is too early,

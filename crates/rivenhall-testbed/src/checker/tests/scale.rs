@@ -41,7 +41,7 @@ fn summaries_of_1000_nodes_producers_and_subscribers_fit_in_32_mib() {
 /// Every message is sampled, so the sample is as large as that of any longer run.
 #[test]
 fn summaries_of_the_busiest_of_64_machines_fit_in_700_kib() {
-    const MESSAGE_COUNT: u64 = 150_000;
+    const MESSAGE_COUNT: u64 = 149_000;
     let mut history = History::from_plan(Plan {
         node_firms: (0..64).map(|node| format!("firm-{node}")).collect(),
         producer_count: 100,
@@ -52,6 +52,7 @@ fn summaries_of_the_busiest_of_64_machines_fit_in_700_kib() {
         ..Plan::default()
     });
     history.streams.truncate(1);
+    assert_eq!(history.plan.create_sampler().interval, 1);
     for index in 0..MESSAGE_COUNT {
         history.instruction.send_time_us = index * 200_000_000 / MESSAGE_COUNT;
         history.publish_messages([if index % 5 == 0 { 0 } else { index as u16 % 64 }]);
