@@ -77,7 +77,20 @@ impl Config {
         if random.random_bool(0.7) {
             config.draw_retention(random);
         }
+        if random.random_bool(0.3) {
+            config.draw_producer_limits(random);
+        }
         config
+    }
+
+    fn draw_producer_limits(&mut self, random: &mut Random) {
+        self.settings.unnamed_producer_lifetime = random.draw_duration(SECOND / 8..=4 * SECOND);
+        // D4: a faulty node can keep the other nodes of its firm at these limits forever.
+        if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
+            self.limits.max_needed_digests = random.draw_logarithmic(1..=64);
+            // A chain's share exceeds the number of named producers, which never expire.
+            self.limits.max_producers = 8 * self.node_count;
+        }
     }
 
     fn draw_retention(&mut self, random: &mut Random) {

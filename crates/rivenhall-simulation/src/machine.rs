@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Committee, DurableState, NodeId, Replica};
+use rivenhall_protocol::{Committee, DurableState, Height, NodeId, Replica};
 use rivenhall_storage::{
     Maintainer, MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
     prepare_store,
@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pub(crate) disk_failure: Option<DiskFailure>,
     /// Set until the node has completed its recovery.
     pub(crate) disk_loss: Option<DiskLoss>,
+    /// G2: what it had delivered before a disk loss, until it has that again, whole or as shards.
+    pub(crate) lost_heights: Option<Vec<Height>>,
     pub(crate) disk_stalled_until: Duration,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
@@ -69,6 +71,7 @@ impl Machine {
             disk,
             disk_failure: None,
             disk_loss: None,
+            lost_heights: None,
             disk_stalled_until: Duration::ZERO,
             log: LogModel::new(DurableState::new(committee.clone(), node)),
             process: None,
@@ -115,7 +118,7 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
         }
     };
     trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
-    checks::check_restart(world, index, &state);
+    checks::check_restart(world, index, &state, &reader);
     let maintainer = Maintainer::new(&reader).expect("a read does not fail");
     let mut replica =
         Replica::new(state, create_key(node), world.config.settings.clone(), world.random.random());

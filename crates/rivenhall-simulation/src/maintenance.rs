@@ -1,6 +1,6 @@
 //! The counterpart of the production maintenance thread.
 
-use rivenhall_protocol::MaintenanceRequest;
+use rivenhall_protocol::{MaintenanceRequest, covers_heights};
 use rivenhall_storage::FileSystem;
 
 use crate::process::ProcessId;
@@ -34,6 +34,10 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     };
     world.coverage.add_events("G1: segment deleted", count_missing(".log", &old_files, &files));
     world.coverage.add_events("G1: records carried", count_missing(".carry", &files, &old_files));
+    let machine = &mut world.machines[id.machine];
+    if machine.disk_loss.is_none() && report.missing_ranges.is_empty() {
+        machine.lost_heights.take_if(|lost| covers_heights(&request.released, lost));
+    }
     checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
 }

@@ -128,6 +128,7 @@ fn run_step(world: &mut World, id: ProcessId) {
     let process = world.get_process(id);
     let clock = process.read_clock(now);
     process.next_step_at = Duration::MAX;
+    process.replica.handle_wall_clock(clock, (now + process.clock_offset).as_millis() as u64);
     process.replica.advance(clock);
     let timeout = process.replica.poll_timeout().saturating_sub(clock);
     checks::check_step(world, id);

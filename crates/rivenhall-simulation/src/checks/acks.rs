@@ -19,6 +19,8 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
         describe_heights(&log.delivered)
     );
     for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
+        let released = &mut history.released[node.index()][chain.index()];
+        *released = progress.released[chain.index()].max(*released);
         let previous_tip = previous.map_or(Tip::default(), |it| it.tips[chain.index()]);
         if history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
             check_branch_change(history, log, ack, chain, previous_tip);

@@ -1,9 +1,11 @@
 //! S1: what the store has reported as durable survives any crash or power loss.
 
-use rivenhall_protocol::{DurableState, Record};
+use rivenhall_protocol::{DurableState, LogIndex, Record};
+use rivenhall_storage::StoreReader;
 
+use super::confirm_records;
 use super::log_model::LogModel;
-use crate::machine::{discard_unsynced, open_disk};
+use crate::machine::{Machine, discard_unsynced, open_disk};
 use crate::world::World;
 
 /// No record is lost, and a checkpoint gives the same state as the records that it replaces.
@@ -13,20 +15,35 @@ pub(super) fn check_recovered_state(log: &LogModel, state: &DurableState) {
     assert!(state.encode() == expected.encode(), "S1: node {node} recovers another state");
 }
 
-/// A log that has lost data is a prefix of what it was, followed by a [`Record::DiskLoss`] from
-/// each start since. Returns the model of that log.
-pub(super) fn match_truncated_log(log: &LogModel, state: &DurableState) -> LogModel {
-    let (record_count, encoding) = (state.last_index().0 as usize, state.encode());
-    let replay_prefix = |kept_count| {
-        let mut model = LogModel::new(DurableState::new(state.committee().clone(), log.node()));
-        let records = log.records[..kept_count].iter().chain(std::iter::repeat(&Record::DiskLoss));
-        records.take(record_count).for_each(|record| model.apply_record(record));
-        model
-    };
-    let is_marked_or_complete = |&count: &usize| count < record_count || count == log.records.len();
-    let kept_counts = (0..=record_count.min(log.records.len())).rev().filter(is_marked_or_complete);
-    let model = kept_counts.map(replay_prefix).find(|it| it.replayed_state.encode() == encoding);
-    model.unwrap_or_else(|| panic!("S1: node {} recovers no marked prefix of its log", log.node()))
+/// Moves the model to the recovered log: a prefix of what the replica has written, and then the
+/// records that a start appends. Only a marked disk loss may drop a committed record.
+pub(super) fn adopt_recovered_log(
+    world: &mut World,
+    index: usize,
+    last_index: LogIndex,
+    reader: &StoreReader,
+) {
+    let mut appended = list_appended_records(last_index, reader);
+    let kept_count = last_index.0 as usize - appended.len();
+    confirm_records(world, index, LogIndex(kept_count as u64));
+    let Machine { log, disk_loss, .. } = &mut world.machines[index];
+    if disk_loss.is_some() && appended.iter().any(|(_, it)| matches!(it, Record::DiskLoss)) {
+        log.truncate(kept_count);
+    }
+    appended.retain(|(index, _)| *index > log.replayed_state.last_index());
+    log.unconfirmed_records = appended;
+    confirm_records(world, index, last_index);
+}
+
+/// The longest suffix of the log that a start may have written.
+fn list_appended_records(last_index: LogIndex, reader: &StoreReader) -> Vec<(LogIndex, Record)> {
+    let indexes = (1..=last_index.0).rev().map(LogIndex);
+    let mut records: Vec<_> = indexes
+        .map_while(|index| Some((index, reader.load_record(index).ok()?)))
+        .take_while(|(_, record)| matches!(record, Record::DiskLoss | Record::Skip(_)))
+        .collect();
+    records.reverse();
+    records
 }
 
 /// Cuts the power of a copy of the disk. This finds a missing sync without waiting for a real
@@ -37,8 +54,15 @@ pub(super) fn probe_power_loss(world: &mut World, index: usize) {
     }
     let disk = world.machines[index].disk.copy_disk();
     discard_unsynced(&disk, &mut world.random);
-    let (state, ..) = open_disk(world, index, disk).unwrap_or_else(|error| {
+    let (state, _, reader) = open_disk(world, index, disk).unwrap_or_else(|error| {
         panic!("S1: node {index} would not start after a power loss: {error}")
     });
-    check_recovered_state(&world.machines[index].log, &state);
+    let mut log = world.machines[index].log.clone();
+    // G5: a start completes the installation of a snapshot.
+    for (index, record) in list_appended_records(state.last_index(), &reader) {
+        if index > log.replayed_state.last_index() && matches!(record, Record::Skip(_)) {
+            log.apply_record(&record);
+        }
+    }
+    check_recovered_state(&log, &state);
 }

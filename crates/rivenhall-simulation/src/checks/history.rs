@@ -20,6 +20,8 @@ pub(crate) struct History {
     pub(super) chains: Vec<Vec<Digest>>,
     /// By chain, the highest height of which any honest node has held a certificate.
     pub(super) certified: Vec<Height>,
+    /// By signer and chain, the highest height that an ack has released, from any disk.
+    pub(super) released: Vec<Vec<Height>>,
     /// By signer and chain, the highest batch that an honest node has certified with its vote.
     pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
@@ -51,6 +53,7 @@ impl History {
             batches: BTreeMap::new(),
             chains: vec![Vec::new(); committee.size()],
             certified: vec![Height(0); committee.size()],
+            released: vec![vec![Height(0); committee.size()]; committee.size()],
             certifying_votes: BTreeMap::new(),
             has_disk_loss: false,
             is_consumer_abandoned: false,

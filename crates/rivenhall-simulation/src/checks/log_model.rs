@@ -42,6 +42,13 @@ impl LogModel {
         is_at_most(heights, &self.delivered)
     }
 
+    pub(super) fn truncate(&mut self, record_count: usize) {
+        let empty =
+            Self::new(DurableState::new(self.replayed_state.committee().clone(), self.node()));
+        let records = std::mem::replace(self, empty).records;
+        records.iter().take(record_count).for_each(|record| self.apply_record(record));
+    }
+
     pub(super) fn apply_record(&mut self, record: &Record) {
         self.replayed_state.apply(record);
         self.records.push(record.clone());
@@ -54,6 +61,9 @@ impl LogModel {
                 self.newest_own_ack = Some(ack.clone());
             }
             Record::Delivery(delivery) => self.delivered[delivery.chain.index()] = delivery.height,
+            Record::Skip(skip) => {
+                self.delivered[skip.delivery.chain.index()] = skip.delivery.height
+            }
             _ => {}
         }
     }

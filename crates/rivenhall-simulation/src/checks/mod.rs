@@ -15,11 +15,12 @@ mod memory;
 mod progress;
 mod recovery;
 mod retention;
+mod snapshots;
 mod statements;
 
 use rand::RngExt;
 use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, RecoveryRecord};
-use rivenhall_storage::StorageError;
+use rivenhall_storage::{StorageError, StoreReader};
 
 pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt, check_too_old};
 pub(crate) use self::history::History;
@@ -39,15 +40,15 @@ impl World {
 }
 
 /// The store has recovered `state`.
-pub(crate) fn check_restart(world: &mut World, machine: usize, state: &DurableState) {
+pub(crate) fn check_restart(
+    world: &mut World,
+    machine: usize,
+    state: &DurableState,
+    reader: &StoreReader,
+) {
     if !world.machines[machine].is_faulty {
-        confirm_records(world, machine, state.last_index());
-        world.machines[machine].log.unconfirmed_records.clear();
-        let Machine { log, disk_loss, .. } = &mut world.machines[machine];
-        if disk_loss.is_some() {
-            *log = durability::match_truncated_log(log, state);
-        }
-        durability::check_recovered_state(log, state);
+        durability::adopt_recovered_log(world, machine, state.last_index(), reader);
+        durability::check_recovered_state(&world.machines[machine].log, state);
         durability::probe_power_loss(world, machine);
     }
 }
@@ -137,6 +138,11 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         Record::Delivery(delivery) => {
             deliveries::check_delivery(history, log, delivery, config.faulty_nodes.len());
         }
+        Record::Skip(skip) => {
+            coverage.count("G5: chain skips to a snapshot");
+            snapshots::check_skip(history, log, &skip.delivery);
+        }
+        Record::ProducerExpiry(_) => coverage.count("D1: expiry time moved"),
         Record::Evidence(evidence) => {
             coverage.count("B7: evidence stored");
             let sender = evidence.sender();

@@ -4,6 +4,8 @@ mod operator;
 mod producer;
 mod subscriber;
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{NodeId, ProducerName};
@@ -19,20 +21,30 @@ pub(crate) fn start_clients(world: &mut World) {
         subscriber::start_subscriber(world);
     }
     operator::start_operators(world);
-    let committee = world.committee.clone();
-    let honest_nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
     let producer_count = world.random.random_range(1..=6);
     let message_count = world.random.draw_logarithmic(32..=255) / producer_count;
     for _ in 0..producer_count {
-        let node = *honest_nodes.choose(&mut world.random).expect("most nodes are honest");
-        let mut nodes = committee.get_firm_nodes(committee.firm_name(node)).to_vec();
-        nodes.retain(|node| honest_nodes.contains(node));
         let name = draw_producer_name(world);
-        start_producer(world, name, nodes, message_count);
+        start_honest_producer(world, name, message_count);
+    }
+    for _ in 0..world.random.draw_one([0, 0, 4, 24]) {
+        let delay = world.random.random_range(Duration::ZERO..world.config.fault_duration);
+        world.schedule(delay, |world| {
+            let name = create_unnamed_producer(world);
+            start_honest_producer(world, name, 1);
+        });
     }
     for node in world.config.faulty_nodes.clone() {
         start_faulty_producer(world, node);
     }
+}
+
+/// It uses all honest nodes of a random firm.
+fn start_honest_producer(world: &mut World, name: ProducerName, message_count: u64) {
+    let mut nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
+    let node = *nodes.choose(&mut world.random).expect("most nodes are honest");
+    nodes.retain(|&other| world.committee.firm_name(other) == world.committee.firm_name(node));
+    start_producer(world, name, nodes, message_count);
 }
 
 pub(crate) fn start_faulty_producer(world: &mut World, node: NodeId) {
@@ -45,9 +57,13 @@ pub(crate) fn start_faulty_producer(world: &mut World, node: NodeId) {
 /// Producers of one firm that share a name send two contents under one number.
 fn draw_producer_name(world: &mut World) -> ProducerName {
     let name = match world.random.random_range(0..5) {
-        0 => return ProducerName::new_unnamed(0, world.random.random()),
+        0 => return create_unnamed_producer(world),
         1 | 2 => "shared".into(),
         _ => format!("producer-{}", world.producers.len()),
     };
     name.parse().expect("the name is valid")
+}
+
+fn create_unnamed_producer(world: &mut World) -> ProducerName {
+    ProducerName::new_unnamed(world.now.as_millis() as u64, world.random.random())
 }

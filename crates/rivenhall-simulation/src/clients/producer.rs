@@ -26,6 +26,8 @@ pub(crate) struct Producer {
     nodes: Vec<NodeId>,
     /// Whether it publishes through a faulty node, and is therefore promised nothing.
     is_faulty: bool,
+    /// It still retries during the fault phase, since another node may not have expired it.
+    has_expired: bool,
     /// Message `n` is at index `n - 1`.
     instructions: Vec<Instruction>,
     message_count: u64,
@@ -56,7 +58,7 @@ struct Attempt {
 impl Producer {
     /// The lowest number whose outcome an honest node still owes.
     pub(crate) fn find_unresolved_number(&self) -> Option<u64> {
-        (!self.is_faulty && self.resolved_number < self.message_count)
+        (!self.is_faulty && !self.has_expired && self.resolved_number < self.message_count)
             .then_some(self.resolved_number + 1)
     }
 
@@ -88,6 +90,7 @@ pub(crate) fn start_producer(
         firm: world.committee.firm_name(nodes[0]).into(),
         is_faulty: world.config.is_faulty(nodes[0]),
         nodes,
+        has_expired: false,
         instructions: Vec::new(),
         message_count,
         resolved_number: 0,
@@ -165,7 +168,9 @@ fn create_instruction(world: &mut World, index: usize) {
 
 fn run_retry_timer(world: &mut World, index: usize) {
     let producer = &world.producers[index];
-    if producer.resolved_number == producer.message_count {
+    if producer.resolved_number == producer.message_count
+        || (producer.has_expired && world.is_healed())
+    {
         return end_attempt(world, index);
     }
     let timeout = if world.is_healed() { HEALED_ATTEMPT_TIMEOUT } else { producer.attempt_timeout };
@@ -314,6 +319,11 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
             }
             "D1: refusal, sequence gap"
         }
+        RefusalReason::ProducerExpired => {
+            world.producers[index].has_expired = true;
+            "D1: refusal, producer expired"
+        }
+        RefusalReason::LimitReached(_) => "D4: refusal, limit reached",
         RefusalReason::MissingMessage(_) => "D5: refusal, `after` not delivered",
         RefusalReason::MissingRequirement(_) => "D5: refusal, requirement not delivered",
         RefusalReason::Overloaded => "P7: refusal, overloaded",

@@ -13,14 +13,18 @@ use crate::world::{World, trace};
 /// Counts an honest machine as one of the f until it has recovered. `None` if it may lose nothing.
 pub(super) fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
     let others = world.list_honest_machines().filter(|machine| machine.node.index() != index);
-    let lost_count = others.filter(|machine| machine.disk_loss.is_some()).count();
+    let lost_count =
+        others.filter(|it| it.disk_loss.is_some() || it.lost_heights.is_some()).count();
     let has_budget = world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty();
-    (has_budget
-        && !world.config.is_deleting
-        && !world.machines[index].is_faulty
-        && !world.is_healed())
-    .then(|| {
-        world.machines[index].disk_loss.get_or_insert(DiskLoss::Evident);
+    (has_budget && !world.machines[index].is_faulty && !world.is_healed()).then(|| {
+        let machine = &mut world.machines[index];
+        machine.disk_loss.get_or_insert(DiskLoss::Evident);
+        if world.config.is_deleting {
+            let lost = machine.lost_heights.get_or_insert_with(|| machine.log.delivered.clone());
+            lost.iter_mut()
+                .zip(&machine.log.delivered)
+                .for_each(|(lost, &height)| *lost = height.max(*lost));
+        }
         world.history.has_disk_loss = true;
     })
 }

@@ -84,7 +84,7 @@ impl StoreReader {
         }
     }
 
-    pub(crate) fn load_record(&self, index: LogIndex) -> Result<Record> {
+    pub fn load_record(&self, index: LogIndex) -> Result<Record> {
         let (_, encoded) = self.read_stored(index, SegmentReader::read_record)?;
         decode_record(index, encoded, &self.store.committee)
     }
