@@ -40,6 +40,15 @@ Responses are different: the node chooses when to build one, so it waits for mem
 builds no more than the client's window has room for. A response that is unsent after 250 ms moves to a separate quota or is
 reset. The first design reset stalled calls whenever the pool was empty, but a dozen healthy subscribers empty it for moments.
 
+A paused stream was at first refused after 3 s without a receipt. On a saturated machine that turned slow progress into
+retries, so it is now refused only when the node is not ready.
+
+## Measurement
+
+Four nodes, 32 publishers and 500 MB offered at 100 MB/s, with two nodes paused for 30 s: the peak RSS of any node was 303 MiB,
+publishers got 45 `OVERLOADED` and 18 `NO_QUORUM` refusals, and all 250,000 messages completed. This was one run, still with the
+3 s rule, on a machine too busy for its timings to mean anything.
+
 ## What it does not do
 
 A light client's message enters the next batch, but that batch follows up to 28 MiB of the flooder's in the same chain. A

@@ -89,7 +89,7 @@ pub use range::{
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
 pub use relay_request::{Feed, RelayRequest};
-pub use replica::{BufferUsage, OVERLOAD_TIMEOUT, Replica, Settings};
+pub use replica::{BufferUsage, Replica, Settings};
 pub use signed::{Hashed, Signed};
 pub use snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart};

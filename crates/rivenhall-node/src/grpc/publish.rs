@@ -7,11 +7,8 @@ use futures::future::OptionFuture;
 use prost::Message;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
-use rivenhall_protocol::{
-    ClientId, Comparison, OVERLOAD_TIMEOUT, Receipt, Refusal, RefusalReason, SessionEvent,
-};
+use rivenhall_protocol::{ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
 use rivenhall_storage::{StorageError, StoreReader};
-use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::TARGET_RESPONSE_BYTES;
@@ -119,12 +116,20 @@ impl PublishStream {
         let has_room = (self.next_request.as_ref()).map(|request| {
             self.unresolved_bytes.has_room(request.frame.len().max(MIN_REQUEST_BYTES))
         });
-        // A paused stream resumes at its own receipts. Without any to come, it is refused.
+        // A paused stream resumes at its own receipts. Without any, or in an outage, it is refused.
         if has_room == Some(false) && self.unresolved.is_empty() {
             return self.refuse_overflow().await.map(|()| None);
         }
         let receive =
             OptionFuture::from(self.requests.as_mut().map(RequestReceiver::receive_request));
+        let outage = async {
+            self.service
+                .engine
+                .watch_ready()
+                .wait_for(|readiness| !readiness.is_ready())
+                .await
+                .map(drop)
+        };
         tokio::select! {
             biased;
             event = self.session.next_event() => return event.ok_or(EngineStopped).map(Some),
@@ -134,7 +139,7 @@ impl PublishStream {
                     Err(status) => self.handle_request_error(status).await?,
                 }
             }
-            () = sleep(OVERLOAD_TIMEOUT), if has_room == Some(false) => {
+            _ = outage, if has_room == Some(false) => {
                 self.refuse_overflow().await?;
             }
             Some(request) = receive, if has_room.is_none() => match request {

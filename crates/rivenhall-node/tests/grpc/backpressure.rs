@@ -12,7 +12,7 @@ use rivenhall_api::tls::{
     create_config_builder, get_node_server_name, load_certificate_chain, load_private_key,
 };
 use rivenhall_node::testing::{Cluster, run_with_timeout};
-use rivenhall_protocol::{NodeId, OVERLOAD_TIMEOUT};
+use rivenhall_protocol::NodeId;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::{Code, Status};
@@ -95,24 +95,13 @@ async fn unread_requests_are_bounded_across_connections() {
         let status = run_with_timeout(errors.next()).await.unwrap();
         assert_eq!(status.code(), Code::ResourceExhausted, "{status}");
     }
-    publish_all(&client, [create_request("light", 1..=2)]).await.assert_certified(1..=2);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn paused_stream_is_refused_in_order_and_its_accepted_messages_complete() {
-    let (cluster, client) = start_quorum().await;
-    let requests = stream::iter(1..=34).map(|number| PublishRequest {
-        after: vec![create_id(2, 1)],
-        ..create_large_request("bulk", number)
-    });
-    let mut call = PublishCall::open(&client, requests).await;
-    wait_for_status(&client, |status| status.queued_bytes >= 31 << 20).await;
-    tokio::time::sleep(3 * OVERLOAD_TIMEOUT).await;
-    publish_all(&cluster.connect_client(2).await, [create_request("gate", 1..=1)]).await;
-    call.read_to_end().await.unwrap();
-    call.assert_receipts(1..=31);
-    call.assert_refused(RefusalReason::Overloaded, (32, 32), "overloaded");
-    assert_eq!(get_status(&client).await.delivered[0], create_id(0, 31));
+    let mut large_request = create_large_request("orders", 3);
+    large_request.messages.resize(3, large_request.messages[0].clone());
+    let requests =
+        [create_request("orders", 1..=2), large_request, create_request("orders", 6..=6)];
+    let call = publish_all(&client, requests).await;
+    call.assert_receipts(1..=2);
+    call.assert_refused(RefusalReason::Overloaded, (3, 3), "overloaded");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

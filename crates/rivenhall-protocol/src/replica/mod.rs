@@ -42,7 +42,6 @@ use self::refetch::Refetcher;
 use self::relay::Relay;
 use self::repair::{Repair, View};
 use self::retention::Retention;
-pub use self::session::OVERLOAD_TIMEOUT;
 use self::snapshots::Snapshots;
 use self::tally::Tally;
 pub use self::usage::BufferUsage;

@@ -13,7 +13,7 @@ use crate::submission::Submission;
 
 /// How long a session may wait for room in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
-pub const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.

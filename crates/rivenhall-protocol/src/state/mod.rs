@@ -147,7 +147,7 @@ impl DurableState {
             Record::Skip(skip) => {
                 self.chains[skip.header.sender.index()].apply_skip(skip);
                 self.apply_horizons(skip.header.sender);
-                self.release.handle_delivery(&self.chains);
+                self.release.handle_skip(&self.chains);
             }
             Record::Evidence(evidence) => {
                 self.chains[evidence.sender().index()].evidence = Some(evidence.clone());

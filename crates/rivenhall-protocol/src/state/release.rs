@@ -82,6 +82,13 @@ impl Release {
         }
     }
 
+    /// G5: nothing before a snapshot can be read here. A snapshot is installed chain by chain, so
+    /// a frontier inside it would not be causally closed.
+    pub(super) fn handle_skip(&mut self, chains: &[Chain]) {
+        let Self { frontiers, heights, .. } = Self::new(chains);
+        (self.frontiers, self.heights) = (frontiers, heights);
+    }
+
     pub(super) fn apply_change(&mut self, change: &HoldChange) {
         match change {
             HoldChange::Consumers(names) => {

@@ -46,7 +46,7 @@ fn client_is_admitted_at_once_while_another_floods_through_many_sessions() {
     node.run_for(2 * MILLISECOND);
     assert!(has_receipt_for_sent_batches(&mut node.clone(), 0));
 
-    node.run_for(OVERLOAD_TIMEOUT);
+    node.run_for(3 * SECOND);
     let refusal = Refusal { first_number: 1, next_number: 1, reason: RefusalReason::Overloaded };
     assert_eq!(node.take_events(40), [SessionEvent::Refused(refusal)]);
 }

@@ -1,6 +1,6 @@
 //! What an honest node may ack (B3, B4, S4), and the progress that it may report (B5).
 
-use rivenhall_protocol::{Ack, Digest, NodeId, Tip};
+use rivenhall_protocol::{Ack, Digest, Height, NodeId, Tip};
 
 use super::batches;
 use super::history::History;
@@ -18,6 +18,7 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
         previous.map(|it| &it.progress),
         describe_heights(&log.delivered)
     );
+    check_released(history, node, &progress.released);
     for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
         let released = &mut history.released[node.index()][chain.index()];
         *released = progress.released[chain.index()].max(*released);
@@ -82,5 +83,18 @@ fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previ
         batches::check_producer_numbers(history, log, &batch);
         batches::check_causal_past(history, log, &batch, "B3");
         digest = header.parent;
+    }
+}
+
+/// G5: a node with an empty disk starts at these heights, so they must be causally closed.
+fn check_released(history: &History, node: NodeId, released: &[Height]) {
+    for (chain, &height) in history.committee.node_ids().zip(released) {
+        let Some(known) = history.get_delivered(chain, height) else { continue };
+        assert!(
+            is_at_most(&known.header().dependencies, released),
+            "G5: node {node} releases {}, without a dependency of {}",
+            describe_heights(released),
+            describe_batch(known.header())
+        );
     }
 }

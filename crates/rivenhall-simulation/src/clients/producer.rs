@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rivenhall_protocol::{
-    Comparison, Cursor, Digest, Message, NodeId, ProducerName, Receipt, Refusal, RefusalReason,
-    Requirement, SessionEvent, SessionId, SubmissionBuilder,
+    ClientId, Comparison, Cursor, Digest, Message, NodeId, ProducerName, Receipt, Refusal,
+    RefusalReason, Requirement, SessionEvent, SessionId, SubmissionBuilder,
 };
 
 use crate::checks;
@@ -236,6 +236,7 @@ fn submit_messages(world: &mut World, index: usize) {
         builder.push(SUBJECT, requires.clone(), payload).expect("the message is valid");
     }
     let Some(submission) = builder.finish() else { return };
+    let submission = submission.with_client(ClientId(index as u64 % 3));
     trace!(world, "producer {index} submits {numbers:?} to machine {}", process.machine);
     world.schedule_task(process, Duration::ZERO, move |world| {
         world.pass_input(process, |replica, _| replica.handle_submission(session, submission));
