@@ -20,3 +20,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | [many-machines](many-machines.md) | No coordinator; records that survive their machine |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [Recovery](recovery.md) | Acks as replies, and truncation on an opening |
+| [shards](shards.md) | One Merkle root per range, and proofs outside the codeword |
+| [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |

@@ -1,0 +1,93 @@
+//! Measures the size of a shard and the time to encode and verify a range of 2 KB messages.
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use rivenhall_protocol::{
+    Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Height, Limits, Member,
+    Message, NodeId, PeerMessage, Progress, Range, SigningKey, Tip, encode_range, encode_shard,
+};
+
+const SENDER: NodeId = NodeId(0);
+const REPETITION_COUNT: usize = 50;
+
+fn create_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&node.0.to_le_bytes()).into())
+}
+
+fn create_range(committee: &Committee, messages_per_batch: u64) -> Range {
+    let (heights, payload) = (vec![Height(0); committee.size()], [7; 2048]);
+    let mut batches = Vec::<Batch>::new();
+    while batches.last().is_none_or(|batch| !batch.header.range.is_last) {
+        let parent = batches.last().map(|batch| &*batch.header);
+        let fields = HeaderFields::new_child(committee, SENDER, parent, heights.clone());
+        let mut builder = BatchBuilder::default();
+        for index in 0..messages_per_batch {
+            let message = Message {
+                producer: "producer",
+                producer_sequence: fields.first_sequence.0 + index,
+                subject: "orders",
+                requires: Vec::new().into(),
+                payload: &payload,
+            };
+            builder.push(committee.firm_name(SENDER), &message);
+        }
+        batches.push(builder.sign(fields, committee, &create_key(SENDER)));
+    }
+    let last = batches[batches.len() - 1].header.content.clone();
+    let mut tips = vec![Tip::default(); committee.size()];
+    tips[SENDER.index()] = last.tip();
+    let sign_ack = |signer| {
+        let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+        Ack::sign(
+            signer,
+            1,
+            Default::default(),
+            tips.clone(),
+            progress,
+            committee,
+            &create_key(signer),
+        )
+        .prove_tip(SENDER)
+    };
+    let acks = committee.node_ids().take(committee.quorum()).map(sign_ack).collect();
+    Range::assemble(&batches, Certificate { headers: vec![last], acks })
+}
+
+/// The shortest run, which other processes have disturbed least.
+fn measure_duration<T>(operation: impl Fn() -> T) -> Duration {
+    let measure_run = |_| {
+        let start = Instant::now();
+        black_box(operation());
+        start.elapsed()
+    };
+    (0..REPETITION_COUNT).map(measure_run).min().unwrap_or_default()
+}
+
+fn main() {
+    println!("| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | Verify |");
+    for node_count in [16, 64, 256] {
+        let create_member = |node| Member {
+            firm: format!("firm-{node}"),
+            public_key: create_key(NodeId(node)).public_key(),
+        };
+        let members = (0..node_count).map(create_member).collect();
+        let committee = Committee::new(members, Limits::default()).expect("the limits are valid");
+        for messages_per_batch in [2, 100] {
+            let range = create_range(&committee, messages_per_batch);
+            let compute_shard = || range.compute_shard(SENDER, &committee);
+            let stored_bytes = encode_shard(&compute_shard(), Some(&range.proof)).size_bytes();
+            let frame = encode_range(&range).to_frame();
+            let verify_range =
+                || PeerMessage::decode(frame.clone(), &committee).expect("the range is valid");
+            println!(
+                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} |",
+                committee.shard_threshold(),
+                range.encoding.len() >> 10,
+                range.encoding.len() as f64 / stored_bytes as f64,
+                measure_duration(compute_shard),
+                measure_duration(verify_range),
+            );
+        }
+    }
+}

@@ -1,0 +1,55 @@
+# Shards: one root per range, and proofs outside the codeword
+
+## Problem
+
+One absent member stops all deletion, at 360 GB an hour. Reed-Solomon shards divide that by `k`, but the nodes compact at
+different times and exchange nothing, so they must arrive at one codeword independently. The code detects no corruption, and
+at 64 nodes the 21 liars are more than `k = 16`. Of 43 responses, only 1 in 3.5 million subsets of 16 may be free of liars.
+
+## Boundaries
+
+| Option | Result |
+|---|---|
+| A fixed number of heights | 256 batches are between 80 KB and 512 MiB. |
+| Bytes, summed by each node from the chain's start | A reader cannot check a boundary without all earlier headers, and a node that starts from a snapshot has none. |
+| A cumulative byte offset in the header | Empty batches never close a range, so its certificate has no bound. |
+| **Number, index, offset and a last flag in the header** | 4 to 10 bytes. Requests can name ranges by number, which is what allows [pipelining](bulk-catch-up.md). |
+
+## What is encoded
+
+The log's records cannot be: Ed25519 lets a lying sender give each node another valid signature of one header, and each node has
+its own quorum. Dropping the signatures does not work either, since a rebuilt header is served to peers and used as evidence.
+Putting the parent's signature in each header would make them canonical, for 64 bytes on every live batch. Instead each shard has
+all signatures and a certificate beside it. That is why the [measured](../docs/catch-up.md#cost) gain at 64 nodes is 10.8 to 14.3
+and not 16, and at 256 nodes only 10.5 to 20.5 of 64. A large committee should raise `range_bytes`.
+
+A peer's certificate may already have the maximum number of headers, which left no room to prepend the range's. The limit now
+counts from the end of the certificate's first range.
+
+## Rejecting wrong shards
+
+| Option | Result |
+|---|---|
+| The sender signs the root | Every acker would have to encode every range to check it, also while nobody is absent. |
+| Error-correcting decoding | Needs `k + 2f = 58` shards; only 43 nodes are sure to have had the range. |
+| Trust a root that `f+1` report | Leaves no disk loss to spare. |
+| **Group by root, decode, check against the certificate** | A wrong result convicts all `k` senders. |
+
+Computing all `n` shards and the root takes 2.8 ms for 2,233 KiB at 64 nodes: 12% of a core at 100 MB/s.
+
+The first plan sent a proof with every shard. That is 16 x 43 signature verifications per range, six times the range's own cost,
+or else unverified proofs in memory, and a failure could not be attributed. Requesting one proof solves both: it is verified on
+arrival, so wrong batches convict the group and a wrong signature convicts the proof's sender. Blaming the minority root after a
+success is wrong, because liars can put `k` right shards under a false root. The reader re-encodes when roots differ.
+
+## What went wrong
+
+A range is encoded whole, so G1 cannot delete its stable start while it is open. Always keeping that start deadlocked a test in
+which three open ranges exceeded a 1 MiB budget: nothing could be deleted, so no range could close. Never keeping it is simpler,
+but then every absence begins with one range per chain that no node can encode, and whose copies are not replaced after disk
+losses. So the start is kept when the budget has room for it eight times over, and otherwise the rest of the range stays whole.
+
+With `k = 1`, compacting a segment of payloads frees nothing and ends its replay retention, so such segments stay.
+
+Random faults rarely reach this code: 150 simulator seeds of 7 nodes rebuilt a range in 7 and exposed a liar in none. With seeds
+that cut one member off under a small budget, 400 seeds rebuilt in 64 and exposed a liar in 15.
