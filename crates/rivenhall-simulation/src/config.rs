@@ -20,6 +20,8 @@ pub(crate) struct Config {
     pub(crate) store_options: StoreOptions,
     /// Whether the budget or the replay retention is small enough to matter.
     pub(crate) is_deleting: bool,
+    /// G2: whether a member misses most of the run, while a small budget makes the others compact.
+    pub(crate) has_absent_member: bool,
     pub(crate) max_latency: Duration,
     pub(crate) max_sync_time: Duration,
     /// The longest single partition, pause or downtime.
@@ -43,6 +45,7 @@ impl Config {
         };
         let mut config = Self {
             is_deleting: false,
+            has_absent_member: false,
             node_count,
             settings: Settings {
                 batch_interval: draw_interval(),
@@ -102,6 +105,12 @@ impl Config {
         }
         if random.random_bool(0.5) {
             self.settings.consumers.insert("ledger".parse().expect("the name is valid"));
+        }
+        // Below 7 nodes, a shard is a whole range.
+        if self.node_count >= 7 && random.random_bool(0.5) {
+            self.has_absent_member = true;
+            self.limits.range_bytes = random.draw_logarithmic(256..=8 << 10) as usize;
+            self.store_options.disk_budget_bytes = random.draw_logarithmic(192 << 10..=768 << 10);
         }
     }
 

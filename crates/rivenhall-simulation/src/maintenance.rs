@@ -38,6 +38,13 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     if machine.disk_loss.is_none() && report.missing_ranges.is_empty() {
         machine.lost_heights.take_if(|lost| covers_heights(&request.released, lost));
     }
+    world
+        .coverage
+        .add_events("G2: shard file written", count_missing(".shards", &files, &old_files));
+    world
+        .coverage
+        .add_events("G2: shard file deleted", count_missing(".shards", &old_files, &files));
+    world.coverage.add_events("G2: lost shard rebuilt", request.restored_ranges.len() as u64);
     checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
 }

@@ -22,6 +22,13 @@ pub(super) fn start_liars(world: &mut World) {
     // These two together are what can fork a chain.
     chosen.extend(random.random_bool(0.25).then_some(Behavior::Equivocate));
     chosen.extend(random.random_bool(0.5).then_some(Behavior::AckEverything));
+    if config.has_absent_member {
+        chosen.push(random.draw_one([
+            Behavior::WrongShards,
+            Behavior::WrongShards,
+            Behavior::ClaimDeleted,
+        ]));
+    }
     let mut draw_start = || random.random_range(Duration::ZERO..config.fault_duration * 3 / 4);
     let coalition = Coalition {
         members: config.faulty_nodes.iter().copied().collect(),

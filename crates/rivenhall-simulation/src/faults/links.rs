@@ -1,5 +1,7 @@
 //! Faults of the network.
 
+use std::time::Duration;
+
 use rand::RngExt;
 
 use super::{draw_fault_duration, draw_machine};
@@ -38,16 +40,27 @@ pub(super) fn partition_one_way(world: &mut World) -> Option<()> {
 }
 
 fn partition_machines(world: &mut World, is_cut: fn(bool, bool) -> bool) -> Option<()> {
-    let machines = 0..world.machines.len();
     let probability = world.random.draw_one([0.2, 0.5, 0.8]);
-    let sides: Vec<_> = machines.clone().map(|_| world.random.random_bool(probability)).collect();
+    let sides: Vec<_> =
+        world.machines.iter().map(|_| world.random.random_bool(probability)).collect();
+    let duration = draw_fault_duration(world);
+    cut_links(world, &sides, duration, is_cut)
+}
+
+/// `is_cut` takes the sides of a link's source and destination.
+pub(super) fn cut_links(
+    world: &mut World,
+    sides: &[bool],
+    duration: Duration,
+    is_cut: fn(bool, bool) -> bool,
+) -> Option<()> {
+    let machines = 0..sides.len();
     let links: Vec<_> = (machines.clone())
         .flat_map(|source| machines.clone().map(move |destination| (source, destination)))
         .filter(|&(source, destination)| is_cut(sides[source], sides[destination]))
         .collect();
     links.first()?;
     let sources: Vec<_> = machines.filter(|&machine| sides[machine]).collect();
-    let duration = draw_fault_duration(world);
     trace!(world, "machines {sources:?} are partitioned for {duration:?}");
     for &(source, destination) in &links {
         world.network.links[source][destination].partition_count += 1;

@@ -1,5 +1,6 @@
 //! The faults, and the mix of them that a seed draws. Each fault schedules its own end.
 
+mod absence;
 mod disks;
 pub(crate) mod liars;
 mod links;
@@ -33,6 +34,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: clock jump", machines::advance_clock),
     ("fault: empty disk", disks::erase_disk),
     ("fault: backup taken", disks::back_up_disk),
+    ("fault: damaged shard file", absence::damage_shard_file),
     ("fault: twin", twins::start_twin),
     ("fault: twins change sides", twins::change_sides),
 ];
@@ -48,11 +50,16 @@ pub(crate) struct FaultMix {
 /// Leaves out half of the kinds, because some faults hide the effects of others.
 pub(crate) fn start_faults(world: &mut World) {
     liars::start_liars(world);
+    if world.config.has_absent_member {
+        absence::schedule_absence(world);
+    }
     for index in 0..FAULTS.len() {
         let weight = world.random.draw_one([0, 0, 0, 0, 1, 1, 4, 16]);
         world.fault_mix.faults.extend(std::iter::repeat_n(index, weight));
     }
-    for _ in 0..world.random.draw_logarithmic(8..=63) {
+    // With one member absent, most further faults stop the quorum.
+    let fault_counts = if world.config.has_absent_member { 2..=31 } else { 8..=63 };
+    for _ in 0..world.random.draw_logarithmic(fault_counts) {
         let delay = world.random.random_range(Duration::ZERO..world.config.fault_duration);
         world.schedule(delay, |world| inject_fault(world, None));
     }
