@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rivenhall_protocol::{Committee, Limits, Member, NodeId, Settings, SigningKey};
-use rivenhall_storage::StoreOptions;
+use rivenhall_storage::{ArchiveOptions, StoreOptions};
 
 use crate::random::{Draw, MILLISECOND, Random, SECOND};
 
@@ -22,6 +22,8 @@ pub(crate) struct Config {
     pub(crate) is_deleting: bool,
     /// G2: whether a member misses most of the run, while a small budget makes the others compact.
     pub(crate) has_absent_member: bool,
+    pub(crate) archive_options: ArchiveOptions,
+    pub(crate) nodes_per_archive: usize,
     pub(crate) max_latency: Duration,
     pub(crate) max_sync_time: Duration,
     /// The longest single partition, pause or downtime.
@@ -72,6 +74,13 @@ impl Config {
                 replay_retention: Duration::from_hours(10_000),
                 ..StoreOptions::default()
             },
+            archive_options: ArchiveOptions {
+                chunk_bytes: random.draw_logarithmic(1 << 10..=128 << 10) as usize,
+                part_bytes: random.draw_logarithmic(1 << 10..=16 << 10) as usize,
+                flush_interval: random.draw_duration(16 * MILLISECOND..=2 * SECOND),
+                scrub_interval: random.draw_duration(SECOND / 4..=4 * SECOND),
+            },
+            nodes_per_archive: 1,
             max_latency: random.draw_duration(MILLISECOND..=120 * MILLISECOND),
             max_sync_time: random.draw_duration(MILLISECOND..=30 * MILLISECOND),
             max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
@@ -98,6 +107,8 @@ impl Config {
 
     fn draw_retention(&mut self, random: &mut Random) {
         self.is_deleting = true;
+        self.settings.has_archive = random.random_bool(0.35);
+        self.nodes_per_archive = random.draw_one([1, self.nodes_per_firm]);
         self.store_options.disk_budget_bytes =
             random.draw_logarithmic(96 << 10..=3 * self.get_min_budget_bytes() / 2);
         if random.random_bool(0.5) {

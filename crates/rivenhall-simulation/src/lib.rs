@@ -2,6 +2,7 @@
 //!
 //! A seed determines a run completely. `docs/simulator.md` describes what a run does and checks.
 
+mod archive;
 mod checks;
 mod clients;
 mod command;

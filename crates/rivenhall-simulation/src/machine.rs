@@ -13,10 +13,10 @@ use rivenhall_storage::{
 use crate::checks::{self, LogModel};
 use crate::config::create_key;
 use crate::liar::Liar;
-use crate::network;
 use crate::process::{self, Process, ProcessId};
 use crate::random::{Draw, MILLISECOND, Random, SECOND};
 use crate::world::{World, trace};
+use crate::{archive, network};
 
 /// Why a disk is set to fail one of its next operations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub(crate) disk_loss: Option<DiskLoss>,
     /// G2: what it had delivered before a disk loss, until it has that again, whole or as shards.
     pub(crate) lost_heights: Option<Vec<Height>>,
+    /// Whether a bit of its disk or an object of its archive has ever been damaged.
+    pub(crate) is_damaged: bool,
     pub(crate) disk_stalled_until: Duration,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
@@ -71,6 +73,7 @@ impl Machine {
             disk,
             disk_failure: None,
             disk_loss: None,
+            is_damaged: false,
             lost_heights: None,
             disk_stalled_until: Duration::ZERO,
             log: LogModel::new(DurableState::new(committee.clone(), node)),
@@ -120,8 +123,12 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
     checks::check_restart(world, index, &state, &reader);
     let maintainer = Maintainer::new(&reader).expect("a read does not fail");
-    let mut replica =
-        Replica::new(state, create_key(node), world.config.settings.clone(), world.random.random());
+    let machine = &mut world.machines[index];
+    machine.start_count += 1;
+    let id = ProcessId { machine: index, start_count: machine.start_count };
+    let mut settings = world.config.settings.clone();
+    settings.has_archive = archive::start_archiver(world, id, &reader);
+    let mut replica = Replica::new(state, create_key(node), settings, world.random.random());
     replica.handle_maintenance(
         Duration::ZERO,
         maintainer.create_initial_report().expect("a read does not fail"),
@@ -130,8 +137,6 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     if machine.disk_loss == Some(DiskLoss::Declared) {
         machine.disk_loss = Some(DiskLoss::Evident);
     }
-    machine.start_count += 1;
-    let id = ProcessId { machine: index, start_count: machine.start_count };
     machine.process = Some(Process::new(id, world.now, replica, writer, maintainer, reader));
     process::request_step(world, id);
     network::schedule_reconnection(world, index, 50 * MILLISECOND);

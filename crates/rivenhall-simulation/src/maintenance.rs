@@ -45,6 +45,8 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
         .coverage
         .add_events("G2: shard file deleted", count_missing(".shards", &old_files, &files));
     world.coverage.add_events("G2: lost shard rebuilt", request.restored_ranges.len() as u64);
+    let patches = request.refetched.iter().filter(|result| result.patch.is_some());
+    world.coverage.add_events("S1: patch fetched", patches.count() as u64);
     checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rivenhall_protocol::Committee;
 
+use crate::archive::{Archive, create_archives};
 use crate::checks::{self, History};
 use crate::clients::{self, Producer, Subscriber};
 use crate::config::Config;
@@ -69,6 +70,7 @@ pub(crate) struct World {
     pub(crate) now: Duration,
     /// One per node, in the committee's order, and then the twins.
     pub(crate) machines: Vec<Machine>,
+    pub(crate) archives: Vec<Archive>,
     pub(crate) network: Network,
     pub(crate) fault_mix: FaultMix,
     pub(crate) producers: Vec<Producer>,
@@ -90,6 +92,7 @@ impl World {
             |node| Machine::new(&committee, node, config.is_faulty(node), &mut random);
         Self {
             machines: committee.node_ids().map(create_machine).collect(),
+            archives: create_archives(&config),
             network: Network::new(&config, &mut random),
             fault_mix: FaultMix::default(),
             producers: Vec::new(),

@@ -3,9 +3,9 @@
 use rivenhall_protocol::{DurableState, LogIndex, Record};
 use rivenhall_storage::StoreReader;
 
-use super::confirm_records;
 use super::log_model::LogModel;
-use crate::machine::{Machine, discard_unsynced, open_disk};
+use super::{confirm_records, list_witnesses};
+use crate::machine::{DiskLoss, Machine, discard_unsynced, open_disk};
 use crate::world::World;
 
 /// No record is lost, and a checkpoint gives the same state as the records that it replaces.
@@ -26,13 +26,37 @@ pub(super) fn adopt_recovered_log(
     let mut appended = list_appended_records(last_index, reader);
     let kept_count = last_index.0 as usize - appended.len();
     confirm_records(world, index, LogIndex(kept_count as u64));
+    let is_marked = appended.iter().any(|(_, record)| matches!(record, Record::DiskLoss));
+    if world.machines[index].is_damaged {
+        accept_damage(world, index, kept_count, is_marked);
+    }
     let Machine { log, disk_loss, .. } = &mut world.machines[index];
-    if disk_loss.is_some() && appended.iter().any(|(_, it)| matches!(it, Record::DiskLoss)) {
+    if disk_loss.is_some() && is_marked {
         log.truncate(kept_count);
     }
     appended.retain(|(index, _)| *index > log.replayed_state.last_index());
     log.unconfirmed_records = appended;
     confirm_records(world, index, last_index);
+}
+
+/// Damage shortens the log without a mark only if it is in the last commit, like a torn tail. The
+/// disk is then an old one.
+fn accept_damage(world: &mut World, index: usize, kept_count: usize, is_marked: bool) {
+    let machine = &mut world.machines[index];
+    if is_marked {
+        world.coverage.count("S1: damage causes a recovery");
+        machine.disk_loss.get_or_insert(DiskLoss::Evident);
+    } else if kept_count < machine.log.records.len()
+        && !matches!(machine.log.records[kept_count], Record::Skip(_))
+    {
+        assert!(
+            kept_count >= machine.log.proven_count,
+            "S1: node {index} takes damage for a torn tail"
+        );
+        machine.log.truncate(kept_count);
+        let witnesses = list_witnesses(world, &world.machines[index].log);
+        world.machines[index].disk_loss.get_or_insert(DiskLoss::Silent(witnesses));
+    }
 }
 
 /// The longest suffix of the log that a start may have written.
@@ -49,7 +73,7 @@ fn list_appended_records(last_index: LogIndex, reader: &StoreReader) -> Vec<(Log
 /// Cuts the power of a copy of the disk. This finds a missing sync without waiting for a real
 /// power loss to fall into the short time before the next one.
 pub(super) fn probe_power_loss(world: &mut World, index: usize) {
-    if world.machines[index].disk_loss.is_some() {
+    if world.machines[index].disk_loss.is_some() || world.machines[index].is_damaged {
         return;
     }
     let disk = world.machines[index].disk.copy_disk();

@@ -13,6 +13,8 @@ pub(crate) struct LogModel {
     /// The digests of the stored batches and of this node's acks.
     pub(super) digests: BTreeSet<Digest>,
     pub(super) records: Vec<Record>,
+    /// S1: how many records precede the last commit, which proves them synced.
+    pub(super) proven_count: usize,
     pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
     /// The result of replaying every record, with no checkpoint.
     pub(super) replayed_state: DurableState,
@@ -25,6 +27,7 @@ impl LogModel {
             delivered: state.delivered_heights().collect(),
             digests: BTreeSet::new(),
             records: Vec::new(),
+            proven_count: 0,
             newest_own_ack: None,
             replayed_state: state,
         }

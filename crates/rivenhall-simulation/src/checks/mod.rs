@@ -56,6 +56,8 @@ pub(crate) fn check_restart(
 /// The store has reported the records up to `last_index` as durable.
 pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogIndex) {
     if !world.machines[machine].is_faulty {
+        let log = &mut world.machines[machine].log;
+        log.proven_count = log.records.len();
         confirm_records(world, machine, last_index);
         if world.random.random_ratio(1, 200) {
             durability::probe_power_loss(world, machine);
@@ -95,9 +97,12 @@ pub(crate) fn check_read<T>(
     machine: usize,
     result: Result<T, StorageError>,
 ) -> Option<T> {
+    let has_archive_fault = world.get_archive(machine).is_some_and(|it| it.has_had_fault);
     match result {
         Ok(value) => Some(value),
         Err(_) if world.machines[machine].is_faulty => None,
+        Err(error) if error.is_damage() && world.machines[machine].is_damaged => None,
+        Err(StorageError::Archive { .. }) if has_archive_fault => None,
         Err(error) => panic!("a read of machine {machine} fails without a fault: {error}"),
     }
 }

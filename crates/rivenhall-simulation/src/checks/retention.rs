@@ -8,7 +8,7 @@ use crate::world::World;
 
 /// A maintenance step has ended.
 pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
-    let (index, earliest) = (id.machine, world.get_process(id).reader.get_earliest_cursor());
+    let (index, earliest) = (id.machine, world.get_process(id).reader.get_floor_cursor());
     let World { config, history, machines, .. } = &*world;
     if machines[index].is_faulty {
         return;
@@ -39,6 +39,11 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
 
 /// The node has answered that a message after `cursor` is deleted. Returns its earliest cursor.
 pub(crate) fn check_deletion(world: &mut World, id: ProcessId, cursor: &Cursor) -> Cursor {
+    assert!(
+        world.get_archive(id.machine).is_none(),
+        "G3: node {} has lost a message after {cursor:?}",
+        id.machine
+    );
     let earliest = world.get_process(id).reader.get_earliest_cursor();
     assert!(
         !cursor.includes(&earliest),

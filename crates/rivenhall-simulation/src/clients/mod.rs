@@ -20,6 +20,15 @@ pub(crate) fn start_clients(world: &mut World) {
     for _ in 0..world.random.random_range(1..=3) {
         subscriber::start_subscriber(world);
     }
+    if world.config.settings.has_archive {
+        // These replay from the beginning, after deletions and disk losses.
+        for quarter_count in 2..=6 {
+            world.schedule(
+                world.config.fault_duration * quarter_count / 4,
+                subscriber::start_subscriber,
+            );
+        }
+    }
     operator::start_operators(world);
     let producer_count = world.random.random_range(1..=6);
     let message_count = world.random.draw_logarithmic(32..=255) / producer_count;

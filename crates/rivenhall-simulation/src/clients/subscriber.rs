@@ -73,6 +73,9 @@ fn read_stream(
     for delivered in &batches {
         let description = || describe_batch(delivered.batch.header());
         trace!(world, "subscriber {index} reads from machine {}: {}", id.machine, description());
+        let is_archived =
+            world.get_process(id).reader.get_floor_cursor().covers(delivered.last_id());
+        world.coverage.add_events("G3: archived message read", is_archived.into());
         checks::check_certificate(world, id, delivered.last_id());
         apply_batch(world, index, delivered)?;
     }

@@ -10,13 +10,20 @@ use crate::checks::{self, LogModel};
 use crate::machine::{self, DiskLoss};
 use crate::world::{World, trace};
 
-/// Counts an honest machine as one of the f until it has recovered. `None` if it may lose nothing.
-pub(super) fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
+/// Whether machine `index` may lose data now.
+pub(super) fn has_fault_budget(world: &World, index: usize) -> bool {
     let others = world.list_honest_machines().filter(|machine| machine.node.index() != index);
-    let lost_count =
-        others.filter(|it| it.disk_loss.is_some() || it.lost_heights.is_some()).count();
-    let has_budget = world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty();
-    (has_budget && !world.machines[index].is_faulty && !world.is_healed()).then(|| {
+    let lost_count = others
+        .filter(|it| it.is_damaged || it.disk_loss.is_some() || it.lost_heights.is_some())
+        .count();
+    world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty()
+        && !world.machines[index].is_faulty
+        && !world.is_healed()
+}
+
+/// Counts an honest machine as one of the f until it has recovered. `None` if it may lose nothing.
+fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
+    has_fault_budget(world, index).then(|| {
         let machine = &mut world.machines[index];
         machine.disk_loss.get_or_insert(DiskLoss::Evident);
         if world.config.is_deleting {

@@ -1,6 +1,7 @@
 //! The faults, and the mix of them that a seed draws. Each fault schedules its own end.
 
 mod absence;
+mod damage;
 mod disks;
 pub(crate) mod liars;
 mod links;
@@ -35,6 +36,10 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: empty disk", disks::erase_disk),
     ("fault: backup taken", disks::back_up_disk),
     ("fault: damaged shard file", absence::damage_shard_file),
+    ("fault: bit flip", damage::flip_bit),
+    ("fault: damaged archive object", damage::damage_object),
+    ("fault: unreachable archive", damage::interrupt_archive),
+    ("fault: corrupted upload", damage::corrupt_upload),
     ("fault: twin", twins::start_twin),
     ("fault: twins change sides", twins::change_sides),
 ];
