@@ -10,6 +10,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | [pacing](pacing.md) | Intervals follow the lateness of timeouts |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
+| [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
+| [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |

@@ -13,6 +13,7 @@
 //! | 9 | Replay needs an unreadable record that is proven synced (S1) | Mark the loss; end the log there |
 //! | 10 | Any other unreadable record: a torn tail, or the unused end of a spare | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
+//! | 12 | A damaged uncertified batch of this node | `open_store` marks the loss; then case 5 |
 
 use std::sync::Arc;
 
