@@ -80,7 +80,7 @@ impl Archiver {
             self.scrub_next_chunk()?;
         }
         self.archive.write_patches(&self.reader)?;
-        Ok(is_due)
+        Ok(self.reader.advance_base_through_archive()? || is_due)
     }
 
     /// Returns where to continue: at the end of the archive if the log passes through exactly that

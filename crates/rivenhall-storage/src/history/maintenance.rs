@@ -8,7 +8,7 @@ use rivenhall_protocol::{Delivery, Height, LogIndex, Outline};
 use super::Base;
 use super::files::OutlineFile;
 use crate::checkpoint::read_checkpoint;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, ignore_deleted};
 use crate::maintenance::Step;
 use crate::reader::StoreReader;
 use crate::store::Store;
@@ -28,6 +28,7 @@ impl HistoryMaintainer {
     /// Reduces an outline file, or moves the base if that leads to one. Returns whether it did.
     pub(crate) fn run_step(&mut self, step: &Step) -> Result<bool> {
         let store = &step.reader.store;
+        store.defer_to_archiver(&get_snapshot_floor(step));
         if store.history.catalog.read().files.is_empty() || self.checked_stable == step.stable {
             return Ok(false);
         }
@@ -37,7 +38,8 @@ impl HistoryMaintainer {
             store.reduce_outline_file(number, &headers.get_horizon(&store.committee))?;
             return Ok(true);
         }
-        let headers = ignore_lost(headers.advance_to(step.stable, step.reader))?;
+        let headers =
+            ignore_lost(headers.advance_to(step.stable, &step.reader.open_local_history()))?;
         let is_useful = headers.is_none_or(|headers| store.find_reducible_file(&headers).is_some());
         let has_moved = is_useful && advance_base(step, &find_next_boundary(step))?;
         if !has_moved {
@@ -56,6 +58,10 @@ pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()>
         return Ok(());
     }
     advance_base(step, &find_boundary_after(store, &end))?;
+    // G3: a retired segment is archived.
+    if store.get_archive().is_ok() {
+        return Ok(());
+    }
     let mut file = OutlineFile::default();
     for entry in reader.load_index(segment)?.list_deliveries(LogIndex(0)) {
         // An unreadable batch leaves a gap in the ranges, which a reader reports.
@@ -83,12 +89,18 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
         return Ok(false);
     }
     let Base { snapshot: base, skips } = store.read_base()?;
-    let snapshot = match ignore_lost(base.advance_to(&target, committee, step.reader))? {
+    let snapshot = match ignore_lost(base.advance_to(
+        &target,
+        committee,
+        &step.reader.open_local_history(),
+    ))? {
         Some(snapshot) => snapshot,
+        None if store.defer_to_archiver(&target) => return Ok(false),
         // The base or an outline is lost. The node then attests no position before its checkpoint.
         None => {
             let checkpoint = read_checkpoint(&store.directory, &store.identity.salt, committee)?;
             let Some(state) = checkpoint.and_then(|it| it.state) else { return Ok(false) };
+            store.history.catalog.write().archive_task.has_failed = false;
             base.merge(&state.to_snapshot(), committee)
         }
     };
@@ -133,12 +145,13 @@ fn add_delivery(
     if height <= horizon || delivery.is_skip() {
         return Ok(());
     }
+    let stored = reader.open_delivery(Arc::clone(delivery));
     let mut outline = Outline::new(delivery);
     if store.committee.get_firm_of(chain).len() > 1 {
-        outline = outline.with_fingerprints(&*reader.open_delivery(delivery.clone()).load_batch()?);
+        outline = outline.with_fingerprints(&*stored.load_batch()?);
     }
     if height > base_height {
-        file.headers.push(reader.open_delivery(delivery.clone()).load_signed_header()?);
+        file.headers.push(stored.load_signed_header()?);
     }
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
     file.set.ranges.insert(chain, height..=height);
@@ -146,13 +159,9 @@ fn add_delivery(
 }
 
 /// Turns the loss of data into `None`. Waiting for a repair could block deletion forever.
-fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(
-            StorageError::Deleted
-            | StorageError::Damaged { .. }
-            | StorageError::MissingSegment { .. },
-        ) => Ok(None),
-        result => result.map(Some),
+        Err(error) if error.is_damage() => Ok(None),
+        result => ignore_deleted(result),
     }
 }

@@ -4,6 +4,7 @@
 //! floor and at most at the stable heights. So while every node keeps up, all outlines are in the
 //! log, and no outline file exists.
 
+mod archived;
 mod files;
 mod maintenance;
 mod reader;
@@ -17,6 +18,7 @@ use rivenhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::archived::ArchiveTask;
 use self::files::OutlineFile;
 pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
 use crate::cache::Cache;
@@ -52,6 +54,7 @@ struct HistoryCatalog {
     /// By file number.
     files: BTreeMap<u64, HeightRanges>,
     last_file_number: u64,
+    archive_task: ArchiveTask,
 }
 
 impl HistoryStore {
@@ -117,7 +120,7 @@ impl Store {
 
 impl StoreReader {
     pub(crate) fn attest_chunk(&self, chunk: ChunkId) -> Result<Option<Attestation>> {
-        chunk.attest(&self.store.read_base()?.snapshot, &self.store.committee, self)
+        chunk.attest(&self.store.read_base()?.snapshot, &self.store.committee, &self.open_history())
     }
 
     pub(crate) fn store_outlines(&self, set: OutlineSet) -> Result<()> {
@@ -137,11 +140,11 @@ impl StoreReader {
     /// Returns the records that the log must continue with, before any other delivery.
     pub(crate) fn install_snapshot(&self, snapshot: &Snapshot) -> Result<Vec<Record>> {
         let (store, committee) = (&self.store, &self.store.committee);
-        let _guard = store.history.write_lock.lock();
         let delivered = store.catalog.read().progress.to_position(committee);
         let horizon = store.history.catalog.read().horizon.clone();
-        let skips = snapshot.plan_skips(&horizon, &delivered, committee, self)?;
+        let skips = snapshot.plan_skips(&horizon, &delivered, committee, &self.open_history())?;
         let records = snapshot.create_skip_records(&skips, &delivered);
+        let _guard = store.history.write_lock.lock();
         store.write_base(store.read_base()?.snapshot.merge(snapshot, committee), skips)?;
         tracing::warn!(position = ?snapshot.headers.get_position(), "continuing from a snapshot that peers attest");
         Ok(records.expect("the plan has every skipped chain"))

@@ -1,4 +1,4 @@
-//! Reads outlines by chain and height: from an outline file if one has them, else from the log.
+//! Reads outlines by chain and height: from an outline file, the log or the archive.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -6,10 +6,30 @@ use std::sync::Arc;
 use rivenhall_protocol::{Delivery, Height, History, NodeId, Outline, ProducerRun, SignedHeader};
 
 use super::files::OutlineFile;
+use crate::archive::Archive;
 use crate::error::{Result, StorageError};
-use crate::reader::StoreReader;
+use crate::index::SegmentIndex;
+use crate::reader::{StoreReader, StoredDelivery};
+use crate::summary::ChainProgress;
 
-impl History for StoreReader {
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryReader<'a> {
+    reader: &'a StoreReader,
+    archive: Option<&'a Archive>,
+}
+
+impl StoreReader {
+    /// Its reads may wait for the archive.
+    pub(crate) fn open_history(&self) -> HistoryReader<'_> {
+        HistoryReader { reader: self, archive: self.store.get_archive().ok() }
+    }
+
+    pub(super) fn open_local_history(&self) -> HistoryReader<'_> {
+        HistoryReader { reader: self, archive: None }
+    }
+}
+
+impl History for HistoryReader<'_> {
     type Error = StorageError;
 
     /// Takes every chain's part from a file or an index while it is loaded.
@@ -19,7 +39,7 @@ impl History for StoreReader {
         until: &[Height],
         mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
-        let (chains, mut visited) = (self.store.committee.node_ids(), after.to_vec());
+        let (chains, mut visited) = (self.reader.store.committee.node_ids(), after.to_vec());
         while let Some(chain) = chains.clone().find(|it| visited[it.index()] < until[it.index()]) {
             let height = visited[chain.index()].next();
             if let Some(file) = self.find_in_files(chain, height, |file| Some(Arc::clone(file)))? {
@@ -61,53 +81,64 @@ impl History for StoreReader {
             return Ok(outline);
         }
         let delivery = self.load_delivery(chain, height)?;
-        Ok(Outline::new(&delivery).with_fingerprints(&*self.open_delivery(delivery).load_batch()?))
+        Ok(Outline::new(&delivery).with_fingerprints(&*delivery.load_batch()?))
     }
 
     fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {
         match self.find_in_files(chain, height, |file| file.find_header(chain, height).cloned())? {
             Some(header) => Ok(header),
-            None => self.open_delivery(self.load_delivery(chain, height)?).load_signed_header(),
+            None => self.load_delivery(chain, height)?.load_signed_header(),
         }
     }
 }
 
-impl StoreReader {
+impl HistoryReader<'_> {
     fn find_in_files<T>(
         &self,
         chain: NodeId,
         height: Height,
         find: impl Fn(&Arc<OutlineFile>) -> Option<T>,
     ) -> Result<Option<T>> {
-        for (number, _) in self.store.find_files(chain, height) {
-            if let Some(value) = self.store.load_outline_file(number)?.as_ref().and_then(&find) {
+        for (number, _) in self.reader.store.find_files(chain, height) {
+            if let Some(value) =
+                self.reader.store.load_outline_file(number)?.as_ref().and_then(&find)
+            {
                 return Ok(Some(value));
             }
         }
         Ok(None)
     }
 
-    fn load_delivery(&self, chain: NodeId, height: Height) -> Result<Arc<Delivery>> {
-        let delivery = self.find_delivery(chain, |progress| progress.height >= height)?;
+    fn load_delivery(&self, chain: NodeId, height: Height) -> Result<StoredDelivery<'_>> {
+        let (reader, is_reached) =
+            (self.reader, |progress: ChainProgress| progress.height >= height);
+        let delivery = match self.archive {
+            Some(_) => reader.locate_delivery(chain, is_reached)?,
+            None => reader.find_delivery(chain, is_reached)?.map(|it| reader.open_delivery(it)),
+        };
         delivery.filter(|it| it.height == height && !it.is_skip()).ok_or(StorageError::Deleted)
     }
 
-    /// The deliveries within `until`, from that of the given batch to the end of its segment.
-    fn list_deliveries_from(
+    /// The deliveries within `until`, from that of the given batch to the end of its index.
+    pub(super) fn list_deliveries_from(
         &self,
         chain: NodeId,
         height: Height,
         until: &[Height],
     ) -> Result<Vec<Arc<Delivery>>> {
-        self.query_index(
-            |progress| progress.get_chain(chain).height >= height,
-            |segment| {
-                let first = segment.find_delivery(chain, |progress| progress.height >= height);
-                let entries =
-                    first.into_iter().flat_map(|first| segment.list_deliveries(first.index));
-                let deliveries = entries.map(|entry| &entry.delivery);
-                deliveries.filter(|it| it.height <= until[it.chain.index()]).cloned().collect()
-            },
-        )
+        let is_reached = |progress: ChainProgress| progress.height >= height;
+        let list_deliveries = |index: &SegmentIndex| {
+            let first = index.find_delivery(chain, is_reached);
+            let entries = first.into_iter().flat_map(|first| index.list_deliveries(first.index));
+            let deliveries = entries.map(|entry| &entry.delivery);
+            deliveries.filter(|it| it.height <= until[it.chain.index()]).cloned().collect()
+        };
+        let result = self.reader.query_index(|it| is_reached(it.get_chain(chain)), list_deliveries);
+        match (result, self.archive) {
+            (Err(StorageError::Deleted), Some(archive)) => {
+                Ok(list_deliveries(&archive.find_delivery(chain, is_reached)?.0.index))
+            }
+            (result, _) => result,
+        }
     }
 }

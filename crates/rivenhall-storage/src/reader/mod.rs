@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Batch, Cursor, Delivery, LogIndex, NodeId, Record, VerifiedBatch};
 
-use self::delivery::{Extent, StoredDelivery, decode_raw_batch};
+pub(crate) use self::delivery::StoredDelivery;
+use self::delivery::{Extent, decode_raw_batch};
 pub(crate) use self::extract::Extract;
 pub use self::subscription::{DeliveredBatch, Subscription};
 use crate::directory::FileName;

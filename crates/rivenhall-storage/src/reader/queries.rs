@@ -10,7 +10,8 @@ impl StoreReader {
     pub fn answer_query(&self, query: Query) -> Answer {
         match query {
             Query::FindCopies(search) => {
-                let copies = log_failure(search.find_copies(self), "search for duplicates");
+                let copies =
+                    log_failure(search.find_copies(&self.open_history()), "search for duplicates");
                 Answer::FindCopies(search, copies)
             }
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(&self.store.committee)),

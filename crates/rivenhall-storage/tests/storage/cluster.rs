@@ -58,7 +58,7 @@ pub(crate) struct Cluster {
     pub(crate) published: Cursor,
     pub(crate) committee: Arc<Committee>,
     isolated: Option<NodeId>,
-    now: Duration,
+    pub(crate) now: Duration,
     session_count: u64,
 }
 

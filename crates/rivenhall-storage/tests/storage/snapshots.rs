@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rivenhall_protocol::{CommitId, Cursor, Holder, MessageId, NodeId, Record, Settings, Warning};
-use rivenhall_storage::{FileSystem, StorageError, StoreOptions};
+use rivenhall_storage::{FileSystem, MemoryArchive, StorageError, StoreOptions};
 
 use crate::cluster::{Cluster, create_payload};
 use crate::fixture::*;
@@ -44,15 +44,19 @@ fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
     runs.map(|run| (run.original, run.count)).collect()
 }
 
-/// `SIBLING` is cut off with an undelivered copy of messages 0:1 and 0:2. The others have abandoned
-/// it and deleted those messages. It deletes nothing itself.
+/// Cuts `SIBLING` off with an unsent copy of numbers 1 and 2, and returns the copy's IDs.
+fn isolate_sibling_with_copy(cluster: &mut Cluster) -> Cursor {
+    cluster.publish(SIBLING, "payments", 1..=2, create_payload);
+    cluster.nodes[SIBLING.index()].replica.advance(cluster.now);
+    cluster.isolate_node(SIBLING);
+    std::mem::take(&mut cluster.published)
+}
+
+/// The others have abandoned `SIBLING` and deleted the originals. It deletes nothing itself.
 fn create_cluster_with_late_copy() -> Cluster {
     let mut cluster =
         Cluster::with_options(|node| if node == SIBLING { SMALL_OPTIONS } else { OPTIONS });
-    cluster.publish(SIBLING, "payments", 1..=2, create_payload);
-    cluster.nodes[SIBLING.index()].replica.advance(Duration::from_millis(40));
-    cluster.isolate_node(SIBLING);
-    let copies = std::mem::take(&mut cluster.published);
+    let copies = isolate_sibling_with_copy(&mut cluster);
     for index in [0, 1, 3] {
         cluster.nodes[index]
             .replica
@@ -203,4 +207,36 @@ fn d4_outline_files_are_deleted_once_their_digests_are_released() {
         let size_bytes = measure_outline_bytes(&cluster, index);
         assert!(size_bytes < 100, "node {index} has {size_bytes} bytes of outlines");
     }
+}
+
+#[test]
+fn d4_archive_replaces_the_outline_files() {
+    let mut cluster = Cluster::new(OPTIONS);
+    let archives = [0, 1, 3].map(|node| (NodeId(node), MemoryArchive::default()));
+    archives.iter().for_each(|(node, archive)| cluster.reopen_node(*node, Some(archive)));
+    cluster.run_until_ready();
+    let copies = isolate_sibling_with_copy(&mut cluster);
+    publish_batches(&mut cluster, 1..=60);
+    assert!(cluster.nodes[0].reader.get_floor_cursor().covers(create_id(0, 40)));
+    assert_eq!(list_files(&cluster.nodes[0].file_system, ".outlines"), [""; 0]);
+    assert_late_copy_is_linked(&mut cluster);
+    cluster.published.merge(&copies);
+    publish_batches(&mut cluster, 61..=62);
+    for number in 1..=20 {
+        cluster.publish(BROKER, "quotes", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    run_for(&mut cluster, 4);
+
+    // The bases have moved through the archives, so a snapshot no longer needs those.
+    for (node, _) in archives {
+        cluster.restart_node(
+            node,
+            cluster.nodes[node.index()].file_system.clone(),
+            Settings::default(),
+        );
+    }
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    cluster.isolate_node(SIBLING);
+    cluster.run_until_delivered();
 }
