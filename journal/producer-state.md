@@ -1,0 +1,62 @@
+# Producer state and duplicate digests
+
+## Problem
+
+The first version kept every needed fingerprint in memory, per firm and producer name, and never
+dropped a producer. With one node of a firm silent, each message of its siblings stayed in memory
+and in every checkpoint, which the engine's thread encodes. Thirty seconds at 50,000 messages a
+second are up to 1.5 million fingerprints: 48 MB before any overhead. The limit is 100 million.
+
+## Fingerprints
+
+| Option | Verdict |
+|---|---|
+| Recent ones in memory, older ones on disk | Not built. Two search paths, and the disk one would almost never run. |
+| None in memory | Chosen. Each chain keeps each producer's highest number. A batch above its siblings' numbers has no copy and reuses no number. Any other waits for a search on disk. |
+
+The search needs each run's predecessor in its chain to decide D2, so delivery records now carry the
+runs of all firms, not only of the node's own. That is about 36 bytes a run in the log and again in
+the index, or 3.5% at one 2 KB message a run (computed, not measured). In return a snapshot is derived
+from indexes alone, without reading a payload. The rule's "highest released number" disappeared.
+
+## Expiry
+
+The original rule had each node drop producers by its own clock, and evaluate rejections again
+afterwards. Two honest nodes then hold different state at one position, so they cannot attest it, and
+one firm's wrong clock decides about another firm's producers. Now a header carries its sender's
+expiry time, and a batch with an older producer is malformed.
+
+A producer is dropped once every delivered header of its firm has expired it. Expiry times never fall
+along a chain, so every undelivered batch of the firm that uses the producer is malformed. No verdict
+of D2 or D3 can therefore depend on dropped state, and there is nothing to evaluate again. `requires`
+names only named producers, which are never dropped.
+
+The lifetime fell from 24 hours to 20 minutes: a million producers an hour would otherwise be 24
+million entries. That makes a wrong clock easier to confirm, so the expiry time now moves only just
+past the newest existing producer that is due. A clock that is a year ahead ends the current
+producers, and not those of the next year.
+
+## Limits
+
+They were to be judged in the batch's causal past. That takes the siblings' headers at old heights,
+which is unbounded memory if the sender keeps its dependencies old. A node judges by what it has
+delivered. That state includes the causal past, and the counts before a batch only fall as it grows.
+So whatever the sender or one honest node accepts, all honest nodes accept in the end.
+
+A first draft counted only a chain's delivered producers. That count rises with deliveries, so one
+honest node could ack a batch that the others never would, and a recovering node waits for such tips.
+
+## Measurements
+
+`cargo run --profile simulation --example producer_state`: 64 nodes, one message a run, one run of the
+program. The machine had about three runnable threads per core, so the times are upper bounds.
+
+| Case | Replica time a message | Checkpoint | Encoding |
+|---|---|---|---|
+| 6,400 producers, 768,000 needed digests | 491 ns | 189 kB | 0.29 ms |
+| 6,400 producers, 1,536,000 needed digests | 400 ns | 196 kB | 0.21 ms |
+| 512,000 short-lived producers after 30 min | 454 ns | 12.1 MB | 43 ms |
+| 1,024,000 after 60 min | 579 ns | 12.5 MB | 47 ms |
+
+The process peaked at 72 MiB. The earlier version was not timed. With 400,000 live producers, encoding
+a checkpoint is a visible pause; a persistent map would move it off the engine's thread.

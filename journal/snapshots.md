@@ -1,0 +1,43 @@
+# Attested snapshots
+
+## Problem
+
+Once peers delete, an empty disk cannot replay the history. It needs the producers' numbers and the
+needed fingerprints at some position, from peers of which `f` lie. Without a total order, no two nodes
+have a checkpoint at the same position.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a peer derive a position? | Forward from one base snapshot, over the runs in delivery records and outline files | Backward from the current state: dropped producers cannot be restored. Fixed positions at range boundaries: an idle sibling's last boundary is old, so almost every digest would be needed. |
+| Must a position be causally closed? | No. A chain's part depends on its firm's heights alone, and a served cursor is closed anyway. | Checking closure takes the headers first, and lets one liar's floor spoil every attempt. |
+| What starts a transfer? | Any lagging node polls, and skips only what it has released before | Detecting that fetches fail. With archives they never fail, and the node would replay terabytes. |
+| What proves the released heights? | `f+1` peers' statements | The node's own signed ack. Peers forget it at a restart, and after a first disk loss the node reports less until its consumers commit. |
+| What happens to an old disk's log? | It stays. Each chain below the position appends one skip record, which the index sees as a delivery. | Requiring cursors to cover the old deliveries too. A named consumer may be behind them. |
+| How is the installation atomic? | The base file is written first, and start-up appends the missing skips | One record for all chains, which every index would have to understand |
+
+Keeping the old log has one trap. A message that the node had delivered can have a copy among the
+skipped ones. Every served cursor covers that copy, so the node must hide its own, and no delivery
+ever linked the two. The installation searches for such pairs while deliveries pause.
+
+Header signatures are outside the attested digest. A lying sender can give each node a different
+valid signature, and no `f+1` digests would agree.
+
+## Wrong guesses
+
+- A base exactly at the log's floor needs the last second of digests from every deleted segment, and
+  at peak a segment lasts less than that. The base now runs up to eight segments ahead.
+- Offering the base as the floor would strand a node: shards are deleted as the stable heights move,
+  before the base follows.
+- Outline files were deleted only as a whole. A test showed that an idle firm's last empty batch, on
+  which nothing ever depends, keeps a file. Files are now rewritten without what is released.
+- With about one message a batch, the signed header dominates an outline: roughly 250 bytes at 16
+  nodes, by computation. Twenty disk budgets of absence would not fit, so a node with an archive saves
+  no outlines and reads them from there.
+
+## Limits
+
+A lying firm can force one search over all its needed digests for each of its batches. That runs off
+the engine's thread, and delays that batch and whatever depends on it. A liar's request for a late
+position costs a peer one pass over its retained indexes. Neither was measured at scale.
