@@ -20,6 +20,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
 | [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |
 | [many-machines](many-machines.md) | No coordinator; records that survive their machine |
+| [producer-state](producer-state.md) | No fingerprint in memory; expiry in the headers |
+| [snapshots](snapshots.md) | Any position, derived from one base and attested by chunk |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [Recovery](recovery.md) | Acks as replies, and truncation on an opening |
 | [shards](shards.md) | One Merkle root per range, and proofs outside the codeword |

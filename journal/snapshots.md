@@ -30,6 +30,9 @@ valid signature, and no `f+1` digests would agree.
   at peak a segment lasts less than that. The base now runs up to eight segments ahead.
 - Offering the base as the floor would strand a node: shards are deleted as the stable heights move,
   before the base follows.
+- A restarted peer first stated its stable heights as what a silent node had released. Those differ
+  between peers and can trail their floors, so a disk loss together with a restart of all peers never
+  recovered. The manifest now keeps each peer's released heights.
 - Outline files were deleted only as a whole. A test showed that an idle firm's last empty batch, on
   which nothing ever depends, keeps a file. Files are now rewritten without what is released.
 - With about one message a batch, the signed header dominates an outline: roughly 250 bytes at 16

@@ -25,6 +25,8 @@ pub struct MaintenanceRequest {
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Vec<Height>,
+    /// G5: by node, what its newest ack has released; empty without an ack.
+    pub peer_releases: Vec<Vec<Height>>,
     /// G2: what a quorum reports as delivered.
     pub quorum_delivered: Vec<Height>,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
@@ -50,8 +52,9 @@ pub struct MaintenanceReport {
     pub retired_index: LogIndex,
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
-    /// G1: the highest stable heights of any request, across restarts.
-    pub stable: Vec<Height>,
+    /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
+    /// `snapshot_floor` for every peer that is not abandoned.
+    pub peer_releases: Vec<Vec<Height>>,
     /// G5: the earliest position that the store can attest.
     pub snapshot_floor: Option<Vec<Height>>,
     /// G4: space is short, and maintenance cannot free any until these heights are stable.

@@ -14,3 +14,8 @@ pub fn compute_union(first: &[Height], second: &[Height]) -> Vec<Height> {
 pub fn compute_intersection(first: &[Height], second: &[Height]) -> Vec<Height> {
     first.iter().zip(second).map(|(first, second)| *first.min(second)).collect()
 }
+
+/// Raises `position` to at least `other`, which may have fewer entries.
+pub fn raise_heights(position: &mut [Height], other: &[Height]) {
+    position.iter_mut().zip(other).for_each(|(height, other)| *height = *other.max(height));
+}

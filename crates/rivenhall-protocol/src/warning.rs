@@ -11,6 +11,11 @@ pub enum Warning {
          `rivenhall node run --rejoin` to skip those messages"
     )]
     RejoinNeeded,
+    #[error(
+        "node {0} sends no batch, so duplicate digests of its firm accumulate without their \
+         messages; start it, if necessary with an empty disk"
+    )]
+    DigestsHeld(NodeId),
     #[error("{0}")]
     Limit(LimitUsage),
 }

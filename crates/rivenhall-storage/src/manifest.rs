@@ -27,6 +27,8 @@ pub(crate) struct Manifest {
     pub(crate) retired: LogProgress,
     /// G1. A restarted node could not learn this again from a peer that is down.
     pub(crate) stable: Vec<Height>,
+    /// G5: by node. A peer that loses its disk can learn only from others what it has released.
+    pub(crate) peer_releases: Vec<Vec<Height>>,
     /// The records of deleted segments that are still referenced.
     pub(crate) carried: BTreeMap<LogIndex, CarriedRecord>,
     /// G2: the deliveries in the deleted segments whose range is neither stable nor compacted, in

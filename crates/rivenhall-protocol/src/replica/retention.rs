@@ -106,6 +106,12 @@ impl Replica {
         }
         self.tally.forget_indexes(self.state.node(), report.retired_index);
         let pinned = self.state.list_pinned_indexes().chain(self.tally.list_pinned_indexes());
+        let get_release = |node| {
+            self.tally
+                .get_newest_ack(node)
+                .map(|ack| ack.progress.released.clone())
+                .unwrap_or_default()
+        };
         let request = MaintenanceRequest {
             now,
             last_index: self.state.last_index(),
@@ -113,6 +119,7 @@ impl Replica {
             archived: self.state.archived_heights().map(<[_]>::to_vec),
             refetched: self.refetcher.take_results(),
             stable: self.compute_stable_heights(),
+            peer_releases: self.state.committee().node_ids().map(get_release).collect(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
             restored_ranges: self.repair.bulk.take_restored_ranges(),
             pinned: pinned.collect(),

@@ -1,6 +1,7 @@
 //! A pending batch against the other chains of its firm: reused numbers (D2), copies (D3), and the
 //! limits on what those chains keep alive (D4).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::DurableState;
@@ -157,6 +158,15 @@ impl DurableState {
             limit,
             holder: self.find_holder(sender, kind),
         })
+    }
+
+    /// D4: the nodes that keep digests needed although their batches are within `position`.
+    pub(crate) fn list_digest_holders(&self, position: &[Height]) -> BTreeSet<NodeId> {
+        let is_held = |&(chain, &height): &(NodeId, &Height)| {
+            self.get_horizon(chain).height < height.min(self.get_chain(chain).last_message_height)
+        };
+        let chains = self.committee.node_ids().zip(position).filter(is_held);
+        chains.filter_map(|(chain, _)| self.find_holder(chain, LimitKind::NeededDigests)).collect()
     }
 
     /// D4: whether the firm's digests or expired producers stay until this node sends a batch.

@@ -90,6 +90,9 @@ fn encodings_are_pinned() {
         )
         .unwrap();
     };
+    let chunk =
+        ChunkId { position: vec![Height(3); 4], part: SnapshotPart::Producers { offset: 5 } };
+    let attestation = Attestation::new(chunk, "body".into(), Vec::new());
     let fetch = Fetch {
         kind: FetchKind::Certificate,
         chain: NodeId(2),
@@ -99,6 +102,7 @@ fn encodings_are_pinned() {
     let unsigned = [
         ("fetch", PeerMessage::Fetch(fetch)),
         ("fetch_done", PeerMessage::FetchDone(fetch)),
+        ("attestation", PeerMessage::Snapshot(Arc::new(SnapshotMessage::Attestation(attestation)))),
         (
             "relay_request",
             PeerMessage::RelayRequest(RelayRequest { feed: Feed::Acks(NodeId(1)), lease_ms: 2000 }),

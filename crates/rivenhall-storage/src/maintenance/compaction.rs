@@ -9,7 +9,6 @@ use rivenhall_protocol::{Height, NodeId, Range, RangeId, covers_heights};
 
 use super::{Maintainer, Step};
 use crate::error::Result;
-use crate::manifest::Manifest;
 use crate::shards::{EncodedShard, ShardEntry};
 use crate::summary::{ChainProgress, SegmentSummary};
 
@@ -244,8 +243,7 @@ impl Maintainer {
             return Ok(false);
         }
         // Otherwise a restart would take these shards for lost.
-        let old = store.catalog.read().manifest.clone();
-        self.replace_manifest(&old, Manifest { stable: step.stable.to_vec(), ..(*old).clone() })?;
+        self.save_releases(step)?;
         numbers.into_iter().try_for_each(|it| store.shards.remove_file(&store.directory, it))?;
         store.directory.sync_entries()?;
         Ok(true)

@@ -43,7 +43,15 @@ impl Maintainer {
         }
         let retired = store.catalog.read().retired.clone();
         let (generation, stable) = (old.generation + 1, step.stable.to_vec());
-        let mut manifest = Manifest { generation, deleted, retired, stable, carried, kept };
+        let mut manifest = Manifest {
+            generation,
+            deleted,
+            retired,
+            stable,
+            peer_releases: self.peer_releases.clone(),
+            carried,
+            kept,
+        };
         let mut moved = self.select_sparse_records(&manifest)?;
         if let Some(segment) = segment {
             let records = step.reader.load_index(segment)?;
@@ -59,6 +67,13 @@ impl Maintainer {
         }
         store.directory.sync_entries()?;
         Ok(true)
+    }
+
+    /// Makes the stable heights durable, with the peers' releases that they follow from.
+    pub(super) fn save_releases(&self, step: &Step) -> Result<()> {
+        let old = self.store.catalog.read().manifest.clone();
+        let (stable, peer_releases) = (step.stable.to_vec(), self.peer_releases.clone());
+        self.replace_manifest(&old, Manifest { stable, peer_releases, ..(*old).clone() })
     }
 
     /// G2: the retired deliveries that peers may still fetch.

@@ -15,6 +15,7 @@ mod startup;
 
 use std::sync::Arc;
 
+use rivenhall_protocol::position::{compute_intersection, is_within, raise_heights};
 use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
 
 pub(crate) use self::budget::derive_segment_bytes;
@@ -47,6 +48,7 @@ pub(crate) struct Step<'a> {
 pub struct Maintainer {
     store: Arc<Store>,
     stable: Vec<Height>,
+    peer_releases: Vec<Vec<Height>>,
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
@@ -59,8 +61,11 @@ impl Maintainer {
         let store = reader.store.clone();
         let mut stable = store.catalog.read().manifest.stable.clone();
         stable.resize(store.committee.size(), Height(0));
+        let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
+        peer_releases.resize(stable.len(), vec![Height(0); stable.len()]);
         Ok(Self {
             stable,
+            peer_releases,
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
@@ -77,8 +82,9 @@ impl Maintainer {
         request: &MaintenanceRequest,
         unix_ms: u64,
     ) -> Result<MaintenanceReport> {
-        for (stable, &height) in self.stable.iter_mut().zip(&request.stable) {
-            *stable = height.max(*stable);
+        raise_heights(&mut self.stable, &request.stable);
+        for (known, released) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
+            raise_heights(known, released);
         }
         let step = Step {
             request,
@@ -99,7 +105,7 @@ impl Maintainer {
         self.scrubber.report_damage(&step, &mut report);
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         report.retired_index = self.store.catalog.read().retired.last_index;
-        report.stable = self.stable.clone();
+        report.peer_releases = self.peer_releases.clone();
         report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.awaited =
             (step.is_under_pressure && !is_reclaiming).then(|| self.get_awaited_heights());
@@ -151,6 +157,13 @@ impl Maintainer {
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
         let is_reclaiming = self.history.run_step(step)? | self.reclaim_space(step)?;
+        let durable_stable = self.store.catalog.read().manifest.stable.clone();
+        if !is_within(
+            &compute_intersection(&get_snapshot_floor(step), step.stable),
+            &durable_stable,
+        ) {
+            self.save_releases(step)?;
+        }
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
         self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rivenhall_protocol::{CommitId, Cursor, Holder, MessageId, NodeId, Record, Settings, Warning};
+use rivenhall_protocol::{
+    Answer, ChunkId, CommitId, Cursor, Holder, MessageId, NodeId, Query, Record, Settings,
+    SnapshotPart, Warning,
+};
 use rivenhall_storage::{FileSystem, MemoryArchive, StorageError, StoreOptions};
 
 use crate::cluster::{Cluster, create_payload};
@@ -65,6 +68,7 @@ fn create_cluster_with_late_copy() -> Cluster {
     }
     publish_batches(&mut cluster, 1..=30);
     assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
+    assert_eq!(cluster.nodes[3].replica.get_status().warnings, [Warning::DigestsHeld(SIBLING)]);
     cluster.published.merge(&copies);
     cluster
 }
@@ -228,15 +232,32 @@ fn d4_archive_replaces_the_outline_files() {
     }
     run_for(&mut cluster, 4);
 
-    // The bases have moved through the archives, so a snapshot no longer needs those.
-    for (node, _) in archives {
+    // The base has moved through the archive, so deriving the producers no longer needs that.
+    cluster.restart_node(SENDER, cluster.nodes[0].file_system.clone(), Settings::default());
+    let position = cluster.nodes[0].replica.durable_state().get_position();
+    let chunk = ChunkId { position, part: SnapshotPart::Producers { offset: 0 } };
+    let [derived, expected] = [SENDER, SIBLING].map(|node| {
+        match cluster.nodes[node.index()].reader.answer_query(Query::Attest(chunk.clone())) {
+            Answer::Attest(Some(attestation)) => attestation.digest,
+            answer => panic!("node {node} answers {answer:?}"),
+        }
+    });
+    assert_eq!(derived, expected);
+}
+
+#[test]
+fn g5_disk_is_lost_while_every_peer_restarts() {
+    let get_options = |node: NodeId| StoreOptions { segment_bytes: 4096 << node.0, ..OPTIONS };
+    let mut cluster = Cluster::with_options(get_options);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    for node in [0, 1].map(NodeId) {
         cluster.restart_node(
             node,
             cluster.nodes[node.index()].file_system.clone(),
             Settings::default(),
         );
     }
-    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
     cluster.isolate_node(SIBLING);
     cluster.run_until_delivered();
 }

@@ -161,19 +161,15 @@ impl Replica {
         let chains = self.state.committee().node_ids();
         let limits = chains.flat_map(|chain| self.state.list_limit_usage(chain, WARNING_PERCENT));
         let rejoin = self.snapshots.is_rejoin_needed.then_some(Warning::RejoinNeeded);
-        rejoin.into_iter().chain(limits.map(Warning::Limit)).collect()
+        let floor = self.retention.report.snapshot_floor.as_deref().unwrap_or_default();
+        let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
+        rejoin.into_iter().chain(holders).chain(limits.map(Warning::Limit)).collect()
     }
 
     fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
         let report = &self.retention.report;
         let floor = report.snapshot_floor.clone()?;
-        let ack = self.tally.get_newest_ack(peer);
-        let mut released =
-            ack.map_or(vec![Height(0); floor.len()], |ack| ack.progress.released.clone());
-        // A restart forgets the ack, and a recovered node reports less until its consumers commit.
-        if !self.state.is_abandoned(peer) {
-            released = compute_union(&released, &report.stable);
-        }
+        let released = report.peer_releases.get(peer.index())?.clone();
         Some(SnapshotOffer { floor, released })
     }
 
