@@ -10,11 +10,12 @@ mod maintenance;
 mod reader;
 
 use std::collections::BTreeMap;
+use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, Height, HeightRanges, OutlineSet, Record,
-    Snapshot, SnapshotHeaders,
+    Attestation, ChunkId, Delivery, DurableState, Height, HeightRanges, Outline, OutlineSet,
+    Record, Snapshot, SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,7 @@ use self::files::OutlineFile;
 pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
 use crate::cache::Cache;
 use crate::directory::FileName;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::reader::StoreReader;
 use crate::store::Store;
 use crate::writer::StoreWriter;
@@ -133,6 +134,15 @@ impl StoreReader {
         });
         if is_stored {
             return Ok(());
+        }
+        // Peers with larger budgets may hold more outlines than fit here. Deletion needs some room.
+        let size_bytes: usize = set.outlines.iter().map(Outline::estimate_size_bytes).sum();
+        let reserved_bytes = 2 * self.store.get_segment_bytes();
+        if self.get_size_bytes() + size_bytes as u64 + reserved_bytes
+            > self.store.options.disk_budget_bytes
+        {
+            let error = io::Error::new(io::ErrorKind::QuotaExceeded, "raise storage.disk_budget");
+            return Err(StorageError::from_io("write to", &self.store.directory.get_path(), error));
         }
         self.store.write_outline_file(OutlineFile { set, headers: Vec::new() }, None)
     }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Answer, ChunkId, CommitId, Cursor, Holder, MessageId, NodeId, Query, Record, Settings,
+    Answer, ChunkId, CommitId, Cursor, Height, Holder, MessageId, NodeId, Query, Record, Settings,
     SnapshotPart, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, StorageError, StoreOptions};
@@ -260,4 +260,22 @@ fn g5_disk_is_lost_while_every_peer_restarts() {
     }
     cluster.isolate_node(SIBLING);
     cluster.run_until_delivered();
+}
+
+#[test]
+fn g5_outlines_beyond_the_disk_budget_are_not_stored() {
+    let cluster = create_cluster_with_late_copy();
+    let position = cluster.nodes[0].replica.durable_state().get_position();
+    let after = [&[Height(0)], &position[1..]].concat();
+    let query = Query::Attest(ChunkId { position, part: SnapshotPart::Outlines { after } });
+    let Answer::Attest(Some(attestation)) = cluster.nodes[0].reader.answer_query(query) else {
+        panic!("node 0 lacks needed outlines");
+    };
+    let query = Query::StoreOutlines(postcard::from_bytes(&attestation.body.unwrap()).unwrap());
+    for (disk_budget_bytes, expected) in [(3 << 10, false), (64 << 10, true)] {
+        let options = StoreOptions { disk_budget_bytes, ..OPTIONS };
+        let answer =
+            open_node(&format_node(BROKER), BROKER, options).unwrap().2.answer_query(query.clone());
+        assert!(matches!(answer, Answer::StoreOutlines { is_stored } if is_stored == expected));
+    }
 }
