@@ -40,3 +40,9 @@ more than 128 chunks.
 
 `object_store` 0.14 does not sync local files unless `with_fsync` is set, and its `parse_url_opts` neither sets that nor
 rejects unknown options, so the node uses the builders.
+
+## Found by the simulator
+
+A retired segment's deliveries can refer to batches in a segment that is already deleted. Only proofs fell back to the
+archive, so for a moment a certificate request failed as "deleted": 5 of 456 seeds, with the draws biased towards archives
+and disk faults. Every read of a delivery now falls back, except in maintenance, which must not wait.

@@ -84,3 +84,28 @@ fn parse_key<K: FromStr>(key: &str) -> Result<K, InvalidInput> {
 fn reject_key(key: &str) -> InvalidInput {
     InvalidInput::new("archive.options key", key, "the store in archive.url has no such option")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, TcpListener};
+
+    use super::*;
+
+    #[test]
+    fn google_and_azure_accept_their_own_options_only() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let google = [("base_url", &*endpoint), ("bearer_token", "test")];
+        let azure =
+            [("endpoint", &*endpoint), ("account_name", "test"), ("ACCESS_KEY", "dGVzdA==")];
+        let find_error = |url: &str, options: &[(&str, &str)]| {
+            let options = options.iter().map(|&(key, value)| (key.into(), value.into())).collect();
+            let config = ArchiveConfig { url: url.into(), options, flush_interval: None };
+            config.build_store().err().map(|error| error.parameter)
+        };
+        assert_eq!(find_error("gs://history/firm-0", &google), None);
+        assert_eq!(find_error("az://history/firm-0", &azure), None);
+        let mixed = [&google[..], &azure].concat();
+        assert_eq!(find_error("gs://history/firm-0", &mixed), Some("archive.options key"));
+    }
+}

@@ -14,6 +14,7 @@ mod openings;
 mod producers;
 mod ranges;
 mod recovery;
+mod refetch;
 mod relaying;
 mod repair;
 mod retention;

@@ -23,7 +23,7 @@ impl StoreReader {
         let Some(delivery) = delivery.filter(|delivery| delivery.first_sequence <= sequence) else {
             return Ok(Vec::new());
         };
-        let (batch, proof) = (delivery.load_batch()?, delivery.locate_proof()?);
+        let (batch, proof) = (delivery.load_batch()?, delivery.load_proof()?);
         let committee = &self.store.committee;
         Ok(MessageCertificate::prove_messages(committee, &batch, sequence, proof)
             .take(max_count)

@@ -22,6 +22,8 @@ pub(crate) struct StoredDelivery<'a> {
     delivery: Arc<Delivery>,
     /// `None` if the delivery's indexes refer to the log.
     chunk: Option<(&'a Archive, Arc<Chunk>)>,
+    /// Maintenance must not wait for the archive.
+    may_read_archive: bool,
 }
 
 /// How much of a record to read.
@@ -42,7 +44,12 @@ impl StoreReader {
         chunk: Option<Arc<Chunk>>,
         delivery: Arc<Delivery>,
     ) -> StoredDelivery<'_> {
-        StoredDelivery { reader: self, delivery, chunk: self.store.get_archive().ok().zip(chunk) }
+        StoredDelivery {
+            reader: self,
+            delivery,
+            chunk: self.store.get_archive().ok().zip(chunk),
+            may_read_archive: false,
+        }
     }
 
     /// Like [`Self::find_delivery`], but may wait for the archive.
@@ -52,7 +59,9 @@ impl StoreReader {
         is_reached: impl Fn(ChainProgress) -> bool,
     ) -> Result<Option<StoredDelivery<'_>>> {
         match self.find_delivery(chain, &is_reached) {
-            Ok(Some(delivery)) if !delivery.is_skip() => Ok(Some(self.open_delivery(delivery))),
+            Ok(Some(delivery)) if !delivery.is_skip() => {
+                Ok(Some(StoredDelivery { may_read_archive: true, ..self.open_delivery(delivery) }))
+            }
             Ok(Some(_)) | Err(StorageError::Deleted) => {
                 self.locate_archived(chain, is_reached).map(Some)
             }
@@ -88,16 +97,20 @@ impl StoredDelivery<'_> {
                 _ => Err(StorageError::from_record(self.batch, "expected a batch")),
             }),
         };
+        let result = self.retry_in_archive(result, Self::load_batch);
         self.apply_patch(result, |patch| patch.batch().clone())
     }
 
     /// Neither decodes nor hashes the body.
     pub(crate) fn load_raw_batch(&self) -> Result<Batch> {
-        self.apply_patch(self.read_batch(self.batch, Extent::Whole), |it| it.batch().to_batch())
+        let result =
+            self.retry_in_archive(self.read_batch(self.batch, Extent::Whole), Self::load_raw_batch);
+        self.apply_patch(result, |it| it.batch().to_batch())
     }
 
     pub(crate) fn load_signed_header(&self) -> Result<SignedHeader> {
         let result = self.read_batch(self.batch, Extent::Metadata).map(|batch| batch.header);
+        let result = self.retry_in_archive(result, Self::load_signed_header);
         self.apply_patch(result, |patch| patch.batch().signed_header().clone())
     }
 
@@ -108,17 +121,21 @@ impl StoredDelivery<'_> {
             Record::Certificate(certificate) => Ok(Certificate::clone(&certificate)),
             _ => Err(StorageError::from_record(self.proof, "expected a quorum or a certificate")),
         });
+        let result = self.retry_in_archive(result, Self::load_proof);
         Ok(self
             .apply_patch(result, |it| Certificate::clone(it.certificate()))?
             .start_at(self.height))
     }
 
-    /// Like [`Self::load_proof`], but may wait for the archive, since the log can keep a batch
-    /// for longer than its proof.
-    pub(crate) fn locate_proof(&self) -> Result<Certificate> {
-        match self.load_proof() {
-            Err(StorageError::Deleted) => {
-                self.reader.locate_archived(self.chain, |it| it.height >= self.height)?.load_proof()
+    /// Below the retention floor, the log may keep a delivery for longer than its records.
+    fn retry_in_archive<T>(
+        &self,
+        result: Result<T>,
+        load: impl FnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        match result {
+            Err(StorageError::Deleted) if self.may_read_archive => {
+                load(&self.reader.locate_archived(self.chain, |it| it.height >= self.height)?)
             }
             result => result,
         }

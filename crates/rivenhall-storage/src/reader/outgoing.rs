@@ -64,7 +64,7 @@ impl StoreReader {
             .map_while(|delivery| ignore_deleted(delivery).transpose())
             .collect::<Result<_>>()?;
         let Some(last) = deliveries.last() else { return Ok(None) };
-        let mut certificate = match last.locate_proof() {
+        let mut certificate = match last.load_proof() {
             // Below the retention floor, only the end of a range is sure to have its proof.
             Err(StorageError::Deleted) => {
                 let Some(end) = deliveries.iter().position(|it| it.range.is_last) else {
@@ -81,7 +81,7 @@ impl StoreReader {
         if !certificate.is_within_limit(&self.store.committee) {
             // A proof from a peer may already have the maximum number of headers. The proof of the
             // first delivery always fits, and a response may cover any prefix of the range.
-            certificate = deliveries[0].locate_proof()?;
+            certificate = deliveries[0].load_proof()?;
         }
         Ok(Some(encode_certificate(&certificate)))
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Certificate, Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest,
-    RangeResponse, encode_range, encode_shard,
+    Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest, RangeResponse,
+    encode_range, encode_shard,
 };
 
 use super::{StoreReader, StoredDelivery};
@@ -48,7 +48,7 @@ impl StoreReader {
 
     /// The range that `last` closed, unless a part of it is deleted.
     pub(crate) fn load_range(&self, last: &Delivery) -> Result<Option<Range>> {
-        assemble_range(last, StoredDelivery::load_proof, |height| {
+        assemble_range(last, |height| {
             Ok(self.find_height(last.chain, height)?.map(|it| self.open_delivery(it)))
         })
     }
@@ -57,7 +57,7 @@ impl StoreReader {
     fn locate_range(&self, id: RangeId) -> Result<Option<Range>> {
         let last = self.locate_delivery(id.chain, |chain| chain.closed_range_count > id.number);
         let Some(last) = ignore_deleted(last)?.flatten() else { return Ok(None) };
-        assemble_range(&last, StoredDelivery::locate_proof, |height| {
+        assemble_range(&last, |height| {
             self.locate_delivery(id.chain, |chain| chain.height >= height)
         })
     }
@@ -65,7 +65,6 @@ impl StoreReader {
 
 fn assemble_range<'a>(
     last: &Delivery,
-    load_proof: fn(&StoredDelivery<'a>) -> Result<Certificate>,
     find_height: impl Fn(Height) -> Result<Option<StoredDelivery<'a>>>,
 ) -> Result<Option<Range>> {
     let open_height = |height| find_height(Height(height))?.ok_or(StorageError::Deleted);
@@ -73,6 +72,6 @@ fn assemble_range<'a>(
     let batches =
         heights.map(|height| open_height(height)?.load_raw_batch()).collect::<Result<Vec<_>>>();
     ignore_deleted(
-        batches.and_then(|it| Ok(Range::assemble(&it, load_proof(&open_height(last.height.0)?)?))),
+        batches.and_then(|it| Ok(Range::assemble(&it, open_height(last.height.0)?.load_proof()?))),
     )
 }

@@ -1,14 +1,20 @@
 //! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{ArchiveStatus, Comparison, Cursor, NodeId, RefusalReason};
-use rivenhall_storage::{MemoryArchive, MemoryFileSystem, StorageError, StoreOptions, StoreReader};
+use rivenhall_protocol::{
+    ArchiveStatus, Comparison, Cursor, Height, MaintenanceRequest, NodeId, Record, RefusalReason,
+};
+use rivenhall_storage::{
+    Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StorageError, StoreOptions, StoreReader,
+};
 
-use crate::cluster::{Cluster, create_payload};
+use crate::cluster::{Cluster, Node, create_payload};
 use crate::fixture::{
-    NODE, SMALL_OPTIONS, audit_messages, create_id, read_from_cursor, read_visible_ids,
+    NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, audit_messages, create_id, format_node,
+    get_record_bytes, list_delivered_ids, open_node, read_from_cursor, read_visible_ids,
 };
 
 const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
@@ -75,6 +81,20 @@ fn subscription_from_any_cursor_is_unchanged_by_deletion() {
     }
 }
 
+/// Between two steps of maintenance, a delivery may be in the log although its batch is deleted.
+#[test]
+fn every_message_is_readable_at_each_step_of_a_deletion() {
+    let (mut cluster, _) = create_cluster();
+    for number in 1..=24 {
+        cluster.publish(NODE, "orders", number..=number, |_| vec![0; 4 << 10]);
+        for _ in 0..8 {
+            cluster.run_step();
+            audit_messages(cluster.reader()).unwrap();
+        }
+    }
+    assert!(cluster.reader().get_floor_cursor().covers(create_id(0, 16)));
+}
+
 #[test]
 fn old_retry_and_certificate_read_few_objects_of_a_long_archive() {
     let (mut cluster, archive) = create_cluster();
@@ -138,6 +158,40 @@ fn each_archived_instruction_is_shown_once_whichever_copies_the_cursor_covers() 
         let numbers = ids.iter().filter(|&&id| copies.covers(id)).map(|id| id.sequence.0);
         assert!(numbers.eq(covered.into_iter().max().unwrap() + 1..=4), "{covered:?}: {ids:?}");
     }
+}
+
+/// After a disk loss, the floor may cover an archived duplicate without its original.
+#[test]
+fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differently() {
+    let (mut cluster, archive) = create_cluster();
+    (0..3).for_each(|node| cluster.publish(NodeId(node), "orders", 1..=1, create_payload));
+    cluster.run_until_delivered();
+    cluster.run_idle_steps();
+    let list_ids = |node: &Node| list_delivered_ids(node.groups.iter().flatten());
+    let peer = cluster.nodes.iter().find(|it| list_ids(it)[0] != list_ids(&cluster.nodes[0])[0]);
+    let (mut records, expected) = (peer.unwrap().groups.concat(), list_ids(peer.unwrap())[0]);
+
+    // The new log has the peer's order, and its first segment ends with the first delivery.
+    let position = records.iter().position(|(_, record)| matches!(record, Record::Delivery(_)));
+    let later_records = records.split_off(position.unwrap() + 1);
+    let segment_bytes =
+        SEGMENT_HEADER_BYTES + records.iter().map(|(_, it)| get_record_bytes(it)).sum::<u64>();
+    let options = StoreOptions { segment_bytes, ..OPTIONS };
+    let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, options).unwrap();
+    let mut heights = vec![Height(0); 4];
+    heights[expected.sender.index()] = Height(1);
+    let request = MaintenanceRequest {
+        last_index: later_records[0].0,
+        released: heights.clone(),
+        stable: heights,
+        ..MaintenanceRequest::default()
+    };
+    writer.commit(records).and_then(|()| writer.commit(later_records)).unwrap();
+    Maintainer::new(&reader).unwrap().run_step(&request, 1).unwrap();
+    assert_eq!(reader.get_floor_cursor(), Cursor::from_iter([expected]));
+
+    let _archiver = Archiver::new(&reader, Arc::new(archive), "".into(), Default::default());
+    assert_eq!(read_from_cursor(&reader, Cursor::default()), [expected]);
 }
 
 #[test]
