@@ -49,6 +49,10 @@ which three open ranges exceeded a 1 MiB budget: nothing could be deleted, so no
 but then every absence begins with one range per chain that no node can encode, and whose copies are not replaced after disk
 losses. So the start is kept when the budget has room for it eight times over, and otherwise the rest of the range stays whole.
 
+The simulator found the budget exceeded in 3 of 300 seeds. One shard can be larger than the segment that is reserved for
+compaction. The rest was taken from the free space, which includes spare segments and which the replica may fill during the step.
+Now a report first withholds that space, and spares are removed.
+
 With `k = 1`, compacting a segment of payloads frees nothing and ends its replay retention, so such segments stay.
 
 Random faults rarely reach this code: 150 simulator seeds of 7 nodes rebuilt a range in 7 and exposed a liar in none. With seeds

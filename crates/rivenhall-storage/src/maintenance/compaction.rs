@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, NodeId, Range, RangeId, covers_heights};
+use rivenhall_protocol::{DiskUsage, Height, NodeId, Range, RangeId, covers_heights};
 
 use super::{Maintainer, Step};
 use crate::error::Result;
@@ -38,6 +38,9 @@ pub(super) enum Progress {
 pub(super) struct Compaction {
     unwritten: Vec<EncodedShard>,
     write_due_at: Duration,
+    /// The free space that the next report withholds, and that the last one did.
+    requested_bytes: u64,
+    reserved_bytes: u64,
     /// For each chain, the number of the first range that may lack its shard.
     intact_counts: Vec<u64>,
     /// A range that is damaged in the log and blocks the floor.
@@ -54,17 +57,21 @@ impl Maintainer {
         segment: &SegmentSummary,
     ) -> Result<Progress> {
         let chains = self.store.committee.node_ids();
-        let closed_heights = chains.clone().map(|it| segment.progress.get_chain(it).closed_height);
-        let compactable: Vec<_> =
-            chains.clone().map(|it| get_compactable_height(step, it)).collect();
+        let closed_heights: Vec<_> =
+            chains.clone().map(|it| segment.progress.get_chain(it).closed_height).collect();
+        let compactable: Vec<_> = chains.map(|it| get_compactable_height(step, it)).collect();
         if !step.is_under_pressure
-            || !covers_heights(&compactable, &Vec::from_iter(closed_heights))
+            || !covers_heights(&compactable, &closed_heights)
             || !self.is_worth_compacting(step, segment)?
         {
             return Ok(Progress::Blocked);
         }
-        // A range that is open at the segment's end is compacted too if it has closed since.
-        // Otherwise its first batches have to be copied.
+        // A range that has closed after the segment's end is compacted too, which saves copying its
+        // first batches. That takes space before it frees any, so a nearly full node copies.
+        let disk = self.measure_disk()?;
+        let is_compacting_ahead =
+            self.store.committee.shard_threshold() > 1 && get_surplus_bytes(disk) > 0;
+        let compactable = if is_compacting_ahead { compactable } else { closed_heights };
         let index = step.reader.load_index(segment)?;
         let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
         let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
@@ -107,8 +114,8 @@ impl Maintainer {
         let index = step.reader.load_index(segment)?;
         let batches = index.list_deliveries(segment.first_index).iter().map(|it| it.delivery.batch);
         let batches = batches.filter(|&batch| batch >= segment.first_index);
-        Ok(2 * batches.map(|batch| index.get_record_bytes(batch)).sum::<u64>()
-            <= segment.segment_bytes)
+        let batch_bytes: u64 = batches.map(|batch| index.get_record_bytes(batch)).sum();
+        Ok(2 * batch_bytes <= segment.segment_bytes)
     }
 
     fn get_floor(&self, chain: NodeId) -> ChainProgress {
@@ -136,19 +143,37 @@ impl Maintainer {
         self.count_unwritten_bytes() >= MAX_FILE_BYTES.min(self.store.get_segment_bytes() / 2)
     }
 
-    /// Returns `progress`, or `Blocked` if the file exceeds the segment that G4 reserves for it.
+    /// Returns `progress` once the buffered shards are durable.
+    ///
+    /// G4 reserves one segment for the file. The rest comes from the free space, which the replica
+    /// may be filling until a report has told it otherwise.
     fn write_shards(&mut self, progress: Progress) -> Result<Progress> {
-        if !self.compaction.unwritten.is_empty() {
-            let free_bytes = self.measure_disk()?.free_bytes;
-            if free_bytes == 0
-                || self.count_unwritten_bytes() > free_bytes + self.store.get_segment_bytes()
-            {
-                return Ok(Progress::Blocked);
-            }
-            self.store.shards.write_file(&self.store.directory, &self.compaction.unwritten)?;
-            self.compaction.unwritten.clear();
+        let size_bytes = self.count_unwritten_bytes();
+        if size_bytes == 0 {
+            return Ok(progress);
         }
+        let excess_bytes = size_bytes.saturating_sub(self.store.get_segment_bytes());
+        let disk = self.measure_disk()?;
+        if disk.free_bytes == 0 || excess_bytes > get_surplus_bytes(disk) {
+            return Ok(Progress::Blocked);
+        } else if excess_bytes > self.compaction.reserved_bytes {
+            self.compaction.requested_bytes = excess_bytes;
+            return Ok(Progress::Incomplete);
+        }
+        // Spares count as free space, but only the log can use them.
+        while self.store.files.get_used_bytes() + excess_bytes > disk.capacity_bytes
+            && self.spares.remove_spare(&self.store)?
+        {}
+        self.store.shards.write_file(&self.store.directory, &self.compaction.unwritten)?;
+        self.compaction.unwritten.clear();
+        self.compaction.reserved_bytes = 0;
         Ok(progress)
+    }
+
+    /// Withholds from the replica the free space that the next shard file needs.
+    pub(super) fn reserve_shard_space(&mut self, disk: &mut DiskUsage) {
+        self.compaction.reserved_bytes = std::mem::take(&mut self.compaction.requested_bytes);
+        disk.free_bytes = disk.free_bytes.saturating_sub(self.compaction.reserved_bytes);
     }
 
     /// Stores the shards of downloaded ranges, and verifies a shard file now and then.
@@ -271,6 +296,11 @@ impl Maintainer {
         }
         Ok(heights)
     }
+}
+
+/// The free space beyond what a full node needs to drain and to carry records (G4).
+fn get_surplus_bytes(disk: DiskUsage) -> u64 {
+    disk.free_bytes.saturating_sub(disk.capacity_bytes / 8)
 }
 
 /// Whether the log lacks an unstable batch of the closed range `id`.

@@ -102,6 +102,7 @@ impl Maintainer {
         report.has_more_work |= is_reclaiming;
         report.missing_ranges = self.list_missing_ranges(&step)?;
         report.disk = self.measure_disk()?;
+        self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         report.retired_index = self.store.catalog.read().retired.last_index;
