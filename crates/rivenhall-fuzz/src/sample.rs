@@ -1,0 +1,150 @@
+//! One run of a cluster, whose frames, records and files are the seeds.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rivenhall_protocol::*;
+use rivenhall_storage::{MemoryFileSystem, StoreReader, format_store};
+
+use crate::node::{COMMITTEE, Node, SentFrame, get_key};
+
+/// The node under test.
+pub(crate) const RECEIVER: NodeId = NodeId(0);
+/// The one node whose key the `replica` target has.
+pub(crate) const LIAR: NodeId = NodeId(1);
+
+pub static SAMPLE: LazyLock<Sample> = LazyLock::new(record_sample);
+
+pub struct Sample {
+    /// The disk of [`RECEIVER`] in the middle of the run.
+    pub(crate) disk: MemoryFileSystem,
+    /// What the nodes sent after that.
+    pub(crate) frames: Vec<SentFrame>,
+    /// Of [`RECEIVER`] and [`LIAR`].
+    pub(crate) records: Vec<Record>,
+    pub(crate) checkpoints: Vec<Vec<u8>>,
+    pub(crate) evidence: Evidence,
+    /// The store of [`RECEIVER`] at the end of the run.
+    pub(crate) reader: StoreReader,
+}
+
+#[derive(Default)]
+struct Cluster {
+    nodes: Vec<Node>,
+    frames: Vec<SentFrame>,
+    checkpoints: Vec<Vec<u8>>,
+}
+
+fn record_sample() -> Sample {
+    let mut cluster = Cluster::default();
+    for id in COMMITTEE.node_ids() {
+        let disk = MemoryFileSystem::new();
+        format_store(Arc::new(disk.clone()), &COMMITTEE, id, [0; 32]).unwrap();
+        cluster.nodes.push(Node::start(id, disk).unwrap());
+    }
+    cluster.run_steps(3);
+    for number in 1..=4 {
+        cluster.publish_message(&[RECEIVER, LIAR, NodeId(2)], number);
+    }
+    let disk = cluster.nodes[RECEIVER.index()].disk.copy_disk();
+    cluster.frames.clear();
+
+    cluster.publish_message(&[LIAR], 5);
+    cluster.nodes[LIAR.index()] = Node::start(LIAR, MemoryFileSystem::new()).unwrap();
+    cluster.run_steps(60);
+    assert_eq!(cluster.nodes[LIAR.index()].replica.phase(), Phase::Active);
+    cluster.publish_message(&[LIAR], 6);
+    list_requests().for_each(|request| cluster.send_from_liar(request.encode()));
+    cluster.run_steps(10);
+
+    let range = cluster.find_range();
+    let Range { proof, .. } = range.to_range();
+    let shard = range.to_range().compute_shard(LIAR, &COMMITTEE);
+    cluster.send_from_liar(encode_shard(&shard, Some(&proof)));
+    cluster.send_from_liar(encode_shard(&shard, None));
+    let evidence = create_evidence(range.batches()[0].signed_header());
+    cluster.send_from_liar(PeerMessage::Evidence(evidence.clone()).encode());
+    cluster.send_from_liar(PeerMessage::Recovery(RecoveryMessage::Request { nonce: 0 }).encode());
+    cluster.run_steps(2);
+
+    let Cluster { nodes, frames, checkpoints } = cluster;
+    let records = [RECEIVER, LIAR].map(|id| nodes[id.index()].records.clone()).concat();
+    let reader = nodes[RECEIVER.index()].reader.clone();
+    Sample { disk, frames, records, checkpoints, evidence, reader }
+}
+
+/// The requests that so short a run does not cause.
+fn list_requests() -> impl Iterator<Item = PeerMessage> {
+    let request_chunk = |part| {
+        let position = [1, 2, 1, 0, 0, 0, 0].map(Height).into();
+        let chunk = ChunkId { position, part };
+        PeerMessage::Snapshot(Arc::new(SnapshotMessage::Request { chunk, is_body_needed: true }))
+    };
+    let fetch = Fetch { kind: FetchKind::Batches, chain: LIAR, first: Height(5), last: Height(8) };
+    let id = RangeId { chain: LIAR, number: 0 };
+    [
+        PeerMessage::Fetch(fetch),
+        PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
+        PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: false }),
+        PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: true }),
+        PeerMessage::RelayRequest(RelayRequest { feed: Feed::Acks(NodeId(2)), lease_ms: 100 }),
+        PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
+        request_chunk(SnapshotPart::Headers),
+        request_chunk(SnapshotPart::Producers { offset: 0 }),
+        request_chunk(SnapshotPart::Outlines { after: vec![Height(0); COMMITTEE.size()] }),
+    ]
+    .into_iter()
+}
+
+fn create_evidence(header: &SignedHeader) -> Evidence {
+    let fields = HeaderFields { body_digest: Digest::default(), ..HeaderFields::clone(header) };
+    Evidence::new(header, &SignedHeader::new(fields, &COMMITTEE, get_key(header.sender))).unwrap()
+}
+
+impl Cluster {
+    fn publish_message(&mut self, senders: &[NodeId], number: u64) {
+        for &sender in senders {
+            let (producer, after) = ("orders".parse().unwrap(), Cursor::default());
+            let timeout = Duration::from_secs(60);
+            let mut builder =
+                SubmissionBuilder::new(&COMMITTEE, sender, producer, number, after, timeout)
+                    .unwrap();
+            let requirement = (number > 1).then(|| "firm-1/orders/1".parse().unwrap());
+            builder.push("settlement.order", Vec::from_iter(requirement), b"payload").unwrap();
+            let replica = &mut self.nodes[sender.index()].replica;
+            replica.handle_submission(SessionId(number), builder.finish().unwrap());
+        }
+        self.run_steps(4);
+    }
+
+    fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            let run_step = |node: &mut Node| node.run_step(Duration::from_millis(100)).unwrap();
+            let frames: Vec<_> = self.nodes.iter_mut().flat_map(run_step).collect();
+            frames.into_iter().for_each(|sent| self.send_frame(sent));
+            self.checkpoints.push(self.nodes[LIAR.index()].replica.durable_state().encode());
+        }
+    }
+
+    fn send_from_liar(&mut self, encoded: Encoded) {
+        let frame = encoded.to_frame();
+        self.send_frame(SentFrame { sender: LIAR, receiver: Some(RECEIVER), frame });
+        self.run_steps(2);
+    }
+
+    fn send_frame(&mut self, sent: SentFrame) {
+        for id in COMMITTEE.node_ids().filter(|&id| sent.is_sent_to(id)) {
+            assert!(self.nodes[id.index()].receive_frame(sent.sender, sent.frame.clone()));
+        }
+        self.frames.push(sent);
+    }
+
+    fn find_range(&self) -> Arc<VerifiedRange> {
+        let decode_range =
+            |sent: &SentFrame| match PeerMessage::decode(sent.frame.clone(), &COMMITTEE) {
+                Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))) => Some(range),
+                _ => None,
+            };
+        self.frames.iter().rev().find_map(decode_range).expect("a closed range was requested")
+    }
+}
