@@ -46,7 +46,7 @@ fn generated_name_is_renewed_when_old_once_nothing_is_unresolved() {
     certify_first(&mut window);
     certify_first(&mut window);
     assert_eq!(push_payload(&mut window, vec![], NAME_RENEWAL_AGE).producer_sequence(), Some(1));
-    assert_eq!(window.name().created_unix_ms(), Some(3_600_000));
+    assert_eq!(window.name().created_unix_ms(), Some(NAME_RENEWAL_AGE.as_millis() as u64));
 }
 
 #[test]

@@ -39,7 +39,11 @@ impl Fixture {
         let committee = Arc::new(Committee::new(members.collect(), Limits::default()).unwrap());
         let disk = Arc::new(MemoryFileSystem::new());
         format_store(disk.clone(), &committee, NODE, [0; 32]).unwrap();
-        let options = StoreOptions { checkpoint_interval_bytes: 1 << 20, ..Default::default() };
+        let options = StoreOptions {
+            segment_bytes: 1 << 20,
+            checkpoint_interval_bytes: 1 << 20,
+            ..Default::default()
+        };
         let (state, writer, store) =
             open_store(disk.clone(), committee.clone(), NODE, options).unwrap();
         let mut replica = Replica::new(state, create_key(0), Settings::default(), 0);
@@ -212,7 +216,8 @@ async fn checkpoints_written_under_load_restore_the_state() {
     let mut session = fixture.engine.open_session();
     let has_checkpoint = || fixture.disk.list_files().unwrap().concat().contains("checkpoint");
     let mut height = Height(0);
-    while height < Height(8) || !has_checkpoint() {
+    while height < Height(12) {
+        wait_until(async || height < Height(8) || has_checkpoint()).await;
         height = height.next();
         fixture.submit_message(&mut session, height.0, Cursor::default()).await;
         fixture.wait_until(|status| status.members[0].stored_height == height).await;
