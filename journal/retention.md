@@ -61,3 +61,5 @@ number of producers.
   now requires that everything concurrent with the retained message is retained too.
 - Pinning every ack that a later quorum might use keeps 256 acks of each dead or lying peer forever. Old ones are unpinned, and
   written again if a quorum needs them.
+- Retiring ahead looked free. It is not when retiring means compacting: where each segment referred to the oldest, the simulator
+  wrote shards for one after another, deleted none, and exceeded the budget in 2 of 1,100 seeds.

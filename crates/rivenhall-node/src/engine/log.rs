@@ -76,7 +76,6 @@ impl LogThread {
     pub(crate) fn run(self) -> Result<()> {
         let Self { mut writer, mut writes, progress, deliveries } = self;
         while let Some(mut records) = receive_merged_write(&mut writes) {
-            let durable_index = records[records.len() - 1].0;
             let has_delivery =
                 records.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
             while let Err(error) = writer.commit(std::mem::take(&mut records)) {
@@ -88,7 +87,10 @@ impl LogThread {
                 }
                 std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
             }
-            progress.send_replace(Progress { durable_index, is_disk_full: false });
+            progress.send_replace(Progress {
+                durable_index: writer.get_durable_index(),
+                is_disk_full: false,
+            });
             if has_delivery {
                 deliveries.send_replace(());
             }

@@ -21,6 +21,11 @@ impl Maintainer {
         let (oldest, next) = (retired.first().cloned(), unretired.first().cloned());
         // A rebuilt index has no time, and is at least as old as any later one.
         let finished_unix_ms = unretired.iter().find_map(|segment| segment.finished_unix_ms);
+        // A compaction takes space until its segment is deleted, so it runs one segment ahead at most.
+        let may_retire_ahead = retired.len() == 1
+            || next
+                .as_ref()
+                .is_some_and(|it| covers_heights(step.dispensable, &it.progress.to_heights()));
         drop(catalog);
 
         if let Some(oldest) = &oldest {
@@ -30,7 +35,7 @@ impl Maintainer {
             }
             // Batches in flight are delivered in the next segment. Retiring that one first saves
             // copying them.
-            if !is_referenced(step, oldest, next.as_ref())? {
+            if !(may_retire_ahead && is_referenced(step, oldest, next.as_ref())?) {
                 return self.delete_records(step, Some(oldest));
             }
         }
