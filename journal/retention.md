@@ -63,3 +63,5 @@ number of producers.
   written again if a quorum needs them.
 - Retiring ahead looked free. It is not when retiring means compacting: where each segment referred to the oldest, the simulator
   wrote shards for one after another, deleted none, and exceeded the budget in 2 of 1,100 seeds.
+- Spares count as free space, but only the log can use them. With segments smaller than a range, a shard file went past the budget
+  while spares held the room. Spares now leave room for one range.

@@ -53,7 +53,14 @@ impl SparePool {
         now: Duration,
     ) -> Result<bool> {
         self.sample_log_growth(store, now);
-        let Some(unused_bytes) = disk.capacity_bytes.checked_sub(disk.used_bytes) else {
+        // Only the log can use a spare's space. Where one range exceeds the segments that are
+        // reserved for shard and carry files, spares leave room for it.
+        let limits = store.committee.limits();
+        let headroom_bytes = ((limits.range_bytes + limits.max_batch_bytes) as u64)
+            .saturating_sub(2 * store.get_segment_bytes())
+            .min(disk.capacity_bytes / 4);
+        let Some(unused_bytes) = disk.capacity_bytes.checked_sub(disk.used_bytes + headroom_bytes)
+        else {
             return self.remove_spare(store);
         };
         if unused_bytes < 2 * store.get_segment_bytes() {
