@@ -71,7 +71,9 @@ fn run_store(
     loop {
         *durable_index = store.state.last_index();
         store.delete_stable(1)?;
-        if store.get_next_group().is_none() {
+        // The cost of interrupting each operation is quadratic in the length of the history.
+        if *durable_index >= HISTORY[HISTORY.len() / 2][0].0 {
+            assert!(!list_files(file_system, "manifest").is_empty(), "nothing was deleted");
             store.assert_state();
             return Ok(store);
         }
