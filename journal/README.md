@@ -26,3 +26,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | [Recovery](recovery.md) | Acks as replies, and truncation on an opening |
 | [shards](shards.md) | One Merkle root per range, and proofs outside the codeword |
 | [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |
+| [liar-placement](liar-placement.md) | A filter around an honest replica |
+| [late-chains](late-chains.md) | Relays instead of earlier fetches |

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
-use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_protocol::NodeId;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
@@ -112,12 +112,14 @@ pub struct Coalition {
 }
 
 impl Coalition {
-    /// As many honest nodes as a quorum can do without, so that the coalition can have a batch
-    /// certified that none of them has seen.
-    pub fn select_victims(&self, committee: &Committee) -> BTreeSet<NodeId> {
-        let mut honest: Vec<_> =
-            committee.node_ids().filter(|node| !self.members.contains(node)).collect();
+    /// The `count` honest nodes among `nodes` that every member lies to.
+    pub fn select_victims(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        count: usize,
+    ) -> BTreeSet<NodeId> {
+        let mut honest: Vec<_> = nodes.filter(|node| !self.members.contains(node)).collect();
         honest.shuffle(&mut Random::seed_from_u64(self.seed));
-        honest.into_iter().take(committee.size() - committee.quorum()).collect()
+        honest.into_iter().take(count).collect()
     }
 }

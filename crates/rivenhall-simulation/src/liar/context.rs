@@ -43,7 +43,9 @@ impl Context {
     ) -> Self {
         let mut rng = Random::seed_from_u64(coalition.seed ^ (u64::from(node.0) + 1) << 48);
         Self {
-            victims: coalition.select_victims(&committee),
+            // The rest is a quorum, which can certify a batch that no victim has seen.
+            victims: coalition
+                .select_victims(committee.node_ids(), committee.size() - committee.quorum()),
             delay: Duration::from_millis(rng.random_range(DELAY_RANGE_MS)),
             committee,
             node,
