@@ -163,13 +163,14 @@ pub(crate) fn cut_power(world: &mut World, index: usize) {
 
 /// Keeps any subset of the unsynced blocks, size changes and directory operations.
 pub(crate) fn discard_unsynced(disk: &MemoryFileSystem, random: &mut Random) {
-    let keep_probability = random.draw_one([0.0, 0.0, 0.5, 0.5, 0.9, 1.0]);
+    let keep_probability = random.draw_one([0.0, 0.0, 0.5, 0.5, 0.5, 0.9]);
     disk.lose_power(|_| random.random_bool(keep_probability));
 }
 
 /// A node exits after a failed write (S1).
 pub(crate) fn handle_storage_error(world: &mut World, index: usize, error: &StorageError) {
     trace!(world, "machine {index} fails: {error}");
+    checks::check_interruption(world, index);
     if error.is_disk_full() && world.machines[index].process.is_none() {
         return stop_process(world, index);
     }

@@ -82,8 +82,14 @@ pub(super) fn probe_power_loss(world: &mut World, index: usize) {
         panic!("S1: node {index} would not start after a power loss: {error}")
     });
     let mut log = world.machines[index].log.clone();
+    let appended = list_appended_records(state.last_index(), &reader);
+    for (index, record) in std::mem::take(&mut log.unconfirmed_records) {
+        if index.0 + appended.len() as u64 <= state.last_index().0 {
+            log.apply_record(&record);
+        }
+    }
     // G5: a start completes the installation of a snapshot.
-    for (index, record) in list_appended_records(state.last_index(), &reader) {
+    for (index, record) in appended {
         if index > log.replayed_state.last_index() && matches!(record, Record::Skip(_)) {
             log.apply_record(&record);
         }

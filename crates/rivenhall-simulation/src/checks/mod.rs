@@ -65,6 +65,13 @@ pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogInd
     }
 }
 
+/// A file operation has failed, so the disk may hold several unsynced changes.
+pub(crate) fn check_interruption(world: &mut World, machine: usize) {
+    if !world.machines[machine].is_faulty {
+        (0..4).for_each(|_| durability::probe_power_loss(world, machine));
+    }
+}
+
 /// The replica has advanced. This may end the process.
 pub(crate) fn check_step(world: &mut World, id: ProcessId) {
     let phase = world.get_process(id).replica.phase();
