@@ -216,8 +216,9 @@ async fn checkpoints_written_under_load_restore_the_state() {
     let mut session = fixture.engine.open_session();
     let has_checkpoint = || fixture.disk.list_files().unwrap().concat().contains("checkpoint");
     let mut height = Height(0);
-    while height < Height(12) {
-        wait_until(async || height < Height(8) || has_checkpoint()).await;
+    while height < Height(8) || !has_checkpoint() {
+        // A checkpoint waits for its segment to end, so the window must not fill before that.
+        tokio::time::sleep(Duration::from_millis(1 << height.0.min(13))).await;
         height = height.next();
         fixture.submit_message(&mut session, height.0, Cursor::default()).await;
         fixture.wait_until(|status| status.members[0].stored_height == height).await;
