@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_storage::{Archiver, MemoryArchive, StoreReader};
+use rivenhall_storage::{Archiver, MemoryArchive, StorageError, StoreReader};
 
 use crate::checks;
 use crate::config::Config;
@@ -48,7 +48,14 @@ fn schedule_step(world: &mut World, id: ProcessId, mut archiver: Archiver) {
         if !matches!(result, Ok(false)) {
             trace!(world, "machine {} archives: {result:?}", id.machine);
         }
-        match checks::check_read(world, id.machine, result) {
+        // A step may also write the base snapshot, and is repeated if that fails.
+        let has_disk_fault = result.as_ref().is_err_and(|error| {
+            let is_failing = world.machines[id.machine].disk_failure.is_some();
+            error.is_disk_full() || (is_failing && matches!(error, StorageError::Io { .. }))
+        });
+        let outcome =
+            if has_disk_fault { None } else { checks::check_read(world, id.machine, result) };
+        match outcome {
             Some(has_uploaded) => world.coverage.add_events("G3: upload", has_uploaded.into()),
             None => world.coverage.count("G3: failed step"),
         }
