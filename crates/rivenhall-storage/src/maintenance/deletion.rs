@@ -58,6 +58,10 @@ impl Maintainer {
             let indexes = live.range(segment.first_index..=segment.progress.last_index);
             moved.extend(indexes.map(|&index| (index, records.get_record_bytes(index))));
         }
+        // One segment is reserved for the file. It is written in any case, or nothing is freed.
+        let max_used_bytes = (self.measure_disk()?.capacity_bytes + store.get_segment_bytes())
+            .saturating_sub(moved.values().sum());
+        while store.files.get_used_bytes() > max_used_bytes && self.spares.remove_spare(&store)? {}
         self.write_carry_file(step, &moved, &mut manifest)?;
         self.replace_manifest(&old, manifest)?;
 
