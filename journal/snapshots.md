@@ -13,7 +13,7 @@ have a checkpoint at the same position.
 | How does a peer derive a position? | Forward from one base snapshot, over the runs in delivery records and outline files | Backward from the current state: dropped producers cannot be restored. Fixed positions at range boundaries: an idle sibling's last boundary is old, so almost every digest would be needed. |
 | Must a position be causally closed? | No. A chain's part depends on its firm's heights alone, and a served cursor is closed anyway. | Checking closure takes the headers first, and lets one liar's floor spoil every attempt. |
 | What starts a transfer? | Any lagging node polls, and skips only what it has released before | Detecting that fetches fail. With archives they never fail, and the node would replay terabytes. |
-| What proves the released heights? | `f+1` peers' statements | The node's own signed ack. Peers forget it at a restart, and after a first disk loss the node reports less until its consumers commit. |
+| What proves the released heights? | `f+1` peers' statements, or one ack of the node | Either alone. The simulator showed last acks that reach fewer than `f+1` peers. As for the ack, peers forget it at a restart, and after a first disk loss the node reports less until its consumers commit. |
 | What happens to an old disk's log? | It stays. Each chain below the position appends one skip record, which the index sees as a delivery. | Requiring cursors to cover the old deliveries too. A named consumer may be behind them. |
 | How is the installation atomic? | The base file is written first, and start-up appends the missing skips | One record for all chains, which every index would have to understand |
 

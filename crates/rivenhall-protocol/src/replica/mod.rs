@@ -137,7 +137,9 @@ impl Replica {
                 self.intake.buffer_batch(batch, state, outbox);
                 self.store_batches(sender);
             }
-            PeerMessage::Ack(ack) if ack.signer() == state.node() => {}
+            PeerMessage::Ack(ack) if ack.signer() == state.node() => {
+                self.snapshots.handle_own_ack(&ack);
+            }
             PeerMessage::Ack(ack) => {
                 self.recovery.handle_peer_ack(&ack, state);
                 let is_new = self.tally.insert_ack(ack.clone(), None);

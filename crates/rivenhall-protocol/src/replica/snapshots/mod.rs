@@ -18,10 +18,11 @@ use super::Replica;
 use super::intake::Intake;
 use super::outbox::Outbox;
 use super::recovery::is_lost_header;
+use crate::ack::Ack;
 use crate::copies::{Copies, CopySearch};
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
-use crate::position::{compute_intersection, compute_union, is_within};
+use crate::position::{compute_intersection, compute_union, is_within, raise_heights};
 use crate::query::Query;
 use crate::record::Record;
 use crate::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer, SnapshotPart};
@@ -45,6 +46,8 @@ pub(super) struct Snapshots {
     pub(super) is_installing: bool,
     /// What an honest peer had delivered at the last tick.
     target: Vec<Height>,
+    /// The most that this node has released in the acks that peers have returned to it.
+    signed_release: Vec<Height>,
     tick_at: Option<Duration>,
     offers: BTreeMap<NodeId, SnapshotOffer>,
     transfer: Option<Transfer>,
@@ -57,6 +60,11 @@ pub(super) struct Snapshots {
 impl Snapshots {
     pub(super) fn new(is_rejoining: bool) -> Self {
         Self { is_rejoining, ..Self::default() }
+    }
+
+    pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
+        self.signed_release.resize(ack.tips.len(), Height(0));
+        raise_heights(&mut self.signed_release, &ack.progress.released);
     }
 
     /// Notes that claims may have changed. An idle node has no tick.
@@ -79,6 +87,10 @@ impl Replica {
         let Self { snapshots, state, peers, outbox, .. } = self;
         match message {
             SnapshotMessage::Poll => {
+                // Its last acks may have reached fewer than f + 1 nodes.
+                if let Some(ack) = self.tally.get_newest_ack(peer).cloned().map(PeerMessage::Ack) {
+                    outbox.push_output(Output::Send(peer, Outgoing::Message(ack)));
+                }
                 if let Some(offer) = self.create_offer(peer) {
                     send_message(peer, SnapshotMessage::Offer(offer), &mut self.outbox);
                 }
@@ -213,7 +225,8 @@ impl Replica {
         let mut limit = snapshots.target.clone();
         snapshots.is_rejoin_needed = false;
         if !snapshots.is_rejoining {
-            let released = find_proven_release(&offers, committee);
+            let mut released = find_proven_release(&offers, committee);
+            raise_heights(&mut released, &snapshots.signed_release);
             let reachable = compute_union(&released, delivered);
             let beyond_count = offers.iter().filter(|it| !is_within(&it.floor, &reachable)).count();
             snapshots.is_rejoin_needed = beyond_count > committee.max_faulty();
