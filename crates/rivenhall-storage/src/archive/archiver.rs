@@ -80,7 +80,8 @@ impl Archiver {
             self.scrub_next_chunk()?;
         }
         self.archive.write_patches(&self.reader)?;
-        Ok(self.reader.advance_base_through_archive()? || is_due)
+        self.reader.run_archive_task()?;
+        Ok(is_due)
     }
 
     /// Returns where to continue: at the end of the archive if the log passes through exactly that

@@ -6,19 +6,20 @@
 use rivenhall_protocol::position::{compute_union, is_within};
 use rivenhall_protocol::{Height, Snapshot};
 
-use super::Base;
 use super::maintenance::ignore_lost;
 use crate::error::{Result, StorageError};
 use crate::reader::StoreReader;
 use crate::store::Store;
 
-/// A step of the archiver uploads one chunk, so the base gains on any load.
+/// Each step of the archiver uploads at most one chunk, so the base gains on the load.
 const MAX_CHUNKS_PER_STEP: usize = 8;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct ArchiveTask {
     /// Empty until maintenance asks for something.
     target: Vec<Height>,
+    /// The next base. Maintenance writes it, within the space that it reserves.
+    pub(super) result: Option<Snapshot>,
     /// The archive lacks a delivery too. Maintenance clears this when it replaces the base.
     pub(super) has_failed: bool,
 }
@@ -34,21 +35,20 @@ impl Store {
 }
 
 impl StoreReader {
-    /// Returns whether there was anything to do.
-    pub(crate) fn advance_base_through_archive(&self) -> Result<bool> {
-        let (store, history) = (&self.store, &self.store.history);
-        let ArchiveTask { target, has_failed } = history.catalog.read().archive_task.clone();
-        if has_failed || is_within(&target, &store.get_base_position()) {
-            return Ok(false);
-        }
-        let Some(advanced) = ignore_lost(self.derive_next_base(&target))? else {
-            history.catalog.write().archive_task.has_failed = true;
-            return Ok(false);
+    /// Derives the next base, if maintenance waits for one.
+    pub(crate) fn run_archive_task(&self) -> Result<()> {
+        let catalog = self.store.history.catalog.read();
+        let ArchiveTask { target, result: None, has_failed: false } = &catalog.archive_task else {
+            return Ok(());
         };
-        let _guard = history.write_lock.lock();
-        let Base { snapshot, skips } = store.read_base()?;
-        store.write_base(snapshot.merge(&advanced, &store.committee), skips)?;
-        Ok(true)
+        let (target, position) = (target.clone(), catalog.headers.get_position());
+        drop(catalog);
+        if !is_within(&target, &position) {
+            let result = ignore_lost(self.derive_next_base(&target))?;
+            let task = &mut self.store.history.catalog.write().archive_task;
+            (task.has_failed, task.result) = (result.is_none(), result);
+        }
+        Ok(())
     }
 
     fn derive_next_base(&self, target: &[Height]) -> Result<Snapshot> {

@@ -28,6 +28,12 @@ impl HistoryMaintainer {
     /// Reduces an outline file, or moves the base if that leads to one. Returns whether it did.
     pub(crate) fn run_step(&mut self, step: &Step) -> Result<bool> {
         let store = &step.reader.store;
+        let derived = store.history.catalog.write().archive_task.result.take();
+        if let Some(derived) = derived {
+            let _guard = store.history.write_lock.lock();
+            let Base { snapshot, skips } = store.read_base()?;
+            store.write_base(snapshot.merge(&derived, &store.committee), skips)?;
+        }
         store.defer_to_archiver(&get_snapshot_floor(step));
         if store.history.catalog.read().files.is_empty() || self.checked_stable == step.stable {
             return Ok(false);
