@@ -35,6 +35,8 @@ valid signature, and no `f+1` digests would agree.
   recovered. The manifest now keeps each peer's released heights.
 - Outline files were deleted only as a whole. A test showed that an idle firm's last empty batch, on
   which nothing ever depends, keeps a file. Files are now rewritten without what is released.
+- The base first moved as far as it took to delete an outline file. After a burst, a real-node test
+  then recovered with no replay history at all. It now stays near the log's floor.
 - With about one message a batch, the signed header dominates an outline: roughly 250 bytes at 16
   nodes, by computation. Twenty disk budgets of absence would not fit, so a node with an archive saves
   no outlines and reads them from there.

@@ -20,8 +20,8 @@ const LOOKAHEAD_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct HistoryMaintainer {
-    /// At these stable heights, every outline file was needed.
-    checked_stable: Vec<Height>,
+    /// With a base at this position, every outline file was needed.
+    checked_limit: Vec<Height>,
 }
 
 impl HistoryMaintainer {
@@ -35,7 +35,10 @@ impl HistoryMaintainer {
             store.write_base(snapshot.merge(&derived, &store.committee), skips)?;
         }
         store.defer_to_archiver(&get_snapshot_floor(step));
-        if store.history.catalog.read().files.is_empty() || self.checked_stable == step.stable {
+        // A later base would free little, and shorten the replay history of a recovering node.
+        let retired = store.catalog.read().retired.to_position(&store.committee);
+        let limit = compute_intersection(&find_boundary_after(store, &retired), step.stable);
+        if store.history.catalog.read().files.is_empty() || self.checked_limit == limit {
             return Ok(false);
         }
         let _guard = store.history.write_lock.lock();
@@ -44,12 +47,11 @@ impl HistoryMaintainer {
             store.reduce_outline_file(number, &headers.get_horizon(&store.committee))?;
             return Ok(true);
         }
-        let headers =
-            ignore_lost(headers.advance_to(step.stable, &step.reader.open_local_history()))?;
+        let headers = ignore_lost(headers.advance_to(&limit, &step.reader.open_local_history()))?;
         let is_useful = headers.is_none_or(|headers| store.find_reducible_file(&headers).is_some());
-        let has_moved = is_useful && advance_base(step, &find_next_boundary(step))?;
+        let has_moved = is_useful && advance_base(step, &find_next_boundary(store, &limit))?;
         if !has_moved {
-            self.checked_stable = step.stable.to_vec();
+            self.checked_limit = limit;
         }
         Ok(has_moved)
     }
@@ -114,9 +116,8 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
     Ok(store.get_base_position() != position)
 }
 
-/// The end of the oldest file that has a stable batch above the base, or else a segment's end.
-fn find_next_boundary(step: &Step) -> Vec<Height> {
-    let store = &step.reader.store;
+/// The part within `limit` of the first end of a file or a segment that is above the base.
+fn find_next_boundary(store: &Store, limit: &[Height]) -> Vec<Height> {
     let position = store.get_base_position();
     let mut ends: Vec<_> = (store.history.catalog.read().files.values())
         .map(|it| it.extend_position(&position))
@@ -124,9 +125,8 @@ fn find_next_boundary(step: &Step) -> Vec<Height> {
     let catalog = store.catalog.read();
     let segments = catalog.sealed.iter().map(|segment| &segment.progress);
     ends.extend(segments.map(|progress| progress.to_position(&store.committee)));
-    let has_stable_batch =
-        |end: &Vec<Height>| !is_within(&compute_intersection(end, step.stable), &position);
-    ends.into_iter().find(has_stable_batch).unwrap_or_else(|| step.stable.to_vec())
+    let mut boundaries = ends.iter().map(|end| compute_intersection(end, limit));
+    boundaries.find(|boundary| !is_within(boundary, &position)).unwrap_or_else(|| limit.to_vec())
 }
 
 /// The end of a segment some way after the one that ends at `end`.
