@@ -51,7 +51,12 @@ losses. So the start is kept when the budget has room for it eight times over, a
 
 The simulator found the budget exceeded in 3 of 300 seeds. One shard can be larger than the segment that is reserved for
 compaction. The rest was taken from the free space, which includes spare segments and which the replica may fill during the step.
-Now a report first withholds that space, and spares are removed.
+Now a report first withholds that space, and spares are removed. The first version of that fix also kept an eighth
+of the capacity free. It passed 600 seeds, and then deadlocked 10 real processes: the returning node had outrun its maintenance and
+filled all but a sixteenth, so it could never write the file that would have freed the rest. The eighth now applies only to
+`k = 1`, and catch-up waits while space is low and maintenance is still freeing some. The regression test for that deadlocked again:
+one segment's deliveries can name any amount of batches in earlier segments, and all their shards are written before any is freed.
+So catch-up also keeps undelivered batches under a sixteenth of the capacity.
 
 With `k = 1`, compacting a segment of payloads frees nothing and ends its replay retention, so such segments stay.
 

@@ -37,7 +37,11 @@ impl Replica {
     pub(super) fn store_ranges(&mut self, now: Duration, chain: NodeId) {
         for range in self.repair.bulk.list_ranges(chain) {
             let last_height = range.last_header().height;
-            if self.is_backlogged() || last_height > self.state.get_max_pending_height(chain) {
+            // Outrunning maintenance would take the space that compaction works in.
+            if self.is_awaiting_space()
+                || self.is_backlogged()
+                || last_height > self.state.get_max_pending_height(chain)
+            {
                 return;
             }
             if self.state.get_chain(chain).certified_height() < last_height {
@@ -46,7 +50,9 @@ impl Replica {
                 self.handle_message(now, chain, PeerMessage::Certificate(certificate));
             }
             for batch in range.batches() {
-                if batch.header().height == self.state.get_chain(chain).stored_height().next() {
+                if batch.header().height == self.state.get_chain(chain).stored_height().next()
+                    && self.outbox.space.can_store_ahead(chain, &self.state)
+                {
                     self.handle_message(now, chain, PeerMessage::Batch(Arc::clone(batch)));
                 }
             }

@@ -137,6 +137,14 @@ impl Replica {
             || (self.retention.report.awaited.is_some() && space.is_low(&self.state))
     }
 
+    /// Whether space is low, and maintenance is still freeing some.
+    pub(super) fn is_awaiting_space(&self) -> bool {
+        let space = &self.outbox.space;
+        self.retention.report.awaited.is_none()
+            && space.is_under_pressure()
+            && space.is_low(&self.state)
+    }
+
     pub(super) fn list_holders(&self) -> Vec<Holder> {
         let Some(awaited) = &self.retention.report.awaited else { return Vec::new() };
         let peers = (self.list_peer_releases())

@@ -87,6 +87,18 @@ impl DiskSpace {
         self.get_bytes_above(PUBLISH_LIMIT) < state.committee().limits().max_batch_bytes
     }
 
+    pub(super) fn is_under_pressure(&self) -> bool {
+        self.usage.is_under_pressure()
+    }
+
+    /// R5: whether catch-up may store a batch of `sender`. Batches that are delivered together are
+    /// compacted together, so their shards must fit in the space that a full node has left.
+    pub(super) fn can_store_ahead(&self, sender: NodeId, state: &DurableState) -> bool {
+        let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
+        state.get_chain(sender).pending_count() == 0
+            || (pending_bytes as u64) < self.usage.capacity_bytes / 16 * DRAIN_LIMIT
+    }
+
     /// The largest body of this node's next batch.
     pub(super) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
         if self.is_within_quota(state.node(), state) {

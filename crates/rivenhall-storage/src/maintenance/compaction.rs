@@ -154,7 +154,10 @@ impl Maintainer {
         }
         let excess_bytes = size_bytes.saturating_sub(self.store.get_segment_bytes());
         let disk = self.measure_disk()?;
-        if disk.free_bytes == 0 || excess_bytes > get_surplus_bytes(disk) {
+        // Smaller shards are how a nearly full node drains. Whole ranges may not free anything.
+        let is_shrinking = self.store.committee.shard_threshold() > 1;
+        let available_bytes = if is_shrinking { disk.free_bytes } else { get_surplus_bytes(disk) };
+        if disk.free_bytes == 0 || excess_bytes > available_bytes {
             return Ok(Progress::Blocked);
         } else if excess_bytes > self.compaction.reserved_bytes {
             self.compaction.requested_bytes = excess_bytes;

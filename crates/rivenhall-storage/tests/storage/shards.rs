@@ -125,6 +125,22 @@ fn absent_node_gets_the_rest_of_a_range_whose_stable_start_is_deleted() {
     assert_absent_node_catches_up(create_compacted_cluster(4 * RANGE_BYTES));
 }
 
+/// The backlog arrives faster than it is compacted, and each shard exceeds the reserve of one segment.
+#[test]
+fn returning_node_compacts_its_backlog_while_another_member_is_absent() {
+    let mut cluster = create_compacted_cluster(4 * RANGE_BYTES);
+    let file_system = cluster.nodes[ABSENT.index()].file_system.clone();
+    let options =
+        StoreOptions { disk_budget_bytes: 3 * BUDGET_BYTES / 4, segment_bytes: 8 << 10, ..OPTIONS };
+    cluster.nodes[ABSENT.index()] =
+        Node::start(file_system, &cluster.committee, ABSENT, options, Default::default(), None);
+    cluster.reconnect_node();
+    // `ABSENT` never learns what this node has released.
+    cluster.isolate_node(HOLDER);
+    cluster.run_until_delivered();
+    assert!(!list_shard_files(&cluster, ABSENT).is_empty());
+}
+
 fn assert_absent_node_catches_up(mut cluster: Cluster) {
     let expected = collect_batches(&cluster.nodes[0]);
     for node in (0..ABSENT.0).map(NodeId) {
