@@ -49,13 +49,16 @@ impl Signable for Announcement {
     }
 }
 
-/// What the signer of an ack knows of the members. An honest signer can prove every entry.
+/// What the signer of an ack knows of the members. An honest signer can prove every incarnation and
+/// fork.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Knowledge {
     /// B8: the incarnations above 0, the signer's own included, sorted by node.
     pub incarnations: Vec<(NodeId, Incarnation)>,
     /// B7: the senders that have equivocated, sorted.
     pub forked_chains: Vec<NodeId>,
+    /// S4: the other chains whose tip may omit a vote from a lost disk, sorted.
+    pub unreported_chains: Vec<NodeId>,
 }
 
 impl Knowledge {
@@ -68,6 +71,11 @@ impl Knowledge {
         self.forked_chains.binary_search(&chain).is_ok()
     }
 
+    /// Whether the ack's tip of `chain` includes every batch that the signer has helped to certify.
+    pub fn is_reported(&self, chain: NodeId) -> bool {
+        !self.is_forked(chain) && self.unreported_chains.binary_search(&chain).is_err()
+    }
+
     /// Whether the ack's `tip` of `chain` counts towards a certificate. A forked (B7) or
     /// superseded (S3) tip is only a report for nodes that recover.
     pub fn is_vote(&self, chain: NodeId, tip: Tip) -> bool {
@@ -76,10 +84,18 @@ impl Knowledge {
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         let is_sorted = self.incarnations.is_sorted_by(|earlier, later| earlier.0 < later.0)
-            && self.forked_chains.is_sorted_by(|earlier, later| earlier < later);
+            && [&self.forked_chains, &self.unreported_chains]
+                .iter()
+                .all(|chains| chains.is_sorted_by(|earlier, later| earlier < later));
         ensure(is_sorted, PeerFault::Ack("incarnations or forked chains are not sorted by node"))?;
-        let last_nodes =
-            [self.incarnations.last().map(|(node, _)| node), self.forked_chains.last()];
+        // Keeps a statement within the size that an opening has room for.
+        let is_disjoint = !self.unreported_chains.iter().any(|&chain| self.is_forked(chain));
+        ensure(is_disjoint, PeerFault::Ack("a chain is both forked and unreported"))?;
+        let last_nodes = [
+            self.incarnations.last().map(|(node, _)| node),
+            self.forked_chains.last(),
+            self.unreported_chains.last(),
+        ];
         last_nodes.into_iter().flatten().try_for_each(|&node| committee.check_member(node))
     }
 }

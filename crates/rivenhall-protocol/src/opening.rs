@@ -49,7 +49,10 @@ impl Opening {
         for AckProof { statement, tip, .. } in &opening.acks {
             let incarnation = statement.knowledge.get_incarnation(sender);
             check(incarnation == header.incarnation, "an ack names another incarnation")?;
-            check(!statement.knowledge.is_forked(sender), "an ack reports a fork")?;
+            check(
+                statement.knowledge.is_reported(sender),
+                "an ack lists the chain as forked or unreported",
+            )?;
             check(tip.slot() <= opening.get_parent_slot(header), "a tip is above the parent")?;
         }
         opening.announcement.verify_signature(committee)?;

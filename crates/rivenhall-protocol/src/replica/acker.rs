@@ -41,8 +41,9 @@ impl Acker {
             self.timeout = extended_at + interval;
             return;
         }
-        state.extend_acked_tips(&mut outbox.counters);
-        let newest = tally.get_newest_ack(state.node());
+        // A tip that returns to its last acked value after a truncation needs a record too.
+        let has_moved = state.extend_acked_tips(&mut outbox.counters);
+        let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
         let newest = newest.filter(|ack| {
             state.acked_tips().eq(ack.tips.iter().copied())
                 && ack.statement.knowledge == state.get_knowledge()

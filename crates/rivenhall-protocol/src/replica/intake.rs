@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::lineage::Lineage;
 use super::outbox::Outbox;
 use crate::batch::VerifiedBatch;
 use crate::certificate::VerifiedCertificate;
@@ -53,6 +54,7 @@ impl ReorderBuffer {
 pub(super) struct Intake {
     buffers: Vec<ReorderBuffer>,
     max_buffer_bytes: usize,
+    lineages: Vec<Lineage>,
 }
 
 impl Intake {
@@ -60,6 +62,7 @@ impl Intake {
         let share_bytes = REORDER_BUDGET_BYTES / committee.size();
         Self {
             buffers: vec![ReorderBuffer::default(); committee.size()],
+            lineages: vec![Lineage::default(); committee.size()],
             max_buffer_bytes: share_bytes.max(committee.limits().max_batch_bytes),
         }
     }
@@ -68,7 +71,7 @@ impl Intake {
         self.buffers[sender.index()].batches.len()
     }
 
-    /// Buffers a batch from a peer, unless it is old or far ahead.
+    /// Buffers a batch from a peer, unless it is old, abandoned or far ahead.
     pub(super) fn buffer_batch(
         &mut self,
         batch: Arc<VerifiedBatch>,
@@ -78,14 +81,20 @@ impl Intake {
         let header = batch.signed_header().clone();
         let chain = state.get_chain(header.sender);
         let buffer = &mut self.buffers[header.sender.index()];
-        let evidence = chain.find_equivocation(&header).or_else(|| {
-            Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
-        });
-        if let Some(opening) = &batch.opening {
+        let lineage = &mut self.lineages[header.sender.index()];
+        let evidence = (chain.find_equivocation(&header))
+            .or_else(|| lineage.find_equivocation(&header))
+            .or_else(|| {
+                Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
+            });
+        let is_abandoned = lineage.is_abandoned(&header, chain);
+        if let Some(opening) = batch.opening.as_ref().filter(|_| !is_abandoned) {
+            let max_count = state.committee().max_pending_batches() + Committee::MAX_OPENING_COUNT;
+            lineage.insert_opening(&header, opening, max_count);
             drop_superseded_batches(opening, &header, state, outbox);
         }
         let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
-        if (1..=state.committee().max_pending_batches()).contains(&distance) {
+        if !is_abandoned && (1..=state.committee().max_pending_batches()).contains(&distance) {
             buffer.insert(batch, self.max_buffer_bytes);
         } else if distance > 0 {
             outbox.counters.increment(Counter::BatchDropped);
@@ -112,6 +121,7 @@ impl Intake {
             && buffer.batches.get(&height).is_some_and(|it| outbox.space.can_store_batch(it, state))
             && let Some(batch) = buffer.remove(height)
             && chain.is_extended_by(batch.header())
+            && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
         {
             batch.header().validate_link(chain.stored_header())?;
             outbox.append_record(state, Record::Batch(batch));

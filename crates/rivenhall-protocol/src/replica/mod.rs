@@ -11,6 +11,7 @@ mod batcher;
 mod consumers;
 mod expiry;
 mod intake;
+mod lineage;
 mod outbox;
 mod pacer;
 mod peers;
@@ -126,9 +127,7 @@ impl Replica {
         self.relay.expire_leases(now);
         self.refetcher.handle_message(&message);
         match message {
-            // B1: a complete log has every batch that this node has sent.
-            PeerMessage::Batch(batch)
-                if batch.header().sender == state.node() && !state.is_recovering() => {}
+            PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
             PeerMessage::Batch(batch) => {
                 let sender = batch.header().sender;
                 let is_new = batch.header().height > state.get_chain(sender).stored_height();

@@ -336,7 +336,7 @@ impl Chain {
 
     /// B4: the acked tip leaves its branch only once the first batch that differs is delivered.
     fn follow_delivered_tip(&mut self, delivered: Tip) {
-        let contradicted = self.contradicted.take_if(|header| header.height == delivered.height);
+        let contradicted = self.contradicted.take_if(|header| header.height <= delivered.height);
         if contradicted.is_some() || self.acked.height < delivered.height {
             self.acked = delivered;
             self.acked_numbers.clear();

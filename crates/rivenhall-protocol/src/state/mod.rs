@@ -119,11 +119,10 @@ impl DurableState {
         match record {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
-                let chain = &mut self.chains[sender.index()];
-                chain.append(batch, index);
+                self.chains[sender.index()].append(batch, index);
                 // Admission has checked all of B3 for the node's own batches.
-                if sender == self.node && !self.recovery.is_recovering {
-                    chain.ack_next();
+                if self.has_every_batch(sender) {
+                    self.chains[sender.index()].ack_next();
                 }
             }
             Record::Ack(ack) if ack.signer() == self.node => {

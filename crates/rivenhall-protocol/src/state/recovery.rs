@@ -1,6 +1,6 @@
 //! The durable part of recovery (S2 to S5): incarnations, and how far this node's own has come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub enum RecoveryRecord {
     Truncation { chain: NodeId, height: Height },
     /// S5: this node's last batch opens its new incarnation, unless its chain is forked.
     Completion,
+    /// S4: the chains on which this node has not covered the superseded tips of a quorum.
+    Unreported(BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(super) struct RecoveryState {
     peer_acks: BTreeMap<NodeId, Signed<AckStatement>>,
     /// S5: the acked tips at the end of the last recovery, indexed by chain.
     adopted_tips: Vec<Tip>,
+    unreported_chains: BTreeSet<NodeId>,
+    is_own_chain_closed: bool,
 }
 
 impl RecoveryState {
@@ -55,18 +59,35 @@ impl DurableState {
             }
             RecoveryRecord::Completion => {
                 let chain = &mut self.chains[self.node.index()];
+                self.recovery.is_own_chain_closed = chain.evidence.is_some();
                 if chain.evidence.is_none() {
                     chain.ack_next();
                 }
                 self.recovery.is_recovering = false;
                 self.recovery.adopted_tips = self.acked_tips().collect();
             }
+            RecoveryRecord::Unreported(chains) => self.recovery.unreported_chains = chains.clone(),
         }
     }
 
     /// S3: whether the log may lack statements that this node has signed.
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_recovering
+    }
+
+    /// B7: whether a recovery has found this node's chain forked. The node then signs no batch, and
+    /// delivers that chain like any other.
+    pub(crate) fn is_own_chain_closed(&self) -> bool {
+        self.recovery.is_own_chain_closed
+    }
+
+    /// B1: whether `chain` is this node's, and its log has every batch that it has sent.
+    pub(crate) fn has_every_batch(&self, chain: NodeId) -> bool {
+        chain == self.node && !self.is_recovering() && !self.is_own_chain_closed()
+    }
+
+    pub(crate) fn unreported_chains(&self) -> &BTreeSet<NodeId> {
+        &self.recovery.unreported_chains
     }
 
     /// The highest incarnation that `node` is proven to have announced.
@@ -83,7 +104,14 @@ impl DurableState {
     }
 
     pub(crate) fn get_knowledge(&self) -> Knowledge {
+        let is_unforked = |&chain: &NodeId| self.get_chain(chain).evidence.is_none();
         Knowledge {
+            unreported_chains: self
+                .unreported_chains()
+                .iter()
+                .copied()
+                .filter(is_unforked)
+                .collect(),
             incarnations: self.announcements().map(|it| (it.node, it.incarnation)).collect(),
             forked_chains: self.evidence().map(|evidence| evidence.sender()).collect(),
         }

@@ -211,6 +211,25 @@ fn b8_node_assembles_no_quorum_from_tips_of_two_incarnations() {
 }
 
 #[test]
+fn b8_vote_for_a_higher_incarnation_neither_joins_nor_hides_a_quorum_of_the_lower() {
+    let fixture = Fixture::new();
+    let first = fixture.draft_first(1).sign();
+    // The node stores this opening and does not ack it, so its own vote stays at `first`.
+    let other = &fixture.create_chain(1, 1, "b")[0];
+    let next = fixture.sign_opening(&fixture.create_opening(1, &first, [other; 3]), &first);
+    let mut ack = fixture.sign_ack(1, 1, &[&next], &[]);
+    set_incarnations(&fixture, &mut ack.statement, &[(1, 1)]);
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches([&first]);
+    node.receive_batches([&next]);
+    node.receive_frame(1, &ack);
+    node.receive_acks([2], &first);
+    assert_eq!(node.list_delivered(), []);
+    node.receive_acks([3], &first);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+#[test]
 fn b8_incarnation_never_falls_along_a_chain() {
     let fixture = Fixture::new();
     let parent = fixture.draft_first(1).edit_header(|fields| fields.incarnation.0 = 1).sign();

@@ -10,6 +10,7 @@ mod equivocation;
 mod fairness;
 mod harness;
 mod limits;
+mod obstruction;
 mod openings;
 mod producers;
 mod ranges;

@@ -128,7 +128,31 @@ fn s2_running_node_halts_at_any_statement_that_its_log_lacks() {
         node.receive_batches(&fixture.create_chain(1, 1, "a"));
         assert_eq!((node.replica.phase(), node.sent.len()), (Phase::Halted, 0));
         assert_eq!(node.take_events(1), []);
+        assert_eq!((node.get_member(0).stored_height, node.list_delivered()), (Height(1), vec![]));
     }
+}
+
+/// Two copies of node 0 have signed two branches. It recovers with the shorter one.
+#[test]
+fn s2_node_with_a_closed_chain_delivers_its_other_branch_without_halting() {
+    let fixture = Fixture::new();
+    let (shorter, longer) = (fixture.create_chain(0, 1, "a"), fixture.create_chain(0, 2, "b"));
+    let evidence = Evidence::new(&shorter[0].header, &longer[0].header).unwrap();
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[1..3].iter_mut().for_each(|node| node.receive_batches(&longer));
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[0].receive_frame(3, &shorter[0]);
+    cluster.nodes[3].receive_frame(1, &PeerMessage::Evidence(evidence));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+
+    let record_count = cluster.nodes[0].log.records.len();
+    cluster.nodes[0].restore_disk(record_count, false);
+    cluster.nodes[1].receive_frame(2, &fixture.sign_certificate(&longer, 0..3));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+    assert_eq!(cluster.nodes[0].get_member(0).incarnation.count(), 1);
+    assert_eq!(cluster.list_sequences(0), [2; 4]);
 }
 
 #[test]

@@ -27,7 +27,8 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
             check_branch_change(history, log, ack, chain, previous_tip);
             coverage.count("B4: acked branch left");
         }
-        if ack.statement.knowledge.is_vote(chain, tip) {
+        let knowledge = &ack.statement.knowledge;
+        if knowledge.is_vote(chain, tip) || knowledge.is_reported(chain) {
             check_earlier_votes(history, node, chain, tip);
         }
         cover_branch(history, log, tip.digest, previous_tip.digest);
@@ -48,12 +49,12 @@ fn check_branch_change(history: &History, log: &LogModel, ack: &Ack, chain: Node
     );
 }
 
-/// B4, S4: a vote covers every batch that the node has helped to certify, from whichever disk.
+/// B4, S4: a vote or report covers every batch that the node has helped to certify, from any disk.
 fn check_earlier_votes(history: &History, node: NodeId, chain: NodeId, tip: Tip) {
     let Some(certified) = history.certifying_votes.get(&(node, chain)) else { return };
     assert!(
         history.find_ancestor(tip, certified.height) == certified.digest,
-        "S4: node {node} votes for {chain}/{}, after its vote has certified {chain}/{}",
+        "S4: node {node} acks {chain}/{}, after its vote has certified {chain}/{}",
         describe_tip(&tip),
         describe_tip(certified)
     );

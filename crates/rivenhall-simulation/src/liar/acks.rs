@@ -19,6 +19,7 @@ struct Claims {
     progress: Progress,
     incarnations: BTreeMap<NodeId, Incarnation>,
     forked_chains: BTreeSet<NodeId>,
+    unreported_chains: BTreeSet<NodeId>,
 }
 
 impl Claims {
@@ -28,6 +29,7 @@ impl Claims {
             progress: Progress::clone(&ack.progress),
             incarnations: ack.statement.knowledge.incarnations.iter().copied().collect(),
             forked_chains: ack.statement.knowledge.forked_chains.iter().copied().collect(),
+            unreported_chains: ack.statement.knowledge.unreported_chains.iter().copied().collect(),
         }
     }
 
@@ -41,6 +43,7 @@ impl Claims {
             self.tips.fill(Tip::default());
             if context.rng.random_bool(0.25) {
                 self.forked_chains.insert(context.draw_node());
+                self.unreported_chains.insert(context.draw_node());
             }
         }
         if context.should_lie(Behavior::WithholdAcks) {
@@ -141,6 +144,10 @@ pub(super) fn sign_empty_reply(ack: &Ack, context: &Context) -> Ack {
 fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
     let Context { committee, key, .. } = context;
     let incarnations = claims.incarnations.into_iter().collect();
-    let knowledge = Knowledge { incarnations, forked_chains: Vec::from_iter(claims.forked_chains) };
+    let knowledge = Knowledge {
+        incarnations,
+        unreported_chains: Vec::from_iter(&claims.unreported_chains - &claims.forked_chains),
+        forked_chains: Vec::from_iter(claims.forked_chains),
+    };
     Ack::sign(signer, counter, knowledge, claims.tips, claims.progress, committee, key)
 }

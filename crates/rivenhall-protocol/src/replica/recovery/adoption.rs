@@ -4,7 +4,7 @@
 //! Whatever this node helped to certify before it lost its disk, an honest member of that quorum
 //! has acked too. So tips that cover the quorum's contradict no forgotten ack that matters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +84,9 @@ impl Adoption {
             .collect();
         self.covered_count = acks.len();
         if acks.len() == state.committee().quorum() {
+            let is_unreported = |&chain: &NodeId| !is_reportable(chain, acks.iter(), state);
+            let chains = state.committee().node_ids().filter(is_unreported).collect();
+            store_unreported_chains(chains, state, outbox);
             open_incarnation(announcement, &acks, key, state, outbox);
         }
     }
@@ -132,13 +135,10 @@ impl Adoption {
         let newest = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state))?;
         let newest = Target { ack: Arc::clone(newest), chosen_at: now };
         let target = self.targets.entry(peer).or_insert_with(|| newest.clone());
-        let is_usable = |target: &Target| is_reply(&target.ack, state);
-        if let Some(covered) =
-            [&newest, target].into_iter().find(|it| is_usable(it) && is_covered(&it.ack, state))
-        {
+        if let Some(covered) = [&newest, target].into_iter().find(|it| is_covered(&it.ack, state)) {
             return Some(Arc::clone(&covered.ack));
         }
-        if !is_usable(target) || now >= target.chosen_at + TARGET_TIMEOUT {
+        if !is_reply(&target.ack, state) || now >= target.chosen_at + TARGET_TIMEOUT {
             *target = newest;
             exchange.schedule_request(peer);
         }
@@ -146,20 +146,80 @@ impl Adoption {
     }
 }
 
-/// S3: whether the signer had recorded this node's incarnation, and is not itself superseded.
-/// This node then knows every incarnation that the signer does (S4).
+/// S3: whether the signer had recorded this node's incarnation.
 fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
     ack.statement.knowledge.get_incarnation(state.node()) == state.get_incarnation(state.node())
-        && state.is_current(&ack.statement)
 }
 
-/// S4: whether, on every chain, this node's tip covers the ack's or this node casts no vote.
+/// B8: whether, in addition, the signer is not superseded and this node knows every incarnation
+/// that it does.
+fn is_current_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
+    is_reply(ack, state) && state.is_current(&ack.statement)
+}
+
+/// S4: whether `ack` counts towards the end of the recovery.
 fn is_covered(ack: &VerifiedAck, state: &DurableState) -> bool {
-    state.committee().node_ids().zip(&ack.tips).all(|(sender, &tip)| {
-        let chain = state.get_chain(sender);
-        chain.evidence.is_some()
-            || (chain.covers(tip) && !ack.statement.knowledge.is_forked(sender))
-    })
+    is_current_reply(ack, state)
+        && (ack.statement.knowledge.is_reported(state.node())
+            || state.own_chain().evidence.is_some())
+        && (state.committee().node_ids())
+            .all(|chain| is_tip_covered(ack, chain, state) || is_deferrable(ack, chain, state))
+}
+
+/// S4: whether this node's tip of `sender` covers the ack's, or the chain is forked.
+fn is_tip_covered(ack: &VerifiedAck, sender: NodeId, state: &DurableState) -> bool {
+    let chain = state.get_chain(sender);
+    let tip = ack.tips[sender.index()];
+    chain.evidence.is_some() || (chain.covers(tip) && !ack.statement.knowledge.is_forked(sender))
+}
+
+/// S4: whether the ack's tip of `sender` is superseded, so that this node cannot vote against it.
+/// A lying sender can keep such a tip from being covered, but not what is delivered below it.
+fn is_deferrable(ack: &VerifiedAck, sender: NodeId, state: &DurableState) -> bool {
+    sender != state.node()
+        && ack.tips[sender.index()].incarnation < state.get_incarnation(sender)
+        && ack.progress.delivered[sender.index()] <= state.get_chain(sender).delivered_height()
+        && !ack.statement.knowledge.is_forked(sender)
+}
+
+/// S4: whether this node's acks need not list `sender` as unreported. The opening of a current
+/// incarnation has covered all lower ones.
+fn is_reportable<'a>(
+    sender: NodeId,
+    acks: impl Iterator<Item = &'a Arc<VerifiedAck>>,
+    state: &DurableState,
+) -> bool {
+    let chain = state.get_chain(sender);
+    let covered_acks = acks.filter(|ack| {
+        ack.statement.knowledge.is_reported(sender)
+            && is_tip_covered(ack, sender, state)
+            && is_current_reply(ack, state)
+    });
+    chain.evidence.is_some()
+        || chain.acked_tip().incarnation >= state.get_incarnation(sender)
+        || covered_acks.count() >= state.committee().quorum()
+}
+
+/// S4: finishes what a recovery has deferred.
+pub(super) fn cover_unreported_chains(
+    tally: &Tally,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    let mut chains = state.unreported_chains().clone();
+    let acks = state.committee().node_ids().filter_map(|peer| tally.get_newest_ack(peer));
+    chains.retain(|&chain| !is_reportable(chain, acks.clone(), state));
+    store_unreported_chains(chains, state, outbox);
+}
+
+fn store_unreported_chains(
+    chains: BTreeSet<NodeId>,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    if chains != *state.unreported_chains() {
+        outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported(chains)));
+    }
 }
 
 /// S5: extends this node's acked tip with an opening batch, unless its chain is forked.

@@ -27,8 +27,9 @@ const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Exchange {
     scheduled_peers: BTreeSet<NodeId>,
     request_at: Option<Duration>,
-    /// When each node's next announcement is accepted.
-    announcement_times: BTreeMap<NodeId, Duration>,
+    /// By peer and announcing node, when the next announcement is accepted. With one limit for all
+    /// peers, a liar could use it up and keep out the proofs that make honest acks count (B8).
+    announcement_times: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
 impl Exchange {
@@ -50,8 +51,8 @@ impl Exchange {
         }
     }
 
-    pub(super) fn admit_announcement(&mut self, now: Duration, node: NodeId) -> bool {
-        let admit_at = self.announcement_times.entry(node).or_default();
+    pub(super) fn admit_announcement(&mut self, now: Duration, peer: NodeId, node: NodeId) -> bool {
+        let admit_at = self.announcement_times.entry((peer, node)).or_default();
         let is_admitted = *admit_at <= now;
         if is_admitted {
             *admit_at = now + MIN_ANNOUNCEMENT_INTERVAL;

@@ -94,13 +94,13 @@ impl Recovery {
     ) {
         match message {
             RecoveryMessage::Announcement(announcement) => {
-                self.handle_announcement(now, &announcement, state, outbox);
+                self.handle_announcement(now, peer, &announcement, state, outbox);
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
             }
             RecoveryMessage::Response { nonce, statements } => {
-                self.handle_statements(now, &statements, state, outbox);
+                self.handle_statements(now, peer, &statements, state, outbox);
                 if let Mode::Checking(responders) = &mut self.mode
                     && nonce == self.nonce
                 {
@@ -113,6 +113,7 @@ impl Recovery {
     fn handle_statements(
         &mut self,
         now: Duration,
+        peer: NodeId,
         statements: &Statements,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -123,7 +124,7 @@ impl Recovery {
             self.handle_lost_statement(state, outbox);
         }
         for announcement in &statements.announcements {
-            self.handle_announcement(now, announcement, state, outbox);
+            self.handle_announcement(now, peer, announcement, state, outbox);
         }
         for evidence in &statements.evidence {
             intake::store_evidence(evidence.clone(), state, outbox);
@@ -133,6 +134,7 @@ impl Recovery {
     fn handle_announcement(
         &mut self,
         now: Duration,
+        peer: NodeId,
         announcement: &SignedAnnouncement,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -142,7 +144,7 @@ impl Recovery {
         }
         if announcement.node == state.node() {
             self.handle_lost_statement(state, outbox);
-        } else if !self.exchange.admit_announcement(now, announcement.node) {
+        } else if !self.exchange.admit_announcement(now, peer, announcement.node) {
             return;
         }
         intake::store_announcement(announcement, state, outbox);
@@ -190,6 +192,9 @@ impl Recovery {
                 self.mode = Mode::Signing;
             }
         }
+        if self.can_sign() {
+            adoption::cover_unreported_chains(tally, state, outbox);
+        }
         self.exchange.send_requests(now, self.nonce, outbox);
     }
 }
@@ -202,7 +207,8 @@ pub(super) fn is_lost_statement(message: &PeerMessage, state: &DurableState) -> 
         PeerMessage::Certificate(certificate) if certificate.chain() == state.node() => {
             let (chain, height) = (state.own_chain(), certificate.certified_height());
             let stored = chain.get_pending(height);
-            height > chain.certified_height()
+            !state.is_own_chain_closed()
+                && height > chain.certified_height()
                 && stored.is_none_or(|batch| !certificate.headers.contains(&batch.header))
         }
         _ => false,
@@ -216,5 +222,6 @@ fn is_lost_ack(statement: &AckStatement, state: &DurableState) -> bool {
 
 pub(super) fn is_lost_header(header: &Header, state: &DurableState) -> bool {
     header.sender == state.node()
+        && !state.is_own_chain_closed()
         && header.tip().slot() > Tip::from_header(state.own_chain().stored_header()).slot()
 }

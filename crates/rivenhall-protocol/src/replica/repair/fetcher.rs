@@ -99,10 +99,7 @@ impl Fetcher {
         let (acked, delivered) = (claims.acked[peer.index()], claims.delivered[peer.index()]);
         let (first, last) = match self.kind {
             FetchKind::Certificate => (self.detector.height.next(), delivered),
-            // B1: a complete log has every batch that this node has sent.
-            FetchKind::Batches
-                if self.chain == view.state.node() && !view.state.is_recovering() =>
-            {
+            FetchKind::Batches if view.state.has_every_batch(self.chain) => {
                 return None;
             }
             FetchKind::Batches if self.has_other_branch(peer, acked, view) => (acked, acked),

@@ -156,11 +156,11 @@ impl Fixture {
     }
 
     /// An opening after `parent`, in which the other nodes in turn report the `reported` tips.
-    pub(crate) fn create_opening(
+    pub(crate) fn create_opening<'a>(
         &self,
         incarnation: u64,
         parent: &Batch,
-        reported: [&Batch; 3],
+        reported: impl IntoIterator<Item = &'a Batch>,
     ) -> Opening {
         let sender = parent.header.sender;
         let signers = (0..).filter(|&signer| signer != sender.0);
