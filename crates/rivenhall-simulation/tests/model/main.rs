@@ -1,0 +1,255 @@
+//! An exhaustive search for a fork among four nodes, with the production replica. A lying sender
+//! controls the network. `docs/verification.md` explains the bounds.
+
+mod liar;
+mod node;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use rivenhall_protocol::{Incarnation, NodeId, Phase, Tip};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::liar::{CHAIN, Kind, Liar, list_acked_tips};
+use crate::node::{DiskMode, HashedInput, Input, Node, NodeState, NodeTable};
+
+const ONE_CERTIFIED_BRANCH: &str = "one branch can be certified";
+
+#[derive(Clone, Copy)]
+struct Bounds {
+    honest_count: u16,
+    branch_length: u64,
+    budget: Budget,
+    /// Whether the liar announces an incarnation and opens it.
+    has_opening: bool,
+    /// Whether the crash is the loss of the disk instead of a power loss.
+    is_disk_lost: bool,
+    /// Of node 0. The honest nodes are symmetric, so only it crashes.
+    disk_mode: DiskMode,
+}
+
+/// How many more of these inputs the nodes get in total. The other kinds are unlimited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Budget {
+    proof_count: u8,
+    crash_count: u8,
+}
+
+impl Budget {
+    fn spend_input(mut self, kind: Kind) -> Option<Self> {
+        let count = match kind {
+            Kind::Proof => &mut self.proof_count,
+            Kind::Crash => &mut self.crash_count,
+            _ => return Some(self),
+        };
+        *count = count.checked_sub(1)?;
+        Some(self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    nodes: Vec<NodeState>,
+    /// The one opening that the liar has chosen to send.
+    opening: Option<HashedInput>,
+    budget: Budget,
+}
+
+struct Broadcast {
+    bounds: Bounds,
+    table: NodeTable,
+    liar: Mutex<Liar>,
+}
+
+impl Broadcast {
+    fn new(bounds: Bounds) -> Self {
+        let liar = Liar::new(bounds.branch_length, bounds.has_opening);
+        Self { bounds, table: NodeTable::default(), liar: Mutex::new(liar) }
+    }
+
+    fn list_nodes(&self, state: &State) -> Vec<Arc<Node>> {
+        state.nodes.iter().map(|&node| self.table.get_node(node)).collect()
+    }
+
+    /// The batches for which the liar can assemble a certificate.
+    fn list_certified(&self, state: &State) -> BTreeSet<Tip> {
+        let proofs = self.liar.lock().unwrap().list_proofs(&self.list_nodes(state));
+        proofs.iter().filter_map(|options| options.certified).collect()
+    }
+
+    fn list_delivered(&self, state: &State) -> BTreeSet<Tip> {
+        self.list_nodes(state).iter().flat_map(|node| &node.delivered).copied().collect()
+    }
+
+    fn is_one_branch(&self, tips: &BTreeSet<Tip>) -> bool {
+        self.liar.lock().unwrap().is_one_branch(tips)
+    }
+
+    fn has_acks_of_two_branches(&self, nodes: &[Arc<Node>]) -> bool {
+        !self.is_one_branch(&list_acked_tips(nodes))
+    }
+}
+
+impl Model for Broadcast {
+    type State = State;
+    /// The index of the node that gets the input.
+    type Action = (usize, Kind, HashedInput);
+
+    fn init_states(&self) -> Vec<State> {
+        let create_node = |id| {
+            let disk_mode = if id == 0 { self.bounds.disk_mode } else { DiskMode::SyncsAtOnce };
+            self.table.insert_node(Node::new(NodeId(id), disk_mode))
+        };
+        let nodes = (0..self.bounds.honest_count).map(create_node).collect();
+        vec![State { nodes, opening: None, budget: self.bounds.budget }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        let first = self.table.get_node(state.nodes[0]);
+        let options = self.liar.lock().unwrap().list_options(&self.list_nodes(state));
+        for (kind, input) in options.iter().flat_map(|options| &options.inputs) {
+            let receiver_count = match kind {
+                Kind::Replies => first.replica.durable_state().is_recovering().into(),
+                _ => state.nodes.len(),
+            };
+            actions.extend((0..receiver_count).map(|index| (index, *kind, input.clone())));
+        }
+        actions.push((0, Kind::Sync, Input::Sync.into()));
+        if self.bounds.is_disk_lost {
+            actions.push((0, Kind::Crash, Input::DiskLoss.into()));
+        } else {
+            let losses = (0..=first.unsynced.len()).map(Input::PowerLoss);
+            actions.extend(losses.map(|input| (0, Kind::Crash, input.into())));
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, kind, input): Self::Action) -> Option<State> {
+        let mut next = State { budget: state.budget.spend_input(kind)?, ..state.clone() };
+        if kind == Kind::Opening && *next.opening.get_or_insert(input.clone()) != input {
+            return None;
+        }
+        next.nodes[index] = self.table.apply_input(state.nodes[index], &input);
+        (next.nodes != state.nodes).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::<Self>::always("one branch is delivered", |model, state| {
+                model.is_one_branch(&model.list_delivered(state))
+            }),
+            Property::<Self>::always(ONE_CERTIFIED_BRANCH, |model, state| {
+                model.is_one_branch(&model.list_certified(state))
+            }),
+            Property::<Self>::always("a delivered batch is certified", |model, state| {
+                let highest = model.list_certified(state).last().copied();
+                let is_certified =
+                    |tip| model.liar.lock().unwrap().includes_tip(highest.unwrap_or_default(), tip);
+                model.list_delivered(state).into_iter().all(is_certified)
+            }),
+            Property::<Self>::sometimes("both branches are acked", |model, state| {
+                model.has_acks_of_two_branches(&model.list_nodes(state))
+            }),
+            Property::<Self>::sometimes("a node has evidence", |model, state| {
+                model.list_nodes(state)[0].replica.durable_state().get_evidence(CHAIN).is_some()
+            }),
+        ];
+        let Budget { proof_count, crash_count } = self.bounds.budget;
+        if proof_count > 0 || self.bounds.has_opening {
+            properties
+                .push(Property::<Self>::sometimes("a node changes branch", |model, state| {
+                    model.has_acks_of_two_branches(&model.list_nodes(state)[2..])
+                }));
+        }
+        if proof_count > 1 {
+            properties.push(Property::<Self>::sometimes("two nodes deliver", |model, state| {
+                model.list_nodes(state)[..2].iter().all(|node| !node.delivered.is_empty())
+            }));
+        }
+        if self.bounds.has_opening {
+            properties.push(Property::<Self>::sometimes(
+                "an opening has a quorum",
+                |model, state| {
+                    model.list_certified(state).iter().any(|it| it.incarnation > Incarnation(0))
+                },
+            ));
+        }
+        if crash_count > 0 {
+            properties.push(Property::<Self>::sometimes("a crashed node votes", |model, state| {
+                let node = &model.list_nodes(state)[0];
+                let ack = node.acks.last().unwrap();
+                let tip = ack.tips[CHAIN.index()];
+                (state.budget.crash_count, node.replica.phase()) == (0, Phase::Active)
+                    && node.unsynced.is_empty()
+                    && ack.statement.knowledge.is_vote(CHAIN, tip)
+                    && model.list_certified(state).contains(&tip)
+            }));
+        }
+        properties
+    }
+}
+
+fn assert_no_fork(bounds: Bounds) {
+    let checker = Broadcast::new(bounds).checker().finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_bfs().join();
+    println!("{} states, depth {}", checker.unique_state_count(), checker.max_depth());
+    checker.assert_properties();
+}
+
+fn assert_fork(bounds: Bounds) {
+    let is_found = HasDiscoveries::AnyOf([ONE_CERTIFIED_BRANCH].into());
+    let checker = Broadcast::new(bounds).checker().finish_when(is_found).spawn_bfs().join();
+    let path = checker.assert_any_discovery(ONE_CERTIFIED_BRANCH);
+    println!("fork after {} inputs", path.into_actions().len());
+}
+
+const POWER_LOSS: Bounds = Bounds {
+    honest_count: 3,
+    branch_length: 1,
+    budget: Budget { proof_count: 0, crash_count: 1 },
+    has_opening: false,
+    is_disk_lost: false,
+    disk_mode: DiskMode::SyncsOnInput,
+};
+const DISK_LOSS: Bounds =
+    Bounds { is_disk_lost: true, disk_mode: DiskMode::SyncsAtOnce, ..POWER_LOSS };
+const FALSE_RECOVERY: Bounds =
+    Bounds { budget: Budget { proof_count: 0, crash_count: 0 }, has_opening: true, ..DISK_LOSS };
+
+#[test]
+fn no_fork_with_a_liar_and_a_power_loss() {
+    assert_no_fork(Bounds { budget: Budget { proof_count: 1, crash_count: 1 }, ..POWER_LOSS });
+}
+
+#[test]
+fn no_fork_with_a_liar_that_opens_an_incarnation() {
+    assert_no_fork(FALSE_RECOVERY);
+}
+
+#[test]
+#[ignore = "needs an optimized build"]
+fn no_fork_with_a_liar_and_a_lost_disk() {
+    assert_no_fork(DISK_LOSS);
+}
+
+#[test]
+#[ignore = "needs an optimized build"]
+fn no_fork_with_two_proofs() {
+    assert_no_fork(Bounds { budget: Budget { proof_count: 2, crash_count: 1 }, ..POWER_LOSS });
+}
+
+#[test]
+#[ignore = "needs an optimized build"]
+fn no_fork_with_branches_of_two_batches() {
+    assert_no_fork(Bounds { branch_length: 2, ..POWER_LOSS });
+}
+
+#[test]
+fn model_finds_the_fork_if_an_ack_leaves_before_its_sync() {
+    assert_fork(Bounds { disk_mode: DiskMode::ReportsSyncEarly, ..POWER_LOSS });
+}
+
+/// Two liars among four nodes would need a quorum of four.
+#[test]
+fn model_finds_the_fork_if_the_quorum_is_one_too_small() {
+    assert_fork(Bounds { honest_count: 2, ..POWER_LOSS });
+}

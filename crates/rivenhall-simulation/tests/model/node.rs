@@ -1,0 +1,230 @@
+//! One state of an honest node: the production replica, its disk, and what it has sent.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rivenhall_protocol::*;
+
+use crate::liar::{CHAIN, COMMITTEE, create_key};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Input {
+    Messages(Vec<PeerMessage>),
+    /// Like `Messages`, after which a recovering node compares its tips with its peers' (S4).
+    Replies(Vec<PeerMessage>),
+    Sync,
+    /// This many unsynced records survive.
+    PowerLoss(usize),
+    DiskLoss,
+}
+
+#[derive(Clone)]
+pub(crate) struct Node {
+    pub(crate) replica: Replica,
+    disk: DurableState,
+    pub(crate) unsynced: Vec<Record>,
+    /// Every ack that is durable or has left the node, from any disk, oldest first.
+    pub(crate) acks: Vec<Arc<VerifiedAck>>,
+    pub(crate) announcement: Option<SignedAnnouncement>,
+    /// Every durable delivery, from any disk.
+    pub(crate) delivered: BTreeSet<Tip>,
+    stored: Vec<(LogIndex, Tip)>,
+    now: Duration,
+    disk_mode: DiskMode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DiskMode {
+    /// For a node that never crashes, a later sync equals a later arrival of its messages.
+    SyncsAtOnce,
+    SyncsOnInput,
+    /// A deliberate bug: records are reported as durable before their sync.
+    ReportsSyncEarly,
+}
+
+impl Node {
+    pub(crate) fn new(id: NodeId, disk_mode: DiskMode) -> Self {
+        let disk = DurableState::new(COMMITTEE.clone(), id);
+        let node = Self {
+            replica: start_replica(&disk),
+            disk,
+            unsynced: Vec::new(),
+            acks: Vec::new(),
+            announcement: None,
+            delivered: BTreeSet::new(),
+            stored: Vec::new(),
+            now: Duration::ZERO,
+            disk_mode,
+        };
+        node.apply_input(&Input::Sync)
+    }
+
+    fn apply_input(mut self, input: &Input) -> Self {
+        match input {
+            Input::Messages(messages) => self.receive_messages(messages),
+            Input::Replies(messages) => {
+                self.now = Duration::from_secs(1);
+                self.receive_messages(messages);
+            }
+            Input::Sync => {}
+            &Input::PowerLoss(kept_count) => {
+                self.unsynced.truncate(kept_count);
+                self.sync_records();
+                self.replica = start_replica(&self.disk);
+            }
+            Input::DiskLoss => {
+                self.disk = DurableState::new(COMMITTEE.clone(), self.disk.node());
+                (self.unsynced, self.stored) = (vec![Record::DiskLoss], Vec::new());
+                self.sync_records();
+                self.replica = start_replica(&self.disk);
+            }
+        }
+        self.replica.advance(self.now);
+        self.unsynced.extend(std::iter::from_fn(|| Some(self.replica.poll_record()?.1)));
+        if self.disk_mode == DiskMode::SyncsAtOnce || matches!(input, Input::Sync) {
+            self.sync_records();
+        }
+        self.replica.handle_durable(match self.disk_mode {
+            DiskMode::ReportsSyncEarly => self.replica.durable_state().last_index(),
+            _ => self.disk.last_index(),
+        });
+        self.collect_outputs();
+        self
+    }
+
+    fn receive_messages(&mut self, messages: &[PeerMessage]) {
+        messages.iter().for_each(|it| self.replica.handle_message(self.now, CHAIN, it.clone()));
+    }
+
+    fn sync_records(&mut self) {
+        for record in std::mem::take(&mut self.unsynced) {
+            self.disk.apply(&record);
+            match record {
+                Record::Batch(batch) => {
+                    self.stored.push((self.disk.last_index(), batch.header().tip()));
+                }
+                Record::Ack(ack) if ack.signer() == self.disk.node() => self.publish_ack(ack),
+                Record::Delivery(delivery) => {
+                    let batch = self.stored.iter().find(|(index, _)| *index == delivery.batch);
+                    self.delivered.insert(batch.unwrap().1);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn publish_ack(&mut self, ack: Arc<VerifiedAck>) {
+        if self.acks.iter().all(|known| known.statement != ack.statement) {
+            self.acks.push(ack);
+        }
+    }
+
+    /// Requests are dropped, because the liar can send their responses unasked.
+    fn collect_outputs(&mut self) {
+        while let Some(output) = self.replica.poll_output() {
+            let (Output::Broadcast(outgoing) | Output::Send(_, outgoing)) = output else {
+                continue;
+            };
+            match outgoing {
+                Outgoing::Message(PeerMessage::Ack(ack)) => self.publish_ack(ack),
+                Outgoing::Message(PeerMessage::Recovery(RecoveryMessage::Announcement(it))) => {
+                    self.announcement = Some(it);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Covers the replica's whole state except its statistics.
+    fn compute_digest(&self) -> blake3::Hash {
+        let Self { replica, disk, unsynced, delivered, now, .. } = self;
+        let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
+        let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
+        let text = text.replace(&format!("{:?}", replica.counters()), "");
+        blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()
+    }
+}
+
+/// No peer reveals anything in the start-up check (S2), which is the worst case.
+fn start_replica(disk: &DurableState) -> Replica {
+    let settings = Settings { ack_interval: Some(Duration::ZERO), ..Settings::default() };
+    let mut replica = Replica::new(disk.clone(), create_key(disk.node()), settings, 0);
+    for peer in COMMITTEE.node_ids().filter(|&peer| peer != disk.node()) {
+        let response = RecoveryMessage::Response { nonce: 0, statements: Arc::default() };
+        replica.handle_message(Duration::ZERO, peer, PeerMessage::Recovery(response));
+    }
+    replica
+}
+
+/// An index into [`NodeTable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct NodeState(usize);
+
+/// Numbers the states of single nodes, and runs each of their transitions once. Global states are
+/// far more numerous.
+#[derive(Default)]
+pub(crate) struct NodeTable(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    nodes: Vec<Arc<Node>>,
+    states: HashMap<blake3::Hash, NodeState>,
+    transitions: HashMap<(NodeState, blake3::Hash), NodeState>,
+}
+
+impl NodeTable {
+    pub(crate) fn insert_node(&self, node: Node) -> NodeState {
+        let digest = node.compute_digest();
+        let Entries { nodes, states, .. } = &mut *self.0.lock().unwrap();
+        *states.entry(digest).or_insert_with(|| {
+            nodes.push(Arc::new(node));
+            NodeState(nodes.len() - 1)
+        })
+    }
+
+    pub(crate) fn get_node(&self, state: NodeState) -> Arc<Node> {
+        self.0.lock().unwrap().nodes[state.0].clone()
+    }
+
+    pub(crate) fn apply_input(&self, state: NodeState, input: &HashedInput) -> NodeState {
+        if let Some(&next) = self.0.lock().unwrap().transitions.get(&(state, input.digest)) {
+            return next;
+        }
+        let next = self.insert_node(Node::clone(&self.get_node(state)).apply_input(&input.input));
+        self.0.lock().unwrap().transitions.insert((state, input.digest), next);
+        next
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct HashedInput {
+    input: Arc<Input>,
+    digest: blake3::Hash,
+}
+
+impl From<Input> for HashedInput {
+    fn from(input: Input) -> Self {
+        Self { digest: blake3::hash(format!("{input:?}").as_bytes()), input: Arc::new(input) }
+    }
+}
+
+impl PartialEq for HashedInput {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for HashedInput {}
+
+impl std::hash::Hash for HashedInput {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.digest.hash(hasher);
+    }
+}
+
+impl std::fmt::Debug for HashedInput {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.input.fmt(formatter)
+    }
+}
