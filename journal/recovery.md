@@ -32,6 +32,24 @@ after checking another, although a node stores only one.
 - Peers held the newest ack only in memory, so an old disk went unnoticed after all nodes restarted.
   The newest logged ack of each peer is now part of the durable state.
 
+## What a review found
+
+A second model read the code for attacks after the simulator had passed it. It found no fork, and six
+faults that need a liar with exact timing. Each was first reproduced by a test.
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| Two liars of seven stopped every chain. Each showed a high incarnation to some nodes and used up its rate limit at the others with low ones, so honest acks never counted. | The limit is per connection. | Forwarding every announcement costs `n²` verifications for each lie. |
+| A liar sent a recovering node an opening that nobody can ack. It occupied the height of an honest peer's tip, so the recovery never ended. | S4 defers superseded tips, and the chain is unreported meanwhile. | Forwarding the opening loses to a liar that keeps truncating. Abstaining from votes too can leave a later node's adopted tip without a quorum. |
+| A replayed opening that a higher one had abandoned displaced that one's ancestors as fast as they were fetched. | `Lineage` | Remembering only the highest opening fails when two are stacked. |
+| A batch that was dropped and acked again within one ack interval got no record. After a contradicting certificate, replay panicked at every start. | Any move of a tip signs an ack. | |
+| A snapshot that skipped past a contradicted height left the chain unable to cover any tip. | `<=` for `==` | |
+| A node with a closed chain halted whenever a peer held the longer branch. | It treats that chain as another node's. | |
+
+Still open: an ack that names an unproven incarnation is left out of quorums, although only the named
+node's ack conflicts with it. A second attempt that leaves out the `f` nodes that announced last would
+remove the delay that this lets liars cause.
+
 ## Cost
 
-Without a recovery: one byte per ack, and one round trip per start.
+Without a recovery: two bytes per ack, and one round trip per start.
