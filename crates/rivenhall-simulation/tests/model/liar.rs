@@ -137,7 +137,8 @@ impl Liar {
         let build_proofs = |tip| {
             let votes = find_acks(nodes, |ack| self.includes_tip(ack.tips[CHAIN.index()], tip));
             self.build_once(Kind::Proof, tip, &votes, |liar, options| {
-                liar.add_proofs(tip, &votes, &sign_acks(nodes, tip, Vec::new()), options);
+                let lies = sign_acks(nodes, tip, vec![(CHAIN, tip.incarnation)]);
+                liar.add_proofs(tip, &votes, &lies, options);
             })
         };
         list_acked_tips(nodes).into_iter().map(build_proofs).collect()
