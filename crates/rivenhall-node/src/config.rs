@@ -40,7 +40,17 @@ pub struct NodeConfig {
     pub storage: StorageConfig,
     #[serde(default)]
     pub protocol: ProtocolConfig,
+    #[serde(default)]
+    pub network: NetworkConfig,
     pub archive: Option<ArchiveConfig>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    /// The kernel's name of the TCP congestion control for peer connections. `None` selects BBR
+    /// where the kernel allows it.
+    pub congestion_control: Option<String>,
 }
 
 /// Behind a proxy or address translation, these differ from the addresses that others dial.

@@ -28,7 +28,9 @@ mod supervisor;
 pub mod testing;
 
 pub use archive::ArchiveConfig;
-pub use config::{ListenAddresses, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
+pub use config::{
+    ListenAddresses, NetworkConfig, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles,
+};
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};
 pub use identity::load_signing_key;

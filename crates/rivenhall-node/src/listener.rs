@@ -16,9 +16,12 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// `accept` fails immediately and repeatedly while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+pub(crate) fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
 pub(crate) fn bind_listener(parameter: &'static str, address: SocketAddr) -> Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
-    let listener = socket.and_then(|socket| {
+    let listener = create_socket(address).and_then(|socket| {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)

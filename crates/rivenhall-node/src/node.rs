@@ -17,7 +17,7 @@ use crate::grpc::{self, GrpcContext};
 use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::bind_listener;
-use crate::peer::{PeerInterceptor, TransportConfig, start_transport};
+use crate::peer::{PeerInterceptor, SocketOptions, TransportConfig, start_transport};
 use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
 
@@ -84,6 +84,7 @@ impl Node {
             committee: committee.clone(),
             node,
             peer_addresses,
+            socket_options: SocketOptions::new(&start_config.network, &peer_listener)?,
             tls: peer_tls,
             interceptor,
         };

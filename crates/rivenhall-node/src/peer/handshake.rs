@@ -30,7 +30,7 @@ pub(super) async fn dial_peer(
     peer: NodeId,
 ) -> Result<PeerStream, ConnectionError> {
     run_with_timeout(async {
-        let socket = TcpStream::connect(&config.peer_addresses[peer.index()]).await?;
+        let socket = config.socket_options.connect(&config.peer_addresses[peer.index()]).await?;
         let mut stream = config.tls.connect(peer, socket).await?;
         write_hello(&mut stream, config).await?;
         let hello = read_hello(&mut stream).await?;

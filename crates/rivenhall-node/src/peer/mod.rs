@@ -12,6 +12,7 @@ mod interceptor;
 mod link;
 mod reader;
 mod send_queue;
+mod socket;
 mod tls;
 mod writer;
 
@@ -26,6 +27,7 @@ use tokio::time::Duration;
 
 pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
+pub(crate) use self::socket::SocketOptions;
 pub(crate) use self::tls::PeerTls;
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -61,6 +63,7 @@ pub(crate) struct TransportConfig {
     pub(crate) node: NodeId,
     /// `HOST:PORT`, indexed by node.
     pub(crate) peer_addresses: Vec<String>,
+    pub(crate) socket_options: SocketOptions,
     pub(crate) tls: PeerTls,
     pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
 }

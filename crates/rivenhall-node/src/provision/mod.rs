@@ -133,6 +133,7 @@ impl ClusterWriter<'_> {
             tls: get_credential_paths(Path::new(""), "node"),
             storage: self.plan.storage.clone(),
             protocol: self.plan.protocol,
+            network: Default::default(),
         };
         config.validate()?;
         let directory = self.layout.node_directory(node);

@@ -1,0 +1,83 @@
+//! The TCP congestion control of peer connections.
+//!
+//! It is set before a connection is established. A socket that starts with BBR keeps pacing its
+//! packets on some kernels, whatever replaces it.
+
+use std::io;
+use std::net::SocketAddr;
+
+use rivenhall_protocol::InvalidInput;
+use rustix::net::sockopt::set_tcp_congestion;
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+
+use crate::config::NetworkConfig;
+use crate::listener::create_socket;
+
+/// Loss-based algorithms cannot fill a long link that loses packets.
+const DEFAULT_CONGESTION_CONTROL: &str = "bbr";
+
+pub(crate) struct SocketOptions {
+    /// `None` leaves the system's default.
+    congestion_control: Option<String>,
+}
+
+impl SocketOptions {
+    /// Applies `config` to `listener`, whose connections inherit it.
+    pub(crate) fn new(
+        config: &NetworkConfig,
+        listener: &TcpListener,
+    ) -> Result<Self, InvalidInput> {
+        let name = config.congestion_control.as_deref().unwrap_or(DEFAULT_CONGESTION_CONTROL);
+        let Err(error) = set_tcp_congestion(listener, name) else {
+            return Ok(Self { congestion_control: Some(name.to_owned()) });
+        };
+        let cause = format!("{error}; see `sysctl net.ipv4.tcp_allowed_congestion_control`");
+        if config.congestion_control.is_some() {
+            return Err(InvalidInput::new("network.congestion_control", name, cause));
+        }
+        tracing::warn!("cannot select {name}, so long links with loss will be slow: {cause}");
+        Ok(Self { congestion_control: None })
+    }
+
+    /// Tries each address of `host_and_port` in turn.
+    pub(super) async fn connect(&self, host_and_port: &str) -> io::Result<TcpStream> {
+        let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in lookup_host(host_and_port).await? {
+            result = self.connect_address(address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn connect_address(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = create_socket(address)?;
+        if let Some(name) = &self.congestion_control {
+            set_tcp_congestion(&socket, name)?;
+        }
+        socket.connect(address).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::net::sockopt::tcp_congestion;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_use_the_configured_algorithm_and_an_unknown_one_is_an_error() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let create_options = |name: &str| {
+            SocketOptions::new(&NetworkConfig { congestion_control: Some(name.into()) }, &listener)
+        };
+        assert_eq!(create_options("none").err().unwrap().parameter, "network.congestion_control");
+        // Every kernel allows Reno.
+        let options = create_options("reno").unwrap();
+        let dialed = options.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        for socket in [dialed, listener.accept().await.unwrap().0] {
+            assert_eq!(tcp_congestion(&socket).unwrap(), "reno");
+        }
+    }
+}
