@@ -118,15 +118,12 @@ impl Ack {
         ensure(is_complete, PeerFault::Ack("expected one entry per node"))
     }
 
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+    /// Checks everything but the signature.
+    pub(crate) fn verify_content(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.validate(committee)?;
         let is_signed_content = self.statement.progress_digest == self.progress.digest()
             && self.statement.tips_root == merkle::compute_root(hash_leaves(&self.tips));
-        ensure(
-            is_signed_content,
-            PeerFault::Ack("tips or progress differ from the signed digest"),
-        )?;
-        self.statement.verify_signature(committee)
+        ensure(is_signed_content, PeerFault::Ack("tips or progress differ from the signed digest"))
     }
 }
 
@@ -164,13 +161,17 @@ pub struct AckProof {
 }
 
 impl AckProof {
-    pub(crate) fn verify(&self, chain: NodeId, committee: &Committee) -> Result<(), PeerFault> {
+    /// Checks everything but the signature.
+    pub(crate) fn verify_content(
+        &self,
+        chain: NodeId,
+        committee: &Committee,
+    ) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
         let root =
             merkle::fold_path(hash_leaf(&self.tip), chain.index(), committee.size(), &self.path);
         let fault = PeerFault::Certificate("a tip is not part of its ack");
-        ensure(root == Some(self.statement.tips_root), fault)?;
-        self.statement.verify_signature(committee)
+        ensure(root == Some(self.statement.tips_root), fault)
     }
 }
 

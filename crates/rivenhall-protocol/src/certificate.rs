@@ -10,6 +10,7 @@ use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
 use crate::header::Header;
 use crate::ids::{Height, NodeId};
+use crate::verifier::verify_signatures;
 
 /// Consecutive headers of one chain, and acks of q nodes whose tips are among them. It certifies
 /// the headers up to the lowest tip; the others only link the higher tips to those.
@@ -85,7 +86,8 @@ pub(crate) fn verify_quorum(
         .flat_map(|statement| &statement.knowledge.incarnations)
         .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
     check(!is_superseded, "one ack says that the signer of another is superseded")?;
-    acks.iter().try_for_each(|ack| ack.verify(chain, committee))
+    acks.iter().try_for_each(|ack| ack.verify_content(chain, committee))?;
+    verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
 }
 
 fn check(condition: bool, rule: &'static str) -> Result<(), PeerFault> {

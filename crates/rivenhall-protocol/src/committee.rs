@@ -1,8 +1,8 @@
 //! The members, their keys and the limits that all of them enforce.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ed25519_zebra::VerificationKey;
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -13,6 +13,7 @@ use crate::message::MAX_METADATA_BYTES;
 use crate::names::validate_name;
 use crate::outline::Outline;
 use crate::signed::get_max_statement_bytes;
+use crate::verifier::Verifier;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Member {
@@ -93,7 +94,7 @@ pub enum CommitteeError {
 #[derive(Clone, Debug)]
 pub struct Committee {
     members: Vec<Member>,
-    verification_keys: Vec<VerificationKey>,
+    verifiers: Arc<[Verifier]>,
     firms: BTreeMap<String, Vec<NodeId>>,
     /// The entry of `firms` for each node.
     firms_by_node: Vec<Vec<NodeId>>,
@@ -115,19 +116,19 @@ impl Committee {
         limits.validate()?;
         let mut owners = BTreeMap::new();
         let mut firms = BTreeMap::<_, Vec<_>>::new();
-        let mut verification_keys = Vec::new();
+        let mut verifiers = Vec::new();
         for (node, member) in (0..).map(NodeId).zip(&members) {
             let key = member.public_key;
             validate_name("firm name", &member.firm)?;
             if let Some(first) = owners.insert(key, node) {
                 return Err(CommitteeError::DuplicateKey { key, first, second: node });
             }
-            verification_keys.push(parse_key(key).ok_or(CommitteeError::InvalidKey { key, node })?);
+            verifiers.push(Verifier::new(key).ok_or(CommitteeError::InvalidKey { key, node })?);
             firms.entry(member.firm.clone()).or_default().push(node);
         }
         let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
         let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
-        Ok(Self { members, verification_keys, firms, firms_by_node, limits, digest })
+        Ok(Self { members, verifiers: verifiers.into(), firms, firms_by_node, limits, digest })
     }
 
     pub fn size(&self) -> usize {
@@ -243,18 +244,16 @@ impl Committee {
         2 * self.max_pending_batches() + Self::MAX_OPENING_COUNT
     }
 
+    /// The valid signatures that this value and its clones have checked, without cache hits.
+    pub fn count_verified_signatures(&self) -> u64 {
+        self.verifiers.iter().map(Verifier::get_verified_count).sum()
+    }
+
     pub(crate) fn check_member(&self, node: NodeId) -> Result<(), PeerFault> {
-        self.get_verification_key(node).map(drop)
+        self.get_verifier(node).map(drop)
     }
 
-    pub(crate) fn get_verification_key(&self, node: NodeId) -> Result<&VerificationKey, PeerFault> {
-        self.verification_keys.get(node.index()).ok_or(PeerFault::UnknownNode(node))
+    pub(crate) fn get_verifier(&self, node: NodeId) -> Result<&Verifier, PeerFault> {
+        self.verifiers.get(node.index()).ok_or(PeerFault::UnknownNode(node))
     }
-}
-
-/// Rejects what is not a curve point, and points of small order. Under ZIP 215 the all-zero
-/// signature is valid for exactly those, so anybody could sign as such a node.
-fn parse_key(key: PublicKey) -> Option<VerificationKey> {
-    let key = VerificationKey::try_from(key.0).ok()?;
-    key.verify(&ed25519_zebra::Signature::from_bytes(&[0; 64]), b"").is_err().then_some(key)
 }

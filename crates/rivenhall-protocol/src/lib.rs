@@ -47,6 +47,7 @@ mod state;
 mod subject;
 mod submission;
 mod summary;
+mod verifier;
 mod warning;
 mod wire;
 

@@ -12,6 +12,7 @@ use crate::committee::Committee;
 use crate::crypto::{Digest, Domain, Signature, SigningKey};
 use crate::error::PeerFault;
 use crate::ids::NodeId;
+use crate::verifier::verify_signatures;
 
 pub trait Hashable: Serialize + DeserializeOwned {
     const DOMAIN: Domain;
@@ -114,12 +115,7 @@ impl<T: Signable> Signed<T> {
     }
 
     pub(crate) fn verify_signature(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let signer = self.signer();
-        let key = committee.get_verification_key(signer)?;
-        let signature = ed25519_zebra::Signature::from_bytes(&self.signature.0);
-        let is_valid = self.epoch() == committee.epoch()
-            && key.verify(&signature, &build_signed_bytes(&self.content, committee)).is_ok();
-        crate::error::ensure(is_valid, PeerFault::Signature(signer))
+        verify_signatures([self], committee)
     }
 }
 
@@ -132,7 +128,10 @@ impl<T> Deref for Signed<T> {
 }
 
 /// B6: a signature covers a domain tag, the epoch and the committee digest.
-fn build_signed_bytes<T: Signable>(content: &Hashed<T>, committee: &Committee) -> Vec<u8> {
+pub(crate) fn build_signed_bytes<T: Signable>(
+    content: &Hashed<T>,
+    committee: &Committee,
+) -> Vec<u8> {
     let epoch = content.epoch().to_le_bytes();
     [T::DOMAIN.as_bytes(), &epoch, &committee.digest().0, &content.digest().0].concat()
 }

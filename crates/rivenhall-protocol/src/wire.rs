@@ -19,6 +19,7 @@ use crate::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shar
 use crate::recovery_message::RecoveryMessage;
 use crate::relay_request::RelayRequest;
 use crate::snapshot_message::SnapshotMessage;
+use crate::verifier::SignatureBatch;
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 1;
@@ -127,17 +128,41 @@ impl PeerMessage {
 
     /// Decodes `frame`, and does all hashing and signature verification for it.
     pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
+        Ok(Self::decode_bundle([frame], committee)?.remove(0))
+    }
+
+    /// Decodes frames that arrived together, and verifies the signatures of their acks and batches
+    /// in one operation. One invalid frame rejects all.
+    pub fn decode_bundle(
+        frames: impl IntoIterator<Item = Bytes>,
+        committee: &Committee,
+    ) -> Result<Vec<Self>, PeerFault> {
+        let mut signatures = SignatureBatch::new(committee);
+        let decode = |frame| Self::decode_frame(frame, committee, &mut signatures);
+        let messages = frames.into_iter().map(decode).collect::<Result<_, _>>()?;
+        signatures.verify()?;
+        Ok(messages)
+    }
+
+    /// The message is valid only once `signatures` is verified.
+    fn decode_frame(
+        frame: Bytes,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> Result<Self, PeerFault> {
         let (decoded, body) = postcard::take_from_bytes(&frame)?;
         let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_) | Frame::Range(_));
         ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
         Ok(match decoded {
             Frame::Ack(ack) => {
-                ack.verify(committee)?;
+                ack.verify_content(committee)?;
+                signatures.push(&ack.statement)?;
                 Self::Ack(Arc::new(VerifiedAck { ack: ack.into_owned(), frame }))
             }
             Frame::Batch(header) => {
                 let batch = Batch { header: header.into_owned(), body: frame.slice_ref(body) };
-                Self::Batch(Arc::new(batch.verify(committee)?))
+                signatures.push(&batch.header)?;
+                Self::Batch(Arc::new(batch.verify_content(committee)?))
             }
             Frame::Certificate(certificate) => {
                 Self::Certificate(Arc::new(certificate.into_owned().verify(committee)?))

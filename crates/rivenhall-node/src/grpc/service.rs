@@ -145,6 +145,7 @@ impl BroadcastService for NodeService {
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: self.store.get_size_bytes(),
             retention: Some(retention::encode_status(self, &status.retention)),
+            verified_signature_count: self.committee.count_verified_signatures(),
             queued_bytes: status.queued_bytes as u64,
             max_payload_bytes: self.committee.limits().max_payload_bytes as u64,
             max_request_bytes: get_max_request_bytes(&self.committee) as u64,

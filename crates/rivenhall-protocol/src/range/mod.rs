@@ -21,6 +21,7 @@ use crate::committee::Committee;
 use crate::crypto::Signature;
 use crate::error::{PeerFault, ensure};
 use crate::header::{Header, SignedHeader};
+use crate::verifier::verify_signatures;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRequest {
@@ -112,7 +113,7 @@ impl VerifiedProof {
         check(encoding.iter().all(|&byte| byte == 0), "bytes follow the last batch")?;
         let last_header = batches.last().map(|batch| batch.header());
         check(last_header == Some(self.last_header()), "its last header is not the certified one")?;
-        batches.iter().try_for_each(|batch| batch.signed_header().verify_signature(committee))?;
+        verify_signatures(batches.iter().map(|batch| batch.signed_header()), committee)?;
         Ok(VerifiedRange { batches, proof: self.clone() })
     }
 }

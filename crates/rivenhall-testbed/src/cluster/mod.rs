@@ -80,16 +80,14 @@ impl Cluster {
         tasks: &mut JoinSet<Result<()>>,
         clock: Clock,
     ) {
-        let Scenario { expect, network, .. } = &setup.workload.scenario;
+        let expect = &setup.workload.scenario.expect;
         let scans_per_sample = if expect.disk_within_budget { BUDGET_SCANS_PER_SAMPLE } else { 1 };
         for SupervisedNode { command, monitor, .. } in &self.nodes {
             let directory = command.config.storage.data_directory.clone();
             tasks.spawn(monitor::sample_usage(monitor.clone(), directory, scans_per_sample, clock));
-            if network.region_count() > 1 {
-                let path = setup.key_layout.node_profile_path(command.config.node_id);
-                let workload = setup.workload.clone();
-                tasks.spawn(monitor::count_cross_region_bytes(monitor.clone(), path, workload));
-            }
+            let path = setup.key_layout.node_profile_path(command.config.node_id);
+            let workload = setup.workload.clone();
+            tasks.spawn(monitor::sample_counters(monitor.clone(), path, workload, clock));
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct NodeRecord {
     pub disk_budget_bytes: u64,
     /// Peer messages from nodes in other regions.
     pub cross_region_bytes: u64,
+    /// Pairs of a time in seconds and the signatures that the process had verified until then.
+    pub signature_counts: Vec<(f64, f64)>,
     pub samples: Vec<NodeSample>,
     pub downtimes: Vec<Downtime>,
 }
@@ -127,10 +129,11 @@ pub(super) async fn sample_usage(
 }
 
 /// Polls the node's status, because a killed process loses its counters.
-pub(super) async fn count_cross_region_bytes(
+pub(super) async fn sample_counters(
     monitor: Arc<Mutex<NodeMonitor>>,
     profile_path: PathBuf,
     workload: Arc<Workload>,
+    clock: Clock,
 ) -> Result<()> {
     let client = connect_client(profile_path).await?;
     let get_region = |node: u32| workload.scenario.network.get_region(node as usize);
@@ -147,6 +150,8 @@ pub(super) async fn count_cross_region_bytes(
         if monitor.pid == pid {
             let previous_bytes = std::mem::replace(&mut monitor.cross_region_bytes, total_bytes);
             monitor.record.cross_region_bytes += total_bytes.saturating_sub(previous_bytes);
+            let reading = (clock.now().as_secs_f64(), status.verified_signature_count as f64);
+            monitor.record.signature_counts.push(reading);
         }
     }
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use self::{
     downtimes::{DowntimeReport, list_downtimes},
-    resources::{Cores, HostReport, NodeReport},
+    resources::{HostReport, NodeReport, Rates},
 };
 use crate::{
     checker::{
@@ -86,9 +86,11 @@ struct PhaseReport {
     rate_per_second: u64,
     offered_per_second: f64,
     completed_per_second: f64,
-    node_cores: Cores,
-    testbed_cores: Cores,
-    machine_cores: Cores,
+    node_cores: Rates,
+    testbed_cores: Rates,
+    machine_cores: Rates,
+    /// Verified by one node.
+    signatures_per_second: Rates,
     #[serde(flatten)]
     latency: Latency,
 }
@@ -216,6 +218,10 @@ fn list_phases(
         node_cores: nodes.iter().map(|node| node.cores_by_phase[index]).collect(),
         testbed_cores: hosts.iter().map(|host| host.testbed_cores_by_phase[index]).collect(),
         machine_cores: hosts.iter().map(|host| host.machine_cores_by_phase[index]).collect(),
+        signatures_per_second: nodes
+            .iter()
+            .map(|node| node.signatures_per_second_by_phase[index])
+            .collect(),
         latency: Latency::new(period.completion, period.receipt),
     });
     phases.collect()

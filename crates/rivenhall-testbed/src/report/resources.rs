@@ -16,6 +16,7 @@ pub(super) struct NodeReport {
     region: String,
     pub cpu_seconds: f64,
     pub cores_by_phase: Vec<f64>,
+    pub signatures_per_second_by_phase: Vec<f64>,
     pub peak_rss_bytes: u64,
     pub peak_disk_bytes: u64,
     pub disk_budget_bytes: u64,
@@ -36,14 +37,16 @@ pub(super) struct HostReport {
 impl NodeReport {
     pub(super) fn new(node: usize, record: &NodeRecord, scenario: &Scenario) -> Self {
         let samples = record.samples.iter();
-        let cpu_times = CpuTimes(
+        let cpu_times = Readings(
             samples.map(|sample| (sample.time_seconds.into(), sample.cpu_seconds.into())).collect(),
         );
         Self {
             node,
             region: scenario.network.get_region_name(node).to_owned(),
             cpu_seconds: record.cpu_seconds,
-            cores_by_phase: cpu_times.compute_cores_by_phase(scenario),
+            cores_by_phase: cpu_times.compute_rates_by_phase(scenario),
+            signatures_per_second_by_phase: Readings(record.signature_counts.clone())
+                .compute_rates_by_phase(scenario),
             peak_rss_bytes: record.peak_rss_bytes,
             peak_disk_bytes: record.peak_disk_bytes,
             disk_budget_bytes: record.disk_budget_bytes,
@@ -55,7 +58,7 @@ impl NodeReport {
 
 impl HostReport {
     pub(super) fn new(record: &HostRecord, scenario: &Scenario) -> Self {
-        let (mut testbed, mut machine) = (CpuTimes(Vec::new()), CpuTimes(Vec::new()));
+        let (mut testbed, mut machine) = (Readings(Vec::new()), Readings(Vec::new()));
         for sample in &record.samples {
             testbed.0.push((sample.time_seconds, sample.testbed_cpu_seconds));
             machine.0.push((sample.time_seconds, sample.machine_cpu_seconds));
@@ -65,17 +68,17 @@ impl HostReport {
             clock_offset_ms: record.clock_offset_us as f64 / 1e3,
             clock_error_ms: record.clock_error_us as f64 / 1e3,
             testbed_cpu_seconds: testbed.compute_increase(0.0..f64::INFINITY),
-            testbed_cores_by_phase: testbed.compute_cores_by_phase(scenario),
-            machine_cores_by_phase: machine.compute_cores_by_phase(scenario),
+            testbed_cores_by_phase: testbed.compute_rates_by_phase(scenario),
+            machine_cores_by_phase: machine.compute_rates_by_phase(scenario),
         }
     }
 }
 
-/// Pairs of a time and the CPU time until then, in seconds. A decrease is a restart.
-struct CpuTimes(Vec<(f64, f64)>);
+/// Pairs of a time in seconds and a total, such as CPU seconds. A decrease is a restart.
+struct Readings(Vec<(f64, f64)>);
 
-impl CpuTimes {
-    fn compute_cores_by_phase(&self, scenario: &Scenario) -> Vec<f64> {
+impl Readings {
+    fn compute_rates_by_phase(&self, scenario: &Scenario) -> Vec<f64> {
         let phases = scenario.load.iter_phases().map(|(start, phase)| {
             let period = start.as_secs_f64()..(start + phase.duration).as_secs_f64();
             self.compute_increase(period) / phase.duration.as_secs_f64()
@@ -95,12 +98,12 @@ impl CpuTimes {
 
 /// The median and the maximum over nodes or machines.
 #[derive(Clone, Copy, Debug, Serialize)]
-pub(super) struct Cores {
+pub(super) struct Rates {
     pub median: f64,
     pub max: f64,
 }
 
-impl FromIterator<f64> for Cores {
+impl FromIterator<f64> for Rates {
     fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
         let mut values = Vec::from_iter(values);
         values.sort_unstable_by(f64::total_cmp);
@@ -116,7 +119,7 @@ mod tests {
 
     #[test]
     fn cpu_time_is_interpolated_and_survives_a_restart() {
-        let times = CpuTimes(vec![(0.0, 5.0), (2.0, 7.0), (3.0, 0.5), (4.0, 3.5)]);
+        let times = Readings(vec![(0.0, 5.0), (2.0, 7.0), (3.0, 0.5), (4.0, 3.5)]);
         assert_eq!([1.0..3.5, 0.0..9.0].map(|period| times.compute_increase(period)), [2.5, 5.0]);
     }
 }

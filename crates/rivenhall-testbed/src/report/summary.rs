@@ -5,7 +5,7 @@ use std::fmt::{self, Formatter};
 
 use bytesize::ByteSize;
 
-use super::{Latency, PhaseReport, Report, resources::Cores};
+use super::{Latency, PhaseReport, Report, resources::Rates};
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -115,13 +115,17 @@ impl fmt::Display for PhaseReport {
         writeln!(formatter, "{start_seconds}-{end_seconds} s at {rate_per_second}/s: {latency}")?;
         write!(
             formatter,
-            "              {:.0}/s completed; cores: node {}, testbed {}, machine {}",
-            self.completed_per_second, self.node_cores, self.testbed_cores, self.machine_cores
+            "              {:.0}/s completed; cores: node {}, testbed {}, machine {}; {:.0} signatures/s",
+            self.completed_per_second,
+            self.node_cores,
+            self.testbed_cores,
+            self.machine_cores,
+            self.signatures_per_second.median
         )
     }
 }
 
-impl fmt::Display for Cores {
+impl fmt::Display for Rates {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:.2} (max {:.2})", self.median, self.max)
     }
