@@ -1,4 +1,4 @@
-//! One established connection: its reader task, writer task and ping timer.
+//! One established connection: its reader task, writer task and heartbeat timer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,10 +6,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rivenhall_protocol::{NodeId, RangeRequest};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::error::ConnectionError;
-use super::heartbeat::{Heartbeat, PING_INTERVAL};
+use super::heartbeat::{Heartbeat, TICK_INTERVAL};
 use super::send_queue::{LiveQueue, PeerSender};
 use super::tls::PeerStream;
 use super::{PeerEvent, Transport, reader, writer};
@@ -53,7 +53,7 @@ pub(super) async fn run_connection(
     let joined = tokio::select! {
         joined = reader => joined,
         joined = writer => joined,
-        result = send_pings(&connection) => Ok(result),
+        result = send_heartbeats(&connection) => Ok(result),
     };
     match joined {
         Ok(Err(error)) => error,
@@ -64,10 +64,14 @@ pub(super) async fn run_connection(
     }
 }
 
-async fn send_pings(connection: &Connection) -> Result<Infallible, ConnectionError> {
+async fn send_heartbeats(connection: &Connection) -> Result<Infallible, ConnectionError> {
+    // All connections tick together, so that an idle process wakes up once for all of them.
+    let mut ticks = interval_at(connection.transport.started_at, TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        let nonce = connection.heartbeat.lock().handle_tick(Instant::now())?;
-        connection.live.send_ping(nonce);
-        sleep(PING_INTERVAL).await;
+        ticks.tick().await;
+        if let Some(header) = connection.heartbeat.lock().handle_tick(Instant::now())? {
+            connection.live.send_heartbeat(header);
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Framing of the peer stream. Integers are big-endian.
 //!
-//! | First byte | Frame   | Followed by                                   |
-//! |------------|---------|-----------------------------------------------|
-//! | 0          | message | `u32` length, then an encoded `PeerMessage`   |
-//! | 1          | ping    | `u32` nonce                                   |
-//! | 2          | pong    | `u32` nonce of the ping                       |
+//! | First byte | Frame     | Followed by                                 |
+//! |------------|-----------|---------------------------------------------|
+//! | 0          | message   | `u32` length, then an encoded `PeerMessage` |
+//! | 1          | ping      | `u32` nonce                                 |
+//! | 2          | pong      | `u32` nonce of the ping                     |
+//! | 3          | keepalive | `u32` zero                                  |
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
 use rivenhall_protocol::Encoded;
@@ -14,11 +15,16 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::error::ConnectionError;
 
+/// The most that one system call writes, and that TLS buffers for a stalled peer. A relay's bundle
+/// at 100 MB/s is a quarter of this.
+pub(super) const MAX_WRITE_BYTES: usize = 512 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FrameHeader {
     Message { size_bytes: u32 },
     Ping { nonce: u32 },
     Pong { nonce: u32 },
+    Keepalive,
 }
 
 pub(super) async fn read_header(
@@ -35,6 +41,7 @@ pub(super) async fn read_header(
         (0, size_bytes) => Ok(FrameHeader::Message { size_bytes }),
         (1, nonce) => Ok(FrameHeader::Ping { nonce }),
         (2, nonce) => Ok(FrameHeader::Pong { nonce }),
+        (3, 0) => Ok(FrameHeader::Keepalive),
         _ => Err(ConnectionError::FrameKind(kind)),
     }
 }
@@ -56,25 +63,55 @@ pub(super) async fn read_body(
     Ok(body.into_inner().into())
 }
 
-pub(super) async fn write_header(
-    stream: &mut (impl AsyncWrite + Unpin),
-    header: FrameHeader,
-) -> io::Result<()> {
-    let (kind, value) = match header {
-        FrameHeader::Message { size_bytes } => (0, size_bytes),
-        FrameHeader::Ping { nonce } => (1, nonce),
-        FrameHeader::Pong { nonce } => (2, nonce),
-    };
-    stream.write_u8(kind).await?;
-    stream.write_u32(value).await
+/// Gathers frames without copying them, so that they share TLS records and one system call.
+pub(super) struct FrameWriter<S> {
+    stream: S,
+    frames: Vec<([u8; 5], Encoded)>,
+    size_bytes: usize,
 }
 
-pub(super) async fn write_message(
-    stream: &mut (impl AsyncWrite + Unpin),
-    encoded: &Encoded,
-) -> io::Result<()> {
-    let size_bytes = u32::try_from(encoded.size_bytes()).map_err(io::Error::other)?;
-    write_header(stream, FrameHeader::Message { size_bytes }).await?;
-    stream.write_all(&encoded.metadata).await?;
-    stream.write_all(&encoded.payload).await
+impl<S: AsyncWrite + Unpin> FrameWriter<S> {
+    pub(super) fn new(stream: S) -> Self {
+        Self { stream, frames: Vec::new(), size_bytes: 0 }
+    }
+
+    pub(super) fn push_frame(&mut self, header: FrameHeader, body: Encoded) {
+        let (kind, value) = match header {
+            FrameHeader::Message { size_bytes } => (0, size_bytes),
+            FrameHeader::Ping { nonce } => (1, nonce),
+            FrameHeader::Pong { nonce } => (2, nonce),
+            FrameHeader::Keepalive => (3, 0),
+        };
+        let mut bytes = [kind; 5];
+        bytes[1..].copy_from_slice(&value.to_be_bytes());
+        self.size_bytes += bytes.len() + body.size_bytes();
+        self.frames.push((bytes, body));
+    }
+
+    pub(super) async fn write_message(&mut self, message: Encoded) -> io::Result<()> {
+        let size_bytes = u32::try_from(message.size_bytes()).map_err(io::Error::other)?;
+        self.push_frame(FrameHeader::Message { size_bytes }, message);
+        if self.size_bytes >= MAX_WRITE_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    pub(super) fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    pub(super) async fn flush(&mut self) -> io::Result<()> {
+        let mut slices = Vec::with_capacity(3 * self.frames.len());
+        for (header, body) in &self.frames {
+            slices.extend([&header[..], &body.metadata, &body.payload].map(IoSlice::new));
+        }
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            match self.stream.write_vectored(remaining).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                size_bytes => IoSlice::advance_slices(&mut remaining, size_bytes),
+            }
+        }
+        self.frames.clear();
+        self.size_bytes = 0;
+        self.stream.flush().await
+    }
 }

@@ -1,6 +1,6 @@
 //! One connection's failure detector and round-trip measurement.
 //!
-//! Both ends ping, so each detects silence in its own receiving direction and closes the
+//! Both ends send keepalives, so each detects silence in its receiving direction and closes the
 //! connection. Silence is counted in ticks and not in elapsed time: a pause of this process, however
 //! long, is one tick.
 
@@ -9,17 +9,33 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::error::ConnectionError;
+use super::frame::FrameHeader;
 
-pub(super) const PING_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Detects silence after 4 to 5 s, which outlasts three consecutive TCP retransmissions at a
 /// 300 ms round trip.
 const MAX_SILENT_TICKS: u32 = 4;
 
+/// A keepalive follows 1 to 2 s without output, which leaves 2 s for its retransmissions.
+const KEEPALIVE_TICKS: u32 = 2;
+
+/// The time between pings doubles up to this while the round trip is steady.
+const MAX_PING_TICKS: u32 = 16;
+
+/// A change of the round trip by this much says nothing about the link.
+const SCHEDULING_JITTER: Duration = Duration::from_millis(3);
+
 #[derive(Default)]
 pub(super) struct Heartbeat {
     ticks_since_input: u32,
-    is_reader_blocked: bool,
+    ticks_since_output: u32,
+    ticks_since_ping: u32,
+    /// The present time between pings.
+    ping_ticks: u32,
+    round_trip: Duration,
+    /// While the reader waits for the engine, missing input says nothing about the peer.
+    pub(super) engine_wait_count: u32,
     /// The nonce is random, so a peer cannot appear nearer than it is by answering early.
     unanswered_ping: Option<(u32, Instant)>,
 }
@@ -29,25 +45,38 @@ impl Heartbeat {
         self.ticks_since_input = 0;
     }
 
-    /// While the reader waits for the engine, missing input says nothing about the peer.
-    pub(super) fn set_reader_blocked(&mut self, is_blocked: bool) {
-        self.is_reader_blocked = is_blocked;
+    pub(super) fn record_output(&mut self) {
+        self.ticks_since_output = 0;
     }
 
-    /// Returns the nonce of the ping to send. An unanswered nonce is repeated, so that a round trip
-    /// longer than [`PING_INTERVAL`] is measured too.
-    pub(super) fn handle_tick(&mut self, now: Instant) -> Result<u32, ConnectionError> {
-        self.ticks_since_input += u32::from(!self.is_reader_blocked);
+    /// Returns the frame to send, if any. An unanswered ping is not replaced, so that a round trip
+    /// longer than [`TICK_INTERVAL`] is measured too.
+    pub(super) fn handle_tick(
+        &mut self,
+        now: Instant,
+    ) -> Result<Option<FrameHeader>, ConnectionError> {
+        self.ticks_since_input += u32::from(self.engine_wait_count == 0);
         if self.ticks_since_input > MAX_SILENT_TICKS {
-            return Err(ConnectionError::Timeout(PING_INTERVAL * MAX_SILENT_TICKS));
+            return Err(ConnectionError::Timeout(TICK_INTERVAL * MAX_SILENT_TICKS));
         }
-        Ok(self.unanswered_ping.get_or_insert_with(|| (rand::random(), now)).0)
+        self.ticks_since_output += 1;
+        self.ticks_since_ping += 1;
+        if self.unanswered_ping.is_none() && self.ticks_since_ping >= self.ping_ticks {
+            let nonce = rand::random();
+            (self.unanswered_ping, self.ticks_since_ping) = (Some((nonce, now)), 0);
+            return Ok(Some(FrameHeader::Ping { nonce }));
+        }
+        Ok((self.ticks_since_output >= KEEPALIVE_TICKS).then_some(FrameHeader::Keepalive))
     }
 
     /// Returns the round trip if `nonce` answers the unanswered ping.
     pub(super) fn handle_pong(&mut self, now: Instant, nonce: u32) -> Option<Duration> {
         let (_, sent_at) = self.unanswered_ping.take_if(|(expected, _)| *expected == nonce)?;
-        Some(now - sent_at)
+        let previous = std::mem::replace(&mut self.round_trip, now - sent_at);
+        let is_steady = self.round_trip.abs_diff(previous) <= previous / 8 + SCHEDULING_JITTER;
+        self.ping_ticks =
+            if is_steady { (2 * self.ping_ticks).clamp(1, MAX_PING_TICKS) } else { 1 };
+        Some(self.round_trip)
     }
 }
 
@@ -68,20 +97,46 @@ mod tests {
     #[test]
     fn local_pause_and_blocked_reader_are_not_silence() {
         let (mut heartbeat, start) = (Heartbeat::default(), Instant::now());
-        let after_pause = start + 60 * PING_INTERVAL;
+        let after_pause = start + 60 * TICK_INTERVAL;
         assert!(heartbeat.handle_tick(start).is_ok());
         assert!(heartbeat.handle_tick(after_pause).is_ok());
-        heartbeat.set_reader_blocked(true);
+        heartbeat.engine_wait_count = 1;
         assert!(
-            (1..60).all(|tick| heartbeat.handle_tick(after_pause + tick * PING_INTERVAL).is_ok())
+            (1..60).all(|tick| heartbeat.handle_tick(after_pause + tick * TICK_INTERVAL).is_ok())
         );
+    }
+
+    /// One character per tick of an idle link: a ping, a keepalive or nothing.
+    fn record_frames(get_round_trip_ms: impl Fn(u32) -> u64) -> String {
+        let (mut heartbeat, now) = (Heartbeat::default(), Instant::now());
+        let run_tick = |tick| {
+            heartbeat.record_input();
+            let Some(header) = heartbeat.handle_tick(now).unwrap() else { return '.' };
+            heartbeat.record_output();
+            let FrameHeader::Ping { nonce } = header else { return 'k' };
+            heartbeat.handle_pong(now + Duration::from_millis(get_round_trip_ms(tick)), nonce);
+            'P'
+        };
+        (0..50).map(run_tick).collect()
+    }
+
+    #[test]
+    fn pings_are_frequent_only_while_the_round_trip_changes() {
+        assert_eq!(record_frames(|_| 100), "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.P.k.k.k.k.k.k.k.P.k");
+        let frames = record_frames(|tick| if tick < 20 { 100 } else { 200 });
+        assert_eq!(frames, "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.PP.P.k.P.k.k.k.P.k.");
     }
 
     #[test]
     fn only_the_first_matching_pong_measures_the_round_trip() {
         let (mut heartbeat, start) = (Heartbeat::default(), Instant::now());
-        let nonce = heartbeat.handle_tick(start).unwrap();
-        assert_eq!(heartbeat.handle_tick(start + PING_INTERVAL).unwrap(), nonce);
+        let Ok(Some(FrameHeader::Ping { nonce })) = heartbeat.handle_tick(start) else {
+            panic!("the first tick sends no ping")
+        };
+        assert_eq!(
+            heartbeat.handle_tick(start + TICK_INTERVAL).unwrap(),
+            Some(FrameHeader::Keepalive)
+        );
         let round_trip = Duration::from_millis(1500);
         assert_eq!(heartbeat.handle_pong(start + round_trip, !nonce), None);
         assert_eq!(heartbeat.handle_pong(start + round_trip, nonce), Some(round_trip));

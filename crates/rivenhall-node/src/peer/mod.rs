@@ -23,7 +23,7 @@ use rivenhall_protocol::{Committee, NodeId, PeerMessage};
 use rivenhall_storage::StoreReader;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::Duration;
+use tokio::time::{Duration, Instant};
 
 pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
@@ -71,6 +71,7 @@ pub(crate) struct TransportConfig {
 /// What all tasks of the transport share.
 struct Transport {
     config: TransportConfig,
+    started_at: Instant,
     store: StoreReader,
     read_failure_limiter: Mutex<LogLimiter>,
     events: mpsc::Sender<PeerEvent>,
@@ -95,6 +96,7 @@ pub(crate) fn start_transport(
     let (messages, message_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let transport = Transport {
         config,
+        started_at: Instant::now(),
         store,
         read_failure_limiter: Mutex::default(),
         events,

@@ -1,12 +1,19 @@
-//! A connection's reader: it verifies each message and passes it to the engine. While the engine
+//! A connection's reader: it verifies messages and passes them to the engine. While the engine
 //! takes none, it stops reading, and TCP passes that backpressure to the peer.
+//!
+//! The frames that are complete at one time form a bundle, with one signature verification and one
+//! wake-up of the engine. No frame waits for another to arrive, and bundles grow under load.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::try_unfold;
 use rivenhall_protocol::PeerMessage;
 use tokio::io::ReadHalf;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::connection::Connection;
@@ -15,53 +22,101 @@ use super::frame::{FrameHeader, read_body, read_header};
 use super::tls::PeerStream;
 use super::{PeerEvent, ReceivedMessage};
 
+/// A larger batch of signatures is hardly faster per signature.
+const MAX_BUNDLE_LENGTH: usize = 64;
+
+enum Frame {
+    Message(Bytes, OwnedSemaphorePermit),
+    Heartbeat(FrameHeader),
+}
+
 /// `byte_share` limits the bytes of this peer's frames that the engine has not taken yet.
 pub(super) async fn read_frames(
     connection: Arc<Connection>,
     mut stream: ReadHalf<PeerStream>,
     byte_share: Arc<Semaphore>,
 ) -> Result<Infallible, ConnectionError> {
-    let Connection { ref transport, peer, ref live, ref heartbeat } = *connection;
-    let committee = &transport.config.committee;
-    let max_frame_bytes = committee.max_frame_bytes();
-    let record_input = || heartbeat.lock().record_input();
+    let (connection, byte_share) = (&*connection, &byte_share);
+    let frames = try_unfold(&mut stream, |stream| async move {
+        read_frame(connection, stream, byte_share).await.map(|frame| Some((frame, stream)))
+    });
+    let mut bundles = pin!(frames.ready_chunks(MAX_BUNDLE_LENGTH));
     loop {
-        let header = read_header(&mut stream, max_frame_bytes).await?;
-        record_input();
-        match header {
-            FrameHeader::Ping { nonce } => live.send_pong(nonce),
-            FrameHeader::Pong { nonce } => {
+        handle_bundle(connection, bundles.next().await.ok_or(ConnectionError::Closed)?).await?;
+        // Buffered frames involve no socket operation, so a flood of small ones would never yield.
+        tokio::task::consume_budget().await;
+    }
+}
+
+async fn read_frame(
+    connection: &Connection,
+    stream: &mut ReadHalf<PeerStream>,
+    byte_share: &Arc<Semaphore>,
+) -> Result<Frame, ConnectionError> {
+    let record_input = || connection.heartbeat.lock().record_input();
+    let max_frame_bytes = connection.transport.config.committee.max_frame_bytes();
+    let header = read_header(stream, max_frame_bytes).await?;
+    record_input();
+    let FrameHeader::Message { size_bytes } = header else { return Ok(Frame::Heartbeat(header)) };
+    let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
+    let byte_permit = wait_for_engine(connection, acquisition).await?;
+    Ok(Frame::Message(read_body(stream, size_bytes as usize, record_input).await?, byte_permit))
+}
+
+async fn handle_bundle(
+    connection: &Connection,
+    bundle: Vec<Result<Frame, ConnectionError>>,
+) -> Result<(), ConnectionError> {
+    let Connection { ref transport, peer, ref live, ref heartbeat } = *connection;
+    let (mut frames, mut ping_nonce, mut result) = (Vec::new(), None, Ok(()));
+    for frame in bundle {
+        match frame {
+            Ok(Frame::Message(frame, byte_permit)) => frames.push((frame, byte_permit)),
+            Ok(Frame::Heartbeat(FrameHeader::Ping { nonce })) => ping_nonce = Some(nonce),
+            Ok(Frame::Heartbeat(FrameHeader::Pong { nonce })) => {
                 let round_trip = heartbeat.lock().handle_pong(Instant::now(), nonce);
                 if let Some(round_trip) = round_trip {
                     transport.send_event(PeerEvent::RoundTrip(peer, round_trip)).await;
                 }
             }
-            FrameHeader::Message { size_bytes } => {
-                let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
-                let byte_permit = wait_for_engine(&connection, acquisition).await?;
-                let frame = read_body(&mut stream, size_bytes as usize, record_input).await?;
-                let message = PeerMessage::decode(frame, committee)?;
-                let message = match &transport.config.interceptor {
-                    Some(interceptor) => interceptor.filter_incoming(peer, message),
-                    None => Some(message),
-                };
-                if let Some(message) = message {
-                    let received = ReceivedMessage { peer, message, byte_permit };
-                    wait_for_engine(&connection, transport.messages.send(received)).await?;
-                }
-            }
+            Ok(Frame::Heartbeat(_)) => {}
+            // The last messages before a close are still valid.
+            Err(error) => result = Err(error),
         }
-        // Buffered frames involve no socket operation, so a flood of small ones would never yield.
-        tokio::task::consume_budget().await;
     }
+    pass_messages(connection, frames).await?;
+    if let Some(nonce) = ping_nonce {
+        live.send_pong(nonce);
+    }
+    result
+}
+
+async fn pass_messages(
+    connection: &Connection,
+    frames: Vec<(Bytes, OwnedSemaphorePermit)>,
+) -> Result<(), ConnectionError> {
+    let Connection { ref transport, peer, .. } = *connection;
+    let (frames, byte_permits): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
+    let messages = PeerMessage::decode_bundle(frames, &transport.config.committee)?;
+    for (message, byte_permit) in messages.into_iter().zip(byte_permits) {
+        let message = match &transport.config.interceptor {
+            Some(interceptor) => interceptor.filter_incoming(peer, message),
+            None => Some(message),
+        };
+        if let Some(message) = message {
+            let received = ReceivedMessage { peer, message, byte_permit };
+            wait_for_engine(connection, transport.messages.send(received)).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn wait_for_engine<T, E>(
     connection: &Connection,
     capacity: impl Future<Output = Result<T, E>>,
 ) -> Result<T, ConnectionError> {
-    connection.heartbeat.lock().set_reader_blocked(true);
+    connection.heartbeat.lock().engine_wait_count += 1;
     let result = capacity.await;
-    connection.heartbeat.lock().set_reader_blocked(false);
+    connection.heartbeat.lock().engine_wait_count -= 1;
     result.map_err(|_| ConnectionError::Stopping)
 }

@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use rivenhall_protocol::{NodeId, Outgoing, PeerMessage};
 use tokio::sync::{Notify, mpsc};
 
+use super::frame::FrameHeader;
+
 /// Two default windows of batches, which is all that a peer stores ahead of its deliveries, and as
 /// many fetch requests. A peer that is further behind catches up faster by fetching.
 const MAX_LIVE_COUNT: usize = 1024;
@@ -14,7 +16,8 @@ const MAX_LIVE_COUNT: usize = 1024;
 /// Everything that is sent ahead of fetch responses.
 #[derive(Default)]
 pub(super) struct LiveFrames {
-    pub(super) ping_nonce: Option<u32>,
+    /// A ping or a keepalive.
+    pub(super) heartbeat: Option<FrameHeader>,
     pub(super) pong_nonce: Option<u32>,
     pub(super) messages: Vec<Outgoing>,
     own_ack_index: Option<usize>,
@@ -51,8 +54,8 @@ pub(super) struct LiveQueue {
 }
 
 impl LiveQueue {
-    pub(super) fn send_ping(&self, nonce: u32) {
-        self.frames.lock().ping_nonce = Some(nonce);
+    pub(super) fn send_heartbeat(&self, header: FrameHeader) {
+        self.frames.lock().heartbeat = Some(header);
         self.notify.notify_one();
     }
 

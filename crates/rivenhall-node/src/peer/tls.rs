@@ -16,12 +16,14 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::frame::MAX_WRITE_BYTES;
+
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
 /// rustls reads 4 to 18 KiB at a time; this buffer below it merges those system calls. See
 /// `journal/peer-transport.md`.
-const READ_BUFFER_BYTES: usize = 64 << 10;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;
 
@@ -75,12 +77,17 @@ impl PeerTls {
         socket: TcpStream,
     ) -> std::io::Result<PeerStream> {
         let connector = &self.get_firm_trust(peer).connector;
-        Ok(connector.connect(get_node_server_name(peer), prepare_socket(socket)?).await?.into())
+        let name = get_node_server_name(peer);
+        let mut stream = connector.connect(name, prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(stream.into())
     }
 
     /// The other end is not authenticated until [`Self::verify_node`] has accepted its chain.
     pub(super) async fn accept(&self, socket: TcpStream) -> std::io::Result<PeerStream> {
-        Ok(self.acceptor.accept(prepare_socket(socket)?).await?.into())
+        let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(stream.into())
     }
 
     /// Checks that `chain` identifies `node`, which must be a member.

@@ -1,5 +1,5 @@
 //! A connection's writer. It loads a payload from the store only once the socket has taken the
-//! previous one, so a stalled peer holds one live batch and one fetch response in memory.
+//! previous write, so a stalled peer holds one write and one fetch response in memory.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -9,28 +9,24 @@ use std::time::Instant;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use rivenhall_protocol::{Encoded, Outgoing, PeerMessage, RangeResponse};
-use tokio::io::{AsyncWriteExt, BufWriter, WriteHalf};
+use tokio::io::WriteHalf;
 use tokio::sync::mpsc;
 
 use super::Transport;
 use super::connection::Connection;
 use super::error::ConnectionError;
-use super::frame::{FrameHeader, write_header, write_message};
+use super::frame::{FrameHeader, FrameWriter};
 use super::tls::PeerStream;
 use crate::error::NodeError;
 
-/// Frames are copied into this buffer to share TLS records and system calls. It equals the amount
-/// that rustls encrypts per call; larger payloads bypass it.
-const WRITE_BUFFER_BYTES: usize = 64 << 10;
-
-type BufferedStream = BufWriter<WriteHalf<PeerStream>>;
+type BufferedStream = FrameWriter<WriteHalf<PeerStream>>;
 
 pub(super) async fn write_frames(
     connection: Arc<Connection>,
     stream: WriteHalf<PeerStream>,
     mut responses: mpsc::Receiver<Outgoing>,
 ) -> Result<Infallible, ConnectionError> {
-    let mut stream = BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream);
+    let mut stream = FrameWriter::new(stream);
     // A response loads in the background, so that live frames do not wait for the disk.
     let mut response_load = pin!(Fuse::terminated());
     let interceptor = connection.transport.config.interceptor.as_ref();
@@ -38,7 +34,7 @@ pub(super) async fn write_frames(
     loop {
         tokio::select! {
             Some(frame) = async { intercepted_frames.as_mut()?.recv().await } => {
-                write_message(&mut stream, &frame).await?;
+                stream.write_message(frame).await?;
             }
             () = connection.live.wait_for_frames() => {
                 write_live_frames(&connection, &mut stream).await?;
@@ -50,11 +46,14 @@ pub(super) async fn write_frames(
                 // Live traffic waits for at most one frame of a response, and cannot starve it.
                 for message in messages? {
                     write_live_frames(&connection, &mut stream).await?;
-                    send_message(&connection, &mut stream, &message).await?;
+                    send_message(&connection, &mut stream, message).await?;
                 }
             }
         }
-        stream.flush().await?;
+        if stream.has_frames() {
+            connection.heartbeat.lock().record_output();
+            stream.flush().await?;
+        }
     }
 }
 
@@ -63,22 +62,20 @@ async fn write_live_frames(
     stream: &mut BufferedStream,
 ) -> Result<(), ConnectionError> {
     let frames = connection.live.take_frames();
-    if let Some(nonce) = frames.pong_nonce {
-        write_header(stream, FrameHeader::Pong { nonce }).await?;
-    }
-    if let Some(nonce) = frames.ping_nonce {
-        write_header(stream, FrameHeader::Ping { nonce }).await?;
+    let pong = frames.pong_nonce.map(|nonce| FrameHeader::Pong { nonce });
+    for header in pong.into_iter().chain(frames.heartbeat) {
+        stream.push_frame(header, Encoded::default());
     }
     for outgoing in frames.messages {
         if let Outgoing::Message(message) = &outgoing {
-            send_message(connection, stream, &message.encode()).await?;
+            send_message(connection, stream, message.encode()).await?;
         } else if let Outgoing::Batch(index) = outgoing
             && let Some(batch) = connection.transport.store.get_cached_batch(index)
         {
-            send_message(connection, stream, &PeerMessage::Batch(batch).encode()).await?;
+            send_message(connection, stream, PeerMessage::Batch(batch).encode()).await?;
         } else {
             for message in load_messages(&connection.transport, outgoing).await? {
-                send_message(connection, stream, &message).await?;
+                send_message(connection, stream, message).await?;
             }
         }
     }
@@ -88,11 +85,11 @@ async fn write_live_frames(
 async fn send_message(
     connection: &Connection,
     stream: &mut BufferedStream,
-    message: &Encoded,
+    message: Encoded,
 ) -> Result<(), ConnectionError> {
     match &connection.transport.config.interceptor {
-        Some(interceptor) => interceptor.handle_outgoing(connection.peer, message),
-        None => write_message(stream, message).await?,
+        Some(interceptor) => interceptor.handle_outgoing(connection.peer, &message),
+        None => stream.write_message(message).await?,
     }
     Ok(())
 }
