@@ -139,9 +139,9 @@ impl PeerMessage {
     ) -> Result<Vec<Self>, PeerFault> {
         let mut signatures = SignatureBatch::new(committee);
         let decode = |frame| Self::decode_frame(frame, committee, &mut signatures);
-        let messages = frames.into_iter().map(decode).collect::<Result<_, _>>()?;
-        signatures.verify()?;
-        Ok(messages)
+        let messages = frames.into_iter().map(decode).collect();
+        // A forged header is reported as such, not as a mismatch with its body.
+        signatures.verify().and(messages)
     }
 
     /// The message is valid only once `signatures` is verified.
