@@ -64,7 +64,8 @@ def build_copy() -> list[str]:
     names = mutate_rules(sources) + mutate_syncs(sources)
     for path, source in sources.items():
         (COPY / path).parent.mkdir(parents=True, exist_ok=True)
-        (COPY / path).write_text(source)
+        if not (COPY / path).exists() or (COPY / path).read_text() != source:
+            (COPY / path).write_text(source)
     command = ["cargo", "build", "--profile", "simulation", "--package", "rivenhall-simulation"]
     build = run_command(command, "")
     if build.returncode != 0:

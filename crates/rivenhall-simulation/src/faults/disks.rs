@@ -44,6 +44,17 @@ pub(super) fn erase_disk(world: &mut World) -> Option<()> {
     Some(())
 }
 
+/// G5 needs a disk loss after the peers have deleted data, which random faults seldom give.
+pub(super) fn schedule_late_loss(world: &mut World) {
+    if world.config.is_deleting && world.random.random_bool(0.6) {
+        let end = world.config.fault_duration;
+        let delay = world.random.random_range(end * 2 / 3..end);
+        world.schedule(delay, |world| {
+            erase_disk(world);
+        });
+    }
+}
+
 /// Takes a snapshot of a disk, and later restores it, with or without `--restored`.
 pub(super) fn back_up_disk(world: &mut World) -> Option<()> {
     let (index, delay) = (draw_victim(world), draw_fault_duration(world));

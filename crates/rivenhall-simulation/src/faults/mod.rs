@@ -55,6 +55,7 @@ pub(crate) struct FaultMix {
 /// Leaves out half of the kinds, because some faults hide the effects of others.
 pub(crate) fn start_faults(world: &mut World) {
     liars::start_liars(world);
+    disks::schedule_late_loss(world);
     if world.config.has_absent_member {
         absence::schedule_absence(world);
     }

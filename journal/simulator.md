@@ -1,0 +1,75 @@
+# The simulator asserts rules, not only promises
+
+## Problem
+
+The first random test ran 8 seeds on a mock log and compared the deliveries at the end. It had no
+store, no lost disk and no liar but a twin. A comparison of deliveries is also a weak oracle: a fork
+takes an equivocation, two quorums that overlap in the one broken node, and a delivery on both sides.
+
+## Decisions
+
+| Question | Choice | Instead of |
+|---|---|---|
+| What to check | Each rule, on the record or message that could break it, against a separate model of each log | Promises alone, which need the coincidences above |
+| How to find a missing sync | Cut the power of a copy of the disk after each start and failed operation, and after 1 commit in 200 | Waiting for a real power loss to fall between two syncs |
+| Events | Closures | One enum, which every fault and client would have to extend |
+| Violations | Panics. The hook reports the seed and parks its thread, since release builds abort when it returns. | A process per seed; `Result` everywhere, which would still miss the product's own assertions |
+| Signatures | Real, but a frame is verified once for all receivers, and 1 honest ack in 32 | A fake scheme, which needs a switch in the production code |
+| Coverage | An array of counters in the replica | Global counters, which mix parallel seeds |
+| Mutations | One build of a copy, each mutation behind an environment variable | A build per mutation, at about 30 s of CPU each |
+
+## Sensitivity
+
+The first failing seed, counted from 0, with one rule removed. Seeds shift with every change, so these
+show only the order of magnitude.
+
+| Removed | Seed |
+|---|---|
+| One from the quorum; durability in B1, B3 or B5; B1's dependencies; the gap check of D1; one S2 response | 0 |
+| Dependencies in B3 or B5; B4; the cursor rules of D3; `after` | 1 to 4 |
+| D1's comparison; D3's fingerprints; B3's link; signatures | 8 to 15 |
+| B8: superseded tip, superseded signer, one sender incarnation | 2, 19, 60 |
+| S2's lost acks; S4 | 23 |
+| D2; D5 at the ack or at delivery | 33 |
+| B3's body digest (4 nodes) | 41 |
+| The sync of a commit, a replaced file, its directory, a finished or truncated segment, a recovered tail or a carry file (4 nodes) | 0 to 16 |
+
+Two mutants first survived, and each led to a new check: one header digest has one body, and no node
+leaves the S2 check with too few responses.
+
+Twelve other syncs survived 100 seeds of 4 nodes. Five are redundant, for the reasons in
+`tests/mutations/mutations.toml`. The other seven are unresolved: in `remove_files`, `finish_segment`,
+`recycle_segment`, `fill_spare`, `prepare_directory`, `replace_copy` and `recover_directory`. Most are
+followed by another sync a few operations later, so only a power loss in between could expose them.
+
+## Bugs found
+
+| Symptom | Cause |
+|---|---|
+| Peers rejected an honest certificate | Opening batches are exempt from the window, but counted against the limit on a certificate's headers. It took a window of 1 and a liar's repeated recoveries. |
+| The disk budget was exceeded, in about 1 seed of 100 | Compaction wrote shards of whole ranges with a reserve of three segments ([shards](shards.md)). A large carry file did the same ([retention](retention.md)). |
+| An empty disk never recovered, with no liar | G5 asked `f+1` peers to confirm a release, but the node's last acks had reached them unevenly, and a peer's floor could pass what it remembered as released. |
+| An archived message's certificate was reported as deleted | Seen once, shortly before a fix of reads whose delivery is in the log and whose batch is only archived ([archive](archive.md)). That this was its cause is not confirmed. |
+
+No seed has shown a fork, a wrong receipt, or a message shown twice or skipped.
+
+Three failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file
+system was never freed once nodes avoided the write that used to end that fault. An injected write
+error in the archiver was taken for an unexplained one.
+
+## Wrong guesses
+
+- Twins alone rarely equivocated: 1 of 26 seeds with a twin stored evidence. Each twin now brings
+  producers of its own.
+- Faults at uniform times seldom interrupt a recovery: 5 of 897 seeds dropped a superseded batch.
+  With faults right after rare steps, uneven weights, shorter outages and lies about recovery, 33 of
+  629 did. These four were not measured apart.
+- 12 of 660 seeds skipped to a snapshot. With a disk loss late in the run, 8 of 179 do.
+- Small budgets make most seeds delete (390 of 660), but not compact (152) or rebuild from shards (33).
+
+## Speed
+
+The aim was 20 seeds a second and core at 4 nodes. The result is 6.4 (100 seeds in 15.6 s of user time,
+`cargo simulate`, on an oversubscribed machine). It was 9 before retention and archives were simulated.
+A profile at that point had Ed25519 at about a third of the time, BLAKE3 and the allocator at about 8%
+each, and no function of the replica above 1%. A fake signature scheme would gain at most 1.5 times.
