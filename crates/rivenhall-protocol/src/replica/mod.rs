@@ -265,6 +265,7 @@ impl Replica {
         self.recovery.advance(now, key, peers, tally, state, outbox);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
+            self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
         }
         self.advance_snapshots(now);

@@ -229,6 +229,9 @@ fn late_timeouts_stretch_the_ack_interval() {
     for (lateness_ms, expected_height) in [(0, 2), (100, 1)] {
         let mut node = Node::new(&fixture, 0);
         for _ in 0..20 {
+            // A change of connections schedules a repair scan, and so an early timeout.
+            node.replica.handle_connected(NodeId(1));
+            node.advance_replica();
             node.now = node.replica.poll_timeout() + Duration::from_millis(lateness_ms);
             node.advance_replica();
         }

@@ -22,7 +22,7 @@ fn try_commit(node: &mut Node, name: &str, ids: &[&str]) -> Result<(), ConsumerE
 
 /// The `released` heights in the node's ack, once that is current.
 fn read_released(node: &mut Node) -> Vec<u64> {
-    node.run_for(Duration::from_millis(20));
+    node.run_for(Duration::from_millis(40));
     node.list_sent_acks().last().unwrap().progress.released.iter().map(|height| height.0).collect()
 }
 

@@ -45,7 +45,7 @@ impl Node {
     /// How long `submit_messages` lets a message wait for a dependency.
     pub(crate) const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(10);
     /// Longer than the batch and ack intervals, and shorter than every repair timeout.
-    const REACTION_TIME: Duration = Duration::from_millis(2);
+    const REACTION_TIME: Duration = Duration::from_millis(5);
 
     /// A node with an empty log that is connected to every peer.
     pub(crate) fn new(fixture: &Fixture, id: u16) -> Self {
