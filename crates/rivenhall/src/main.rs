@@ -16,6 +16,10 @@ use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::commands::Command;
 
+/// glibc returns large buffers to the kernel, which zeroes them again (`journal/allocator.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A node is sized for 4 cores. More workers would only add wake-ups and memory, above all when
 /// many nodes share a machine.
 const MAX_WORKER_THREADS: usize = 4;
