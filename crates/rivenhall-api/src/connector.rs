@@ -20,7 +20,9 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
-use crate::{CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, tls, transport};
+use crate::{
+    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, tls, transport,
+};
 
 /// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -223,10 +225,11 @@ fn find_firm<'a>(profile: &Profile, file: &'a CommitteeFile) -> Result<&'a FirmE
 async fn open_tls_stream(
     connector: TlsConnector,
     endpoint: NodeEndpoint,
-) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+) -> io::Result<TokioIo<TlsStream<ReadAheadSocket>>> {
     let handshake = async {
         let socket = TcpStream::connect(&endpoint.address).await?;
         socket.set_nodelay(true)?;
+        let socket = ReadAheadSocket::new(socket);
         let mut stream =
             connector.connect(tls::get_node_server_name(endpoint.node), socket).await?;
         // In TLS 1.3 the client's handshake ends before the server checks the client certificate.

@@ -7,6 +7,7 @@ mod connector;
 mod convert;
 mod file;
 mod profile;
+mod socket;
 pub mod tls;
 mod transport;
 
@@ -17,6 +18,7 @@ pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, desc
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use profile::{NodeEndpoint, Profile};
+pub use socket::ReadAheadSocket;
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
     MAX_SUBJECT_PATTERNS, STREAM_WINDOW_BYTES, get_max_request_bytes,

@@ -14,10 +14,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
-use rivenhall_api::STREAM_WINDOW_BYTES;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
+use rivenhall_api::{ReadAheadSocket, STREAM_WINDOW_BYTES};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
@@ -164,7 +164,7 @@ impl ConnectionServer {
 
     async fn serve_connection(
         &self,
-        stream: Box<TlsStream<TcpStream>>,
+        stream: Box<TlsStream<ReadAheadSocket>>,
         client: Arc<ClientQuotas>,
     ) -> Result<(), ConnectionError> {
         let mut connection = timeout(HANDSHAKE_TIMEOUT, self.http2.handshake(stream)).await??;
@@ -214,8 +214,9 @@ impl ConnectionServer {
         }
     }
 
-    async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<ReadAheadSocket>> {
         socket.set_nodelay(true)?;
+        let socket = ReadAheadSocket::new(socket);
         match timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket).into_fallible()).await? {
             Ok(stream) => Ok(stream),
             Err((error, mut socket)) => {
@@ -233,7 +234,7 @@ impl ConnectionServer {
     /// TLS has verified the firm. The firm's CA also issues node certificates, so check the role.
     fn admit_client(
         &self,
-        stream: &TlsStream<TcpStream>,
+        stream: &TlsStream<ReadAheadSocket>,
     ) -> Result<(String, OwnedSemaphorePermit), Status> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let client = certificate.and_then(find_client_name).ok_or_else(|| {
@@ -253,7 +254,7 @@ impl ConnectionServer {
     }
 
     /// Answers every call with `status`, which unlike a TLS alert can name the cause.
-    async fn reject_calls(&self, stream: TlsStream<TcpStream>, status: Status) {
+    async fn reject_calls(&self, stream: TlsStream<ReadAheadSocket>, status: Status) {
         let reject_all = async {
             let mut connection = self.http2.handshake(stream).await?;
             while let Some((_, response)) = connection.accept().await.transpose()? {

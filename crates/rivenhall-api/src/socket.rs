@@ -1,0 +1,100 @@
+//! The socket under a client connection's TLS. rustls reads 4 KiB at a time, which would be one
+//! system call for every two messages.
+
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// Unlike a `BufReader`, it has a buffer only while that holds unread data, so thousands of idle
+/// connections take no memory.
+pub struct ReadAheadSocket {
+    socket: TcpStream,
+    unread: BytesMut,
+}
+
+impl ReadAheadSocket {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, unread: BytesMut::new() }
+    }
+}
+
+impl AsyncRead for ReadAheadSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut unread = std::mem::take(&mut self.unread);
+        if unread.is_empty() {
+            ready!(self.socket.poll_read_ready(context))?;
+            unread.reserve(READ_AHEAD_BYTES);
+            ready!(pin!(self.socket.read_buf(&mut unread)).poll(context))?;
+        }
+        let count = unread.len().min(output.remaining());
+        output.put_slice(&unread[..count]);
+        if count < unread.len() {
+            unread.advance(count);
+            self.unread = unread;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for ReadAheadSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, data)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_reads_return_every_byte_and_leave_no_buffer() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut writer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut reader = ReadAheadSocket::new(listener.accept().await.unwrap().0);
+        let values = 0..READ_AHEAD_BYTES as u32;
+        let data: Vec<u8> = values.clone().flat_map(u32::to_be_bytes).collect();
+        tokio::spawn(async move { writer.write_all(&data).await });
+        for expected in values {
+            assert_eq!(reader.read_u32().await.unwrap(), expected);
+        }
+        assert_eq!(reader.unread.capacity(), 0);
+        assert_eq!(reader.read(&mut [0]).await.unwrap(), 0);
+    }
+}
