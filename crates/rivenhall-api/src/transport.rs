@@ -17,8 +17,7 @@ pub const MAX_SUBJECT_PATTERNS: usize = 256;
 /// carries 100 MB/s at a round-trip time of 20 ms.
 pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 
-/// The largest frame that a client accepts. At 100 MB/s, it delays the connection's other streams
-/// by 2.6 ms. A node keeps HTTP/2's default of 16 KiB, since each connection buffers one frame.
+/// At 100 MB/s, a frame of this size delays the connection's other streams by 2.6 ms.
 pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
 /// The limit on one encoded request, which no response exceeds either. With the default payload

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
-use rivenhall_api::{ReadAheadSocket, STREAM_WINDOW_BYTES};
+use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig};
@@ -43,6 +43,10 @@ use crate::supervisor::Supervisor;
 
 /// Counts authenticated clients only, so that anonymous sockets cannot use it up.
 pub(super) const MAX_CONNECTIONS: usize = 4096;
+
+/// A connection keeps a buffer as large as its largest frame, so only this many at a time may
+/// exceed HTTP/2's default of 16 KiB, with which a client makes a system call per 8 messages.
+const MAX_LARGE_FRAME_CONNECTIONS: usize = 64;
 
 /// Sockets that are in their handshake or are being rejected. Anybody can open those, so they get
 /// only a quarter of the default limit of 1,024 file descriptors.
@@ -100,6 +104,7 @@ pub(super) struct ConnectionServer {
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
     connection_permits: Arc<Semaphore>,
+    large_frame_permits: Semaphore,
     max_connections: usize,
 }
 
@@ -127,6 +132,7 @@ impl ConnectionServer {
             supervisor,
             log_limiter: Mutex::default(),
             connection_permits: Semaphore::new(max_connections).into(),
+            large_frame_permits: Semaphore::new(MAX_LARGE_FRAME_CONNECTIONS),
             max_connections,
         })
     }
@@ -167,7 +173,12 @@ impl ConnectionServer {
         stream: Box<TlsStream<ReadAheadSocket>>,
         client: Arc<ClientQuotas>,
     ) -> Result<(), ConnectionError> {
-        let mut connection = timeout(HANDSHAKE_TIMEOUT, self.http2.handshake(stream)).await??;
+        let mut http2 = self.http2.clone();
+        let large_frame_permit = self.large_frame_permits.try_acquire();
+        if large_frame_permit.is_ok() {
+            http2.max_frame_size(MAX_HTTP2_FRAME_BYTES);
+        }
+        let mut connection = timeout(HANDSHAKE_TIMEOUT, http2.handshake(stream)).await??;
         let mut keepalive =
             pin!(send_pings(connection.ping_pong().expect("it is taken once")).fuse());
         let close_token = CancellationToken::new();
