@@ -33,6 +33,13 @@ impl Batch {
         self.verify_content(committee)
     }
 
+    /// The messages in sequence order, as far as they decode. They borrow from the body.
+    pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
+        let mut input = split_body(&self.body).1;
+        std::iter::from_fn(move || Message::decode(&mut input))
+            .take(self.header.message_count as usize)
+    }
+
     /// Checks everything but the signature, which a batch from the node's own log has passed.
     pub(crate) fn verify_content(self, committee: &Committee) -> Result<VerifiedBatch, PeerFault> {
         let check = |condition, rule| ensure(condition, PeerFault::Body(rule));
@@ -95,6 +102,10 @@ impl VerifiedBatch {
         &self.batch.header
     }
 
+    pub fn as_batch(&self) -> &Batch {
+        &self.batch
+    }
+
     pub fn to_batch(&self) -> Batch {
         self.batch.clone()
     }
@@ -105,8 +116,7 @@ impl VerifiedBatch {
 
     /// The messages in sequence order. They borrow from [`Self::body`].
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
-        let mut input = split_body(self.body()).1;
-        std::iter::from_fn(move || Message::decode(&mut input)).take(self.fingerprints.len())
+        self.batch.messages()
     }
 
     pub fn fingerprints(&self) -> &[Digest] {

@@ -42,6 +42,6 @@ pub use file_system::{MemoryFileSystem, UnsyncedChange};
 pub use identity::Salt;
 pub use loss::prepare_store;
 pub use maintenance::Maintainer;
-pub use reader::{DeliveredBatch, StoreReader, Subscription};
+pub use reader::{BatchVisitor, DeliveredBatch, StoreReader, StoredBatch, Subscription};
 pub use store::{StoreOptions, format_store, open_store};
 pub use writer::StoreWriter;

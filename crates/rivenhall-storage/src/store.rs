@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
+use rivenhall_protocol::{Batch, Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
 
 use crate::archive::Archive;
 use crate::cache::Cache;
@@ -109,7 +109,8 @@ pub fn open_store(
             options.batch_cache_bytes - loaded_batches_bytes,
             estimate_batch_bytes,
         ),
-        loaded_batches: Cache::new(loaded_batches_bytes, estimate_batch_bytes),
+        loaded_batches: Cache::new(loaded_batches_bytes / 2, estimate_batch_bytes),
+        replayed_batches: Cache::new(loaded_batches_bytes / 2, estimate_raw_batch_bytes),
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
         history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),
@@ -144,6 +145,8 @@ pub(crate) struct Store {
     pub(crate) recent_batches: Cache<VerifiedBatch>,
     /// Filled by reads. It is separate so that a replay cannot evict what live readers need.
     pub(crate) loaded_batches: Cache<VerifiedBatch>,
+    /// Filled by subscriptions, which may take a batch in several parts.
+    pub(crate) replayed_batches: Cache<Batch>,
     /// By the segment's first index.
     pub(crate) indexes: Cache<SegmentIndex>,
     pub(crate) history: HistoryStore,
@@ -169,10 +172,11 @@ impl Store {
 }
 
 fn estimate_batch_bytes(batch: &VerifiedBatch) -> usize {
+    estimate_raw_batch_bytes(batch.as_batch()) + size_of_val(batch.fingerprints())
+}
+
+fn estimate_raw_batch_bytes(batch: &Batch) -> usize {
     /// The header's fixed fields, the signature, the summary and the cache entry.
     const FIXED_BYTES: usize = 768;
-    FIXED_BYTES
-        + size_of_val(&batch.header().dependencies[..])
-        + size_of_val(batch.fingerprints())
-        + batch.body().len()
+    FIXED_BYTES + size_of_val(&batch.header.dependencies[..]) + batch.body.len()
 }

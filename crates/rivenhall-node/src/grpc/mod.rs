@@ -5,6 +5,8 @@
 
 mod connection;
 mod consumers;
+mod deliveries;
+mod protobuf;
 mod publish;
 mod quota;
 mod requests;

@@ -122,10 +122,7 @@ impl ResponseSender {
     }
 
     pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {
-        let size_bytes = message.encoded_len();
-        let mut frame = Vec::with_capacity(PREFIX_BYTES + size_bytes);
-        frame.put_u8(0);
-        frame.put_u32(size_bytes as u32);
+        let mut frame = create_frame(message.encoded_len());
         message.encode(&mut frame).expect("a Vec accepts any write");
         self.send_frame(reservation, frame.into());
     }
@@ -143,6 +140,14 @@ impl ResponseSender {
         let buffer = WriteBuffer { frame, _slot: slot, _done: done_sender };
         let _ = self.stream.lock().send_data(Bytes::from_owner(buffer), false);
     }
+}
+
+/// Returns the prefix of a message of `size_bytes`, with the capacity for that message.
+pub(super) fn create_frame(size_bytes: usize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(PREFIX_BYTES + size_bytes);
+    frame.put_u8(0);
+    frame.put_u32(size_bytes as u32);
+    frame
 }
 
 /// HTTP/2 drops this once it has written or discarded the frame.

@@ -105,7 +105,7 @@ fn check_read<T>(
 /// Returns `None` if the subscriber stops after one of the messages.
 fn apply_batch(world: &mut World, index: usize, delivered: &DeliveredBatch) -> Option<()> {
     let is_healed = world.is_healed();
-    let World { subscribers, history, coverage, random, .. } = world;
+    let World { committee, subscribers, history, coverage, random, .. } = world;
     let (subscriber, header) = (&mut subscribers[index], delivered.batch.header());
     let expected = history.get_delivered(header.sender, header.height).map(|it| it.header());
     assert_eq!(Some(header), expected, "P2: subscriber {index} reads an undelivered batch");
@@ -116,7 +116,8 @@ fn apply_batch(world: &mut World, index: usize, delivered: &DeliveredBatch) -> O
         describe_batch(header),
         subscriber.cursor
     );
-    for (offset, &fingerprint) in delivered.batch.fingerprints().iter().enumerate() {
+    for (offset, message) in delivered.batch.messages().enumerate() {
+        let fingerprint = delivered.batch.get_fingerprint(offset, &message, committee);
         let sequence = Sequence(header.first_sequence.0 + offset as u64);
         let id = MessageId { sender: header.sender, sequence };
         let is_new = subscriber.shown_fingerprints.insert(fingerprint);

@@ -9,7 +9,7 @@ use rivenhall_protocol::{
     Quorum, Record, SignedHeader, VerifiedBatch,
 };
 
-use super::StoreReader;
+use super::{StoreReader, StoredBatch};
 use crate::archive::{Archive, Chunk};
 use crate::error::{Result, StorageError};
 use crate::scan::decode_record;
@@ -99,6 +99,23 @@ impl StoredDelivery<'_> {
         };
         let result = self.retry_in_archive(result, Self::load_batch);
         self.apply_patch(result, |patch| patch.batch().clone())
+    }
+
+    /// Like [`Self::load_raw_batch`], through the caches.
+    pub(super) fn load_stored_batch(&self) -> Result<StoredBatch> {
+        if self.chunk.is_some() {
+            return Ok(StoredBatch::Replayed(self.load_raw_batch()?.into()));
+        }
+        if let Some(batch) = self.reader.get_cached_batch(self.batch) {
+            return Ok(StoredBatch::Cached(batch));
+        }
+        let cache = &self.reader.store.replayed_batches;
+        if let Some(batch) = cache.get(self.batch) {
+            return Ok(StoredBatch::Replayed(batch));
+        }
+        let batch = Arc::new(self.load_raw_batch()?);
+        cache.insert(self.batch, batch.clone());
+        Ok(StoredBatch::Replayed(batch))
     }
 
     /// Neither decodes nor hashes the body.

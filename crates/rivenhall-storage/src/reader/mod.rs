@@ -1,6 +1,7 @@
 //! The read side of a store: finding and loading indexes, records and batches.
 
 mod certificates;
+mod delivered_batch;
 mod delivery;
 mod extract;
 mod outgoing;
@@ -13,10 +14,11 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Batch, Cursor, Delivery, LogIndex, NodeId, Record, VerifiedBatch};
 
+pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
 pub(crate) use self::delivery::StoredDelivery;
 use self::delivery::{Extent, decode_raw_batch};
 pub(crate) use self::extract::Extract;
-pub use self::subscription::{DeliveredBatch, Subscription};
+pub use self::subscription::{BatchVisitor, Subscription};
 use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::index::{IndexedDelivery, SegmentIndex};
@@ -154,6 +156,15 @@ impl StoreReader {
             let (taken, remaining) = entries.split_at(entries.len().min(MAX_DELIVERIES_PER_QUERY));
             (taken.to_vec(), remaining.first().map_or(segment.get_end().index, |entry| entry.index))
         })
+    }
+
+    /// Like [`Self::list_deliveries`] without blocking. Empty if `start` is in a sealed segment.
+    fn list_active_deliveries(&self, start: LogIndex) -> Vec<IndexedDelivery> {
+        let active = &self.store.catalog.read().active;
+        if start < active.first_index() {
+            return Vec::new();
+        }
+        active.list_deliveries(start).iter().take(MAX_DELIVERIES_PER_QUERY).cloned().collect()
     }
 
     /// The first indexes of the sealed segments that pass `filter`, then of the active segment.

@@ -1,37 +1,16 @@
 //! Subscriptions: deliveries in local order from a cursor on, with one copy of each duplicate (D3).
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence, VerifiedBatch};
+use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
 
-use super::StoreReader;
+use super::{DeliveredBatch, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
-
-#[derive(Clone, Debug)]
-pub struct DeliveredBatch {
-    pub batch: Arc<VerifiedBatch>,
-    /// The indexes of the messages to show, ascending. The others are duplicates, or are covered
-    /// by the starting cursor. It may be empty; the cursor advances nevertheless.
-    pub visible: Vec<Range<usize>>,
-}
-
-impl DeliveredBatch {
-    pub fn is_visible(&self, message_index: usize) -> bool {
-        let skipped_count = self.visible.partition_point(|range| range.end <= message_index);
-        self.visible.get(skipped_count).is_some_and(|range| range.contains(&message_index))
-    }
-
-    /// The batch's last message, visible or not.
-    pub fn last_id(&self) -> MessageId {
-        let header = self.batch.header();
-        MessageId { sender: header.sender, sequence: header.last_sequence() }
-    }
-}
 
 /// A position in the log. It holds no batch, so a stalled subscriber costs no queue.
 pub struct Subscription {
@@ -51,10 +30,18 @@ enum Source {
     Archive(Replay),
 }
 
-/// The result of one read.
-struct Page<'a> {
-    batches: &'a mut Vec<DeliveredBatch>,
-    remaining_bytes: usize,
+/// Takes each next batch. `Continue` passes all of it. `Break` ends the read, and passes the
+/// batch's messages up to the given sequence.
+pub trait BatchVisitor: FnMut(DeliveredBatch) -> ControlFlow<Sequence> {}
+
+impl<F: FnMut(DeliveredBatch) -> ControlFlow<Sequence>> BatchVisitor for F {}
+
+/// Where a read may get its batches.
+#[derive(Clone, Copy)]
+enum Tier<'a> {
+    Cache,
+    Log,
+    Archive(&'a Arc<Chunk>),
 }
 
 impl StoreReader {
@@ -122,26 +109,32 @@ impl Subscription {
     /// Returns the next batches, stopping once their bodies reach `max_bytes`. The result is empty
     /// only if the subscription is current. An error skips nothing.
     pub fn read_next(&mut self, max_bytes: usize) -> Result<Vec<DeliveredBatch>> {
-        let mut batches = Vec::new();
-        match self.read_batches(max_bytes, &mut batches) {
+        let (mut batches, mut body_bytes) = (Vec::new(), 0);
+        let result = self.visit_batches(&mut |delivered: DeliveredBatch| {
+            let last_sequence = delivered.last_id().sequence;
+            body_bytes += delivered.batch.body().len();
+            batches.push(delivered);
+            if body_bytes < max_bytes {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(last_sequence)
+            }
+        });
+        match result {
             Err(error) if batches.is_empty() => Err(error),
             // The next call starts at the batch that failed, and reports the error.
             _ => Ok(batches),
         }
     }
 
-    /// Returns the next batch without passing it, for a reader that may take only a part.
-    pub fn peek_next(&mut self) -> Result<Option<DeliveredBatch>> {
-        let cursor = self.cursor.clone();
-        // A read that stops at its limit leaves `next_index` at its last batch.
-        let batch = self.read_next(0)?.pop();
-        self.cursor = cursor;
-        Ok(batch)
-    }
-
-    /// Passes the messages up to `id`, which is in the batch that [`Self::peek_next`] returned.
-    pub fn advance(&mut self, id: MessageId) {
-        self.cursor.advance(id);
+    /// Like [`Self::visit_batches`], but never blocks: it ends before the first delivery or batch
+    /// that is not in memory.
+    pub fn visit_cached_batches(&mut self, visit: &mut impl BatchVisitor) {
+        if let Source::Log = self.source {
+            let entries = self.reader.list_active_deliveries(self.next_index);
+            // `visit_batches` meets the same error, and handles it.
+            let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
+        }
     }
 
     /// Returns false if the node has not delivered everything that the cursor covers.
@@ -176,21 +169,26 @@ impl Subscription {
         Ok(true)
     }
 
-    fn read_batches(&mut self, max_bytes: usize, batches: &mut Vec<DeliveredBatch>) -> Result<()> {
-        let mut page = Page { batches, remaining_bytes: max_bytes.max(1) };
+    /// Visits the next batches until `visit` ends the read or the subscription is current. An error
+    /// skips nothing.
+    pub fn visit_batches(&mut self, visit: &mut impl BatchVisitor) -> Result<()> {
         let mut may_retry = true;
-        while page.remaining_bytes > 0 {
+        loop {
             match &self.source {
                 Source::Unknown => {
                     if !self.choose_source()? {
-                        break;
+                        return Ok(());
                     }
                 }
                 Source::Archive(replay) if self.cursor.includes(&replay.limit) => {
                     self.source = Source::Unknown
                 }
-                Source::Archive(replay) => self.read_chunk(replay.clone(), &mut page)?,
-                Source::Log => match self.read_log(&mut page) {
+                Source::Archive(replay) => {
+                    if !self.read_chunk(replay.clone(), visit)? {
+                        return Ok(());
+                    }
+                }
+                Source::Log => match self.read_log(visit) {
                     // The floor has passed the subscription.
                     Err(StorageError::Deleted)
                         if self.reader.check_floor(&self.cursor).is_err()
@@ -202,37 +200,39 @@ impl Subscription {
                 },
             }
         }
-        Ok(())
     }
 
-    fn read_log(&mut self, page: &mut Page) -> Result<()> {
+    fn read_log(&mut self, visit: &mut impl BatchVisitor) -> Result<()> {
         let last_index = self.reader.store.catalog.read().progress.last_index;
-        while self.next_index <= last_index && page.remaining_bytes > 0 {
+        while self.next_index <= last_index {
             let (entries, end_index) = self.reader.list_deliveries(self.next_index)?;
-            if self.read_deliveries(entries.iter(), None, page)? {
-                self.next_index = end_index;
+            if !self.read_deliveries(entries.iter(), Tier::Log, visit)? {
+                break;
             }
+            self.next_index = end_index;
         }
         Ok(())
     }
 
-    fn read_chunk(&mut self, mut replay: Replay, page: &mut Page) -> Result<()> {
+    /// Returns false if `visit` ended the read.
+    fn read_chunk(&mut self, mut replay: Replay, visit: &mut impl BatchVisitor) -> Result<bool> {
         let number = replay.numbers.next().ok_or(StorageError::Deleted)?;
         let chunk = self.reader.store.get_archive()?.load_chunk(number)?;
         let entries = chunk.index.list_deliveries(self.next_index).iter();
         let entries = entries.filter(|entry| replay.limit.covers(get_last_id(&entry.delivery)));
-        if self.read_deliveries(entries, Some(&chunk), page)? {
+        let is_complete = self.read_deliveries(entries, Tier::Archive(&chunk), visit)?;
+        if is_complete {
             (self.source, self.next_index) = (Source::Archive(replay), LogIndex(0));
         }
-        Ok(())
+        Ok(is_complete)
     }
 
-    /// Returns false if `page` is full.
+    /// Returns false if the read ends within `entries`.
     fn read_deliveries<'a>(
         &mut self,
         entries: impl Iterator<Item = &'a IndexedDelivery>,
-        chunk: Option<&Arc<Chunk>>,
-        page: &mut Page,
+        tier: Tier,
+        visit: &mut impl BatchVisitor,
     ) -> Result<bool> {
         for IndexedDelivery { index, delivery } in entries {
             self.next_index = *index;
@@ -243,12 +243,21 @@ impl Subscription {
             if delivery.is_skip() {
                 return Err(StorageError::Deleted);
             }
-            let batch =
-                self.reader.open_delivery_in(chunk.cloned(), delivery.clone()).load_batch()?;
-            page.remaining_bytes = page.remaining_bytes.saturating_sub(batch.body().len());
-            page.batches.push(DeliveredBatch { batch, visible: self.compute_visible(delivery) });
-            self.cursor.advance(get_last_id(delivery));
-            if page.remaining_bytes == 0 {
+            let reader = &self.reader;
+            let load_batch =
+                |chunk| reader.open_delivery_in(chunk, delivery.clone()).load_stored_batch();
+            let batch = match tier {
+                Tier::Cache => match reader.get_cached_batch(delivery.batch) {
+                    Some(batch) => StoredBatch::Cached(batch),
+                    None => return Ok(false),
+                },
+                Tier::Log => load_batch(None)?,
+                Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
+            };
+            let flow = visit(DeliveredBatch { batch, visible: self.compute_visible(delivery) });
+            let sequence = flow.break_value().unwrap_or(get_last_id(delivery).sequence);
+            self.cursor.advance(MessageId { sender: delivery.chain, sequence });
+            if flow.is_break() {
                 return Ok(false);
             }
         }

@@ -1,0 +1,165 @@
+//! Builds one `SubscribeResponse`. It first selects the messages that fit, and then copies them from
+//! their batches into a buffer of the exact size. Field numbers are those of `subscribe.proto`.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use prost::Message as _;
+use rivenhall_api::proto::SubscribeResponse;
+use rivenhall_protocol::{Committee, Digest, Message, Requirement, Sequence, SubjectPattern};
+use rivenhall_storage::DeliveredBatch;
+
+use super::TARGET_RESPONSE_BYTES;
+use super::protobuf::{ByteCount, Encode, Output};
+use super::responses::create_frame;
+
+/// Covers a batch's own fields except the firm's name, and those of the whole response.
+const ENVELOPE_BYTES: usize = 48;
+
+/// What a subscriber has asked to see.
+pub(super) struct View {
+    pub(super) committee: Arc<Committee>,
+    pub(super) patterns: Vec<SubjectPattern>,
+    pub(super) has_fingerprints: bool,
+}
+
+impl View {
+    fn matches(&self, subject: &str) -> bool {
+        self.patterns.is_empty() || self.patterns.iter().any(|pattern| pattern.matches(subject))
+    }
+}
+
+pub(super) struct ResponseBuilder<'a> {
+    view: &'a View,
+    batches: Vec<SelectedBatch<'a>>,
+    /// Only the first message of a response may exceed it.
+    free_bytes: usize,
+    /// Limited too, because a filter may hide everything.
+    body_bytes: usize,
+}
+
+impl<'a> ResponseBuilder<'a> {
+    pub(super) fn new(view: &'a View, max_bytes: usize) -> Self {
+        Self { view, batches: Vec::new(), free_bytes: max_bytes, body_bytes: 0 }
+    }
+
+    /// A [`BatchVisitor`](rivenhall_storage::BatchVisitor) that takes as much of `delivered` as fits.
+    pub(super) fn append_batch(&mut self, delivered: DeliveredBatch) -> ControlFlow<Sequence> {
+        let (view, header) = (self.view, delivered.batch.header());
+        let envelope_bytes = ENVELOPE_BYTES + view.committee.firm_name(header.sender).len();
+        let free_bytes = self.free_bytes.saturating_sub(envelope_bytes);
+        let mut visible: Vec<Range<usize>> = Vec::new();
+        let mut last_sequence = header.last_sequence();
+        let (mut size, mut message_bytes) = (ByteCount(0), 0);
+        // Only its size matters here.
+        let fingerprint = view.has_fingerprints.then_some(Digest([0; _]));
+        for (index, message) in delivered.visible_messages() {
+            if !view.matches(message.subject) {
+                continue;
+            }
+            let sequence = header.first_sequence.0 + index as u64;
+            size.put_message(3, &ShownMessage { sequence, message, fingerprint });
+            if size.0 > free_bytes && !(self.batches.is_empty() && visible.is_empty()) {
+                last_sequence = Sequence(sequence - 1);
+                break;
+            }
+            message_bytes = size.0;
+            match visible.last_mut() {
+                Some(range) if range.end == index => range.end += 1,
+                _ => visible.push(index..index + 1),
+            }
+        }
+        self.free_bytes = free_bytes.saturating_sub(size.0);
+        self.body_bytes += delivered.batch.body().len();
+        if last_sequence >= header.first_sequence {
+            let delivered = DeliveredBatch { visible, ..delivered };
+            self.batches.push(SelectedBatch { view, delivered, last_sequence, message_bytes });
+        }
+        if self.free_bytes > 0 && self.body_bytes < TARGET_RESPONSE_BYTES {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(last_sequence)
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Encodes `response` with the appended batches.
+    pub(super) fn encode_frame(self, response: &SubscribeResponse) -> Vec<u8> {
+        let mut size = ByteCount(response.encoded_len());
+        self.batches.iter().for_each(|batch| size.put_message(1, batch));
+        let mut frame = create_frame(size.0);
+        self.batches.iter().for_each(|batch| frame.put_message(1, batch));
+        response.encode(&mut frame).expect("a Vec accepts any write");
+        frame
+    }
+}
+
+struct SelectedBatch<'a> {
+    view: &'a View,
+    /// Only the selected messages are visible.
+    delivered: DeliveredBatch,
+    last_sequence: Sequence,
+    /// The encoded size of those messages.
+    message_bytes: usize,
+}
+
+impl SelectedBatch<'_> {
+    fn encode_envelope(&self, output: &mut impl Output) {
+        let sender = self.delivered.batch.header().sender;
+        output.put_integer(1, sender.0.into());
+        output.put_bytes(2, self.view.committee.firm_name(sender));
+        output.put_integer(4, self.last_sequence.0);
+    }
+}
+
+impl Encode for SelectedBatch<'_> {
+    fn encode_fields(&self, output: &mut impl Output) {
+        self.encode_envelope(output);
+        let (view, batch) = (self.view, &self.delivered.batch);
+        for (index, message) in self.delivered.visible_messages() {
+            let sequence = batch.header().first_sequence.0 + index as u64;
+            let fingerprint = view
+                .has_fingerprints
+                .then(|| batch.get_fingerprint(index, &message, &view.committee));
+            output.put_message(3, &ShownMessage { sequence, message, fingerprint });
+        }
+    }
+
+    fn compute_size_bytes(&self) -> usize {
+        let mut size = ByteCount(self.message_bytes);
+        self.encode_envelope(&mut size);
+        size.0
+    }
+}
+
+struct ShownMessage<'a> {
+    sequence: u64,
+    message: Message<'a>,
+    fingerprint: Option<Digest>,
+}
+
+impl Encode for ShownMessage<'_> {
+    fn encode_fields(&self, output: &mut impl Output) {
+        let Self { sequence, message, fingerprint } = self;
+        output.put_integer(1, *sequence);
+        output.put_bytes(2, message.producer);
+        output.put_integer(3, message.producer_sequence);
+        if let Some(fingerprint) = fingerprint {
+            output.put_bytes(4, fingerprint.0);
+        }
+        output.put_bytes(5, message.subject);
+        message.requires.iter().for_each(|requirement| output.put_message(6, requirement));
+        output.put_bytes(7, message.payload);
+    }
+}
+
+impl Encode for Requirement {
+    fn encode_fields(&self, output: &mut impl Output) {
+        output.put_bytes(1, &self.firm);
+        output.put_bytes(2, self.producer.as_str());
+        output.put_integer(3, self.producer_sequence);
+    }
+}

@@ -1,0 +1,82 @@
+//! A batch as a subscription returns it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rivenhall_protocol::{Batch, Committee, Digest, Header, Message, MessageId, VerifiedBatch};
+
+#[derive(Clone, Debug)]
+pub struct DeliveredBatch {
+    pub batch: StoredBatch,
+    /// The indexes of the messages to show, ascending. The others are duplicates, or are covered
+    /// by the starting cursor. It may be empty; the cursor advances nevertheless.
+    pub visible: Vec<Range<usize>>,
+}
+
+impl DeliveredBatch {
+    pub fn is_visible(&self, message_index: usize) -> bool {
+        let skipped_count = self.visible.partition_point(|range| range.end <= message_index);
+        self.visible.get(skipped_count).is_some_and(|range| range.contains(&message_index))
+    }
+
+    /// Each with its index in the batch.
+    pub fn visible_messages(&self) -> impl Iterator<Item = (usize, Message<'_>)> {
+        let end_index = self.visible.last().map_or(0, |range| range.end);
+        self.batch
+            .messages()
+            .take(end_index)
+            .enumerate()
+            .filter(|(index, _)| self.is_visible(*index))
+    }
+
+    /// The batch's last message, visible or not.
+    pub fn last_id(&self) -> MessageId {
+        let header = self.batch.header();
+        MessageId { sender: header.sender, sequence: header.last_sequence() }
+    }
+}
+
+/// A batch that the node verified before it stored it.
+#[derive(Clone, Debug)]
+pub enum StoredBatch {
+    Cached(Arc<VerifiedBatch>),
+    /// Read back under its record's checksums, and not hashed again.
+    Replayed(Arc<Batch>),
+}
+
+impl StoredBatch {
+    pub fn header(&self) -> &Header {
+        &self.as_batch().header
+    }
+
+    pub fn body(&self) -> &Bytes {
+        &self.as_batch().body
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
+        self.as_batch().messages()
+    }
+
+    /// `message` is the one at `index`. It is hashed only in a replayed batch.
+    pub fn get_fingerprint(
+        &self,
+        index: usize,
+        message: &Message,
+        committee: &Committee,
+    ) -> Digest {
+        match self {
+            Self::Cached(batch) => batch.fingerprints()[index],
+            Self::Replayed(batch) => {
+                message.compute_fingerprint(committee.firm_name(batch.header.sender))
+            }
+        }
+    }
+
+    fn as_batch(&self) -> &Batch {
+        match self {
+            Self::Cached(batch) => batch.as_batch(),
+            Self::Replayed(batch) => batch,
+        }
+    }
+}
