@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_api::{decode_digest, proto};
-use rivenhall_protocol::{Digest, InvalidInput, MessageId, NodeId, Requirement, Sequence};
+use rivenhall_api::proto;
+use rivenhall_protocol::{Digest, InvalidInput, Message, MessageId, NodeId, Requirement, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeliveredMessage {
@@ -12,7 +12,6 @@ pub struct DeliveredMessage {
     firm: Arc<str>,
     producer: String,
     producer_sequence: u64,
-    fingerprint: Digest,
     subject: String,
     requires: Vec<Requirement>,
     payload: Bytes,
@@ -30,7 +29,6 @@ impl DeliveredMessage {
             firm,
             producer: message.producer,
             producer_sequence: message.producer_sequence,
-            fingerprint: decode_digest(&message.fingerprint)?,
             subject: message.subject,
             requires: requires.collect::<Result<_, _>>()?,
             payload: message.payload,
@@ -56,9 +54,17 @@ impl DeliveredMessage {
         self.producer_sequence
     }
 
-    /// The hash of everything except the ID. It is the same for every subscriber.
+    /// The hash of everything except the ID. It is the same for every subscriber. Each call
+    /// hashes the payload.
     pub fn fingerprint(&self) -> Digest {
-        self.fingerprint
+        let message = Message {
+            producer: &self.producer,
+            producer_sequence: self.producer_sequence,
+            subject: &self.subject,
+            requires: self.requires.as_slice().into(),
+            payload: &self.payload,
+        };
+        message.compute_fingerprint(&self.firm)
     }
 
     pub fn subject(&self) -> &str {

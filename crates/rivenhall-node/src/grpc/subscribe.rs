@@ -57,7 +57,7 @@ impl SubscribeStream {
         let view = View {
             committee: service.committee.clone(),
             patterns: patterns.iter().map(|pattern| pattern.parse()).collect::<Result<_, _>>()?,
-            has_fingerprints: true,
+            has_fingerprints: !request.omit_fingerprints,
         };
         Ok(Self {
             view: view.into(),

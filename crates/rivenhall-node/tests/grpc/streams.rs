@@ -142,7 +142,7 @@ impl SubscribeCall {
     ) -> Result<Self, Status> {
         let subject_patterns = patterns.iter().map(|&pattern| pattern.into()).collect();
         let request =
-            SubscribeRequest { cursor: cursor.to_vec(), subject_patterns, from_earliest: false };
+            SubscribeRequest { cursor: cursor.to_vec(), subject_patterns, ..Default::default() };
         let responses = client.clone().subscribe(request).await?.into_inner();
         Ok(Self {
             responses,
