@@ -105,6 +105,16 @@ impl Client {
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
+    /// Without a `preferred_node`, it selects the node that last answered this client, so that an
+    /// unresponsive one is not waited for again.
+    pub(crate) fn create_selector(
+        &self,
+        preferred_node: Option<NodeId>,
+    ) -> Result<NodeSelector, Error> {
+        let node = preferred_node.unwrap_or_else(|| self.selector.lock().endpoint().node);
+        Ok(NodeSelector::new(self.connector.clone(), Some(node))?)
+    }
+
     /// One selector per node of the profile, each with that node selected.
     pub(crate) fn select_each_node(&self) -> Vec<NodeSelector> {
         let select_node = |node| NodeSelector::new(self.connector.clone(), Some(node));
@@ -126,7 +136,9 @@ impl Client {
     }
 }
 
-async fn request_status(mut connection: GrpcClient) -> Result<Response<NodeStatus>, Status> {
+pub(crate) async fn request_status(
+    mut connection: GrpcClient,
+) -> Result<Response<NodeStatus>, Status> {
     connection.get_status(proto::GetStatusRequest {}).await
 }
 

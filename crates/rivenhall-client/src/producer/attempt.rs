@@ -1,24 +1,30 @@
 //! One Publish stream to one node: sends the window from its start, and checks the responses.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use rivenhall_api::{GrpcClient, NodeEndpoint, proto};
 use rivenhall_protocol::{CertificateVerifier, ProducerName, Receipt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Status, Streaming};
 
 use super::Shared;
 use super::retry::Progress;
-use crate::client::verify_certificate;
+use crate::client::{request_status, verify_certificate};
 use crate::error::require_response;
 use crate::selector::{MIN_CALL_TIMEOUT, compute_deadline};
 use crate::{Certified, Error};
 
+/// A node that sends no receipt for this part of the failover timeout is probed, and has as long
+/// again to respond. By default that is 500 ms, more than any round trip.
+const PROBE_TIMEOUT_DIVISOR: u32 = 6;
+
 /// A stream that the node has accepted. Nothing is sent before that, so a node that is paused or
 /// belongs to another committee cannot make an outcome unknown.
 pub(super) struct PublishStream {
+    connection: GrpcClient,
     requests: mpsc::Sender<proto::PublishRequest>,
     responses: Streaming<proto::PublishResponse>,
 }
@@ -29,7 +35,7 @@ impl PublishStream {
         // leave in one request. That batches under load without any timer.
         let (requests, receiver) = mpsc::channel(1);
         let response = connection.publish(ReceiverStream::new(receiver)).await?;
-        Ok(response.map(|responses| Self { requests, responses }))
+        Ok(response.map(|responses| Self { connection, requests, responses }))
     }
 }
 
@@ -65,10 +71,14 @@ impl Attempt<'_> {
     }
 
     async fn exchange_messages(&mut self, stream: PublishStream) -> Result<AttemptEnd, Error> {
-        let PublishStream { requests, mut responses } = stream;
+        let PublishStream { connection, requests, mut responses } = stream;
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
         let mut refusal = None;
+        let create_probe = |failover_timeout| {
+            wait_until_unresponsive(&connection, failover_timeout / PROBE_TIMEOUT_DIVISOR)
+        };
+        let mut probe = pin!(create_probe(self.compute_failover_timeout()));
         loop {
             let (is_idle, can_send) = {
                 let window = self.shared.window.lock();
@@ -89,6 +99,9 @@ impl Attempt<'_> {
                 Ok(permit) = requests.reserve(), if can_send => Event::Writable(permit),
                 () = self.shared.changed.notified(), if !can_send => Event::WindowChanged,
                 () = sleep_until(deadline), if !is_idle => Event::Timeout,
+                () = &mut probe, if !is_idle && self.node_count > 1 => {
+                    return Ok(AttemptEnd::Stalled(wait_start_time.elapsed()));
+                }
             };
             if is_idle {
                 *self.progress = Progress::new();
@@ -97,6 +110,7 @@ impl Attempt<'_> {
                 Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
                 Event::Response(response) => {
                     self.handle_response(response?, &name, &mut refusal).await?;
+                    probe.set(create_probe(self.compute_failover_timeout()));
                 }
                 // Checked on every event, so that constant publishing cannot starve the timer.
                 _ if !is_idle && deadline <= Instant::now() => {
@@ -121,15 +135,19 @@ impl Attempt<'_> {
         }
     }
 
+    /// Doubling keeps a slow cluster from being sent every message once per node.
+    fn compute_failover_timeout(&self) -> Duration {
+        let factor = 2_u32.saturating_pow(self.progress.stall_count);
+        self.shared.options.failover_timeout.saturating_mul(factor)
+    }
+
     fn compute_stall_deadline(&self, start_time: Instant, wait_start_time: Instant) -> Instant {
         let options = &self.shared.options;
         let deadline = self.progress.compute_deadline(options).max(start_time + MIN_CALL_TIMEOUT);
         if self.node_count == 1 {
             return deadline;
         }
-        // Doubling keeps a slow cluster from being sent every message once per node.
-        let factor = 2_u32.saturating_pow(self.progress.stall_count);
-        let mut timeout = options.failover_timeout.saturating_mul(factor);
+        let mut timeout = self.compute_failover_timeout();
         if self.shared.has_unproven_dependency() {
             // Leaving before the node can refuse would make the outcome unknown.
             timeout = timeout.saturating_add(options.compute_dependency_timeout(self.node_count));
@@ -226,5 +244,15 @@ impl Attempt<'_> {
         });
         (verification.await.map_err(|_| Error::Shutdown)?)
             .map_err(|cause| Error::new_invalid_response(self.endpoint.node, cause))
+    }
+}
+
+/// Tells a paused or unreachable node from a slow cluster, in which another node would not help.
+async fn wait_until_unresponsive(connection: &GrpcClient, probe_timeout: Duration) {
+    loop {
+        sleep(probe_timeout).await;
+        if timeout(probe_timeout, request_status(connection.clone())).await.is_err() {
+            return;
+        }
     }
 }

@@ -19,7 +19,6 @@ pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
 use crate::outcome::get_refusal_code;
-use crate::selector::NodeSelector;
 use crate::{Client, Error, PendingOutcome, Publication};
 
 /// Numbers messages consecutively, and retries each under its number until it has an outcome.
@@ -60,7 +59,7 @@ pub struct ProducerCounters {
 impl Producer {
     pub(crate) fn start(client: Client, options: ProducerOptions) -> Result<Self, Error> {
         options.validate()?;
-        let selector = NodeSelector::new(client.connector.clone(), options.preferred_node)?;
+        let selector = client.create_selector(options.preferred_node)?;
         let (committee, firm) = (client.committee().clone(), client.firm().to_owned());
         let window = Mutex::new(Window::new(committee, firm, &options, get_unix_time()));
         let capacity = Arc::new(Semaphore::new(options.window_bytes));

@@ -17,8 +17,9 @@ pub struct ProducerOptions {
     /// How long each node waits for `after`, `requires` or the preceding number. It is shortened
     /// as needed for all of the profile's nodes to answer within `timeout`.
     pub dependency_timeout: Duration,
-    /// How long a connected node may send no receipt before the producer tries another. It doubles
-    /// with each such failover until a receipt arrives.
+    /// How long a connected node may send no receipt before the producer tries another. A node
+    /// that does not answer a status probe either is left after a third of it. It doubles with each
+    /// such failover until a receipt arrives.
     pub failover_timeout: Duration,
     /// The limit on the size of all messages without an outcome. A larger message is sent alone.
     pub window_bytes: usize,
@@ -27,7 +28,7 @@ pub struct ProducerOptions {
     /// Whether each receipt carries a verified certificate. Verification costs a quorum of
     /// signature checks per message.
     pub request_certificates: bool,
-    /// The node to try first. The default is the profile's first.
+    /// The node to try first. The default is the last one that answered the client.
     pub preferred_node: Option<NodeId>,
 }
 

@@ -15,7 +15,6 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::message::DeliveredMessage;
 use self::stream::SubscriptionStream;
 use crate::observed::ObservedCursor;
-use crate::selector::NodeSelector;
 use crate::{Client, Error};
 
 /// Lets the task decode one response while the application processes another. Beyond that, HTTP/2
@@ -36,7 +35,7 @@ pub struct SubscribeOptions {
     pub timeout: Duration,
     /// How long a node may be not ready, or behind the cursor, before another one is tried.
     pub failover_timeout: Duration,
-    /// The node to try first. The default is the profile's first.
+    /// The node to try first. The default is the last one that answered the client.
     pub preferred_node: Option<NodeId>,
 }
 
@@ -86,7 +85,7 @@ impl Subscriber {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS} patterns");
             return Err(InvalidInput::new("subjects count", options.subjects.len(), rule).into());
         }
-        let selector = NodeSelector::new(client.connector.clone(), options.preferred_node)?;
+        let selector = client.create_selector(options.preferred_node)?;
         let cursor = options.cursor.clone();
         let (sender, updates) = mpsc::channel(QUEUE_CAPACITY);
         let stream = SubscriptionStream::new(client.clone(), selector, options, sender);

@@ -71,6 +71,25 @@ async fn connected_node_without_progress_is_left() {
 }
 
 #[tokio::test]
+async fn paused_node_is_left_and_new_producers_avoid_it() {
+    let mut firm = ScriptedFirm::start().await;
+    let options = ProducerOptions { failover_timeout: Duration::from_secs(6), ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    let _paused_call = firm.nodes[0].accept_publish(1..=1).await;
+    firm.nodes[0].pause().await;
+    firm.nodes[1].accept_publish(1..=1).await.send_receipts(1..=1);
+    assert_eq!(expect_receipt(pending).await.id, parse_id("1:1"));
+
+    assert_eq!(firm.client.get_status().await.unwrap().node, 1);
+    firm.nodes[0].resume();
+    let producer = firm.client.create_producer(create_options(2)).unwrap();
+    let [pending] = publish_orders(&producer, [2]).await;
+    firm.nodes[1].accept_publish(2..=2).await.send_receipts(2..=2);
+    assert_eq!(expect_receipt(pending).await.id, parse_id("1:2"));
+}
+
+#[tokio::test]
 async fn idle_time_does_not_count_towards_the_timeout() {
     let mut firm = ScriptedFirm::start().await;
     let timeout = Duration::from_secs(4);

@@ -91,6 +91,10 @@ impl ScriptedNode {
         paused.await.unwrap();
     }
 
+    pub(crate) fn resume(&mut self) {
+        self.pause_guard = None;
+    }
+
     pub(crate) async fn stop(&mut self) {
         let runtime = self.runtime.take();
         tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
