@@ -28,6 +28,8 @@ use crate::writer::StoreWriter;
 /// Batches read from disk get one part in this many of `batch_cache_bytes`: by default 8 of the
 /// largest batches, enough for consecutive look-ups to share a read.
 const LOADED_BATCHES_DIVISOR: usize = 8;
+/// A replaying subscription needs only the batch that it has partly taken.
+const REPLAYED_BATCHES_DIVISOR: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
@@ -95,6 +97,7 @@ pub fn open_store(
     let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
     catalog.logged_bytes = replayed_bytes;
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
+    let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
         shards: ShardFiles::open(&directory, identity.salt)?,
         directory,
@@ -106,11 +109,11 @@ pub fn open_store(
         spares: Mutex::default(),
         catalog: RwLock::new(catalog),
         recent_batches: Cache::new(
-            options.batch_cache_bytes - loaded_batches_bytes,
+            options.batch_cache_bytes - loaded_batches_bytes - replayed_batches_bytes,
             estimate_batch_bytes,
         ),
-        loaded_batches: Cache::new(loaded_batches_bytes / 2, estimate_batch_bytes),
-        replayed_batches: Cache::new(loaded_batches_bytes / 2, estimate_raw_batch_bytes),
+        loaded_batches: Cache::new(loaded_batches_bytes, estimate_batch_bytes),
+        replayed_batches: Cache::new(replayed_batches_bytes, estimate_raw_batch_bytes),
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
         history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),

@@ -101,8 +101,9 @@ fn old_retry_and_certificate_read_few_objects_of_a_long_archive() {
     cluster.publish(NODE, "producer-0", 1..=3, create_payload);
     cluster.run_until_delivered();
     let batches = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap().read_next(1);
+    let firm = cluster.committee.firm_name(NODE);
     let batch = &batches.unwrap()[0].batch;
-    let fingerprints = batch.messages().map(|it| it.compute_fingerprint("firm-0")).collect();
+    let fingerprints = batch.messages().map(|it| it.compute_fingerprint(firm)).collect();
     cluster.publish_rounds(150);
     cluster.delete_history();
     assert!(cluster.get_archive_status(0).chunk_count > 128);
