@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_api::proto;
+use rivenhall_api::{decode_digest, proto};
 use rivenhall_protocol::{Digest, InvalidInput, Message, MessageId, NodeId, Requirement, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +12,7 @@ pub struct DeliveredMessage {
     firm: Arc<str>,
     producer: String,
     producer_sequence: u64,
+    fingerprint: Option<Digest>,
     subject: String,
     requires: Vec<Requirement>,
     payload: Bytes,
@@ -24,11 +25,14 @@ impl DeliveredMessage {
         firm: Arc<str>,
     ) -> Result<Self, InvalidInput> {
         let requires = message.requires.into_iter().map(Requirement::try_from);
+        let fingerprint =
+            (!message.fingerprint.is_empty()).then(|| decode_digest(&message.fingerprint));
         Ok(Self {
             id: MessageId { sender, sequence: Sequence(message.sequence) },
             firm,
             producer: message.producer,
             producer_sequence: message.producer_sequence,
+            fingerprint: fingerprint.transpose()?,
             subject: message.subject,
             requires: requires.collect::<Result<_, _>>()?,
             payload: message.payload,
@@ -55,7 +59,7 @@ impl DeliveredMessage {
     }
 
     /// The hash of everything except the ID. It is the same for every subscriber. Each call
-    /// hashes the payload.
+    /// hashes the payload, unless the subscription has `request_fingerprints`.
     pub fn fingerprint(&self) -> Digest {
         let message = Message {
             producer: &self.producer,
@@ -64,7 +68,7 @@ impl DeliveredMessage {
             requires: self.requires.as_slice().into(),
             payload: &self.payload,
         };
-        message.compute_fingerprint(&self.firm)
+        self.fingerprint.unwrap_or_else(|| message.compute_fingerprint(&self.firm))
     }
 
     pub fn subject(&self) -> &str {

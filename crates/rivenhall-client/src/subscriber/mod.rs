@@ -30,6 +30,9 @@ pub struct SubscribeOptions {
     pub from_earliest: bool,
     /// Returns the messages that match any pattern, or all messages if there is none.
     pub subjects: Vec<SubjectPattern>,
+    /// Has the node send each fingerprint. Set it if the application reads most of them, which saves
+    /// it a hash of each payload. It slows a replay from disk (`journal/client-data-path.md`).
+    pub request_fingerprints: bool,
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
     /// gives up.
     pub timeout: Duration,
@@ -45,6 +48,7 @@ impl Default for SubscribeOptions {
             cursor: Cursor::default(),
             from_earliest: false,
             subjects: Vec::new(),
+            request_fingerprints: false,
             timeout: Duration::from_secs(30),
             // Healthy nodes on different continents deliver within about 300 ms of each other.
             failover_timeout: Duration::from_secs(1),

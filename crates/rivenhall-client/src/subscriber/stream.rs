@@ -51,7 +51,7 @@ impl SubscriptionStream {
             let request = proto::SubscribeRequest {
                 cursor: encode_cursor(&self.options.cursor),
                 from_earliest: std::mem::take(&mut self.options.from_earliest),
-                omit_fingerprints: true,
+                omit_fingerprints: !self.options.request_fingerprints,
                 subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
             };
             let deadline = compute_deadline(Instant::now(), self.options.timeout);

@@ -98,7 +98,11 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.profile.connect_client().await?;
     let committee = client.committee();
     let cursor = arguments.cursor.map(|token| Cursor::from_token(&token, committee)).transpose()?;
-    let options = SubscribeOptions { subjects: arguments.subjects, ..SubscribeOptions::default() };
+    let options = SubscribeOptions {
+        subjects: arguments.subjects,
+        request_fingerprints: true,
+        ..SubscribeOptions::default()
+    };
     let node_timeout = options.timeout;
     let consumer = match arguments.consumer {
         Some(name) => Some(client.open_consumer(name, node_timeout).await?),
