@@ -5,7 +5,7 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 const CHECKSUM_BYTES: usize = 8;
 /// The smallest payload: it holds the checksum and any header with an empty causal past.
@@ -63,7 +63,9 @@ impl Envelope<'_> {
     pub(super) fn compute_checksum(&self, content: &[u8]) -> u64 {
         [self.firm.as_bytes(), self.producer_name.as_bytes(), self.subject.as_bytes()]
             .into_iter()
-            .fold(xxh3_64(content), |seed, field| xxh3_64_with_seed(field, seed))
+            .fold(XxHash3_64::oneshot(content), |seed, field| {
+                XxHash3_64::oneshot_with_seed(seed, field)
+            })
     }
 }
 
@@ -95,7 +97,7 @@ pub(super) fn encode_payload(
         content[count_offset] += 1;
     }
     let (fields, filler) = content.split_at_mut(offset);
-    SmallRng::seed_from_u64(xxh3_64(&fields[..count_offset])).fill_bytes(filler);
+    SmallRng::seed_from_u64(XxHash3_64::oneshot(&fields[..count_offset])).fill_bytes(filler);
     let checksum = envelope.compute_checksum(content);
     checksum_bytes.copy_from_slice(&checksum.to_le_bytes());
     (payload, checksum)
@@ -125,5 +127,5 @@ pub(super) fn decode_payload(
 }
 
 pub(super) fn hash_integers<const N: usize>(values: [u64; N]) -> u64 {
-    xxh3_64(values.map(u64::to_le_bytes).as_flattened())
+    XxHash3_64::oneshot(values.map(u64::to_le_bytes).as_flattened())
 }
