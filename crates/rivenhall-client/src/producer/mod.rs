@@ -73,13 +73,20 @@ impl Producer {
     ///
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
-        let unix_time = get_unix_time();
-        let must_drain = self.shared.window.lock().is_name_overdue(unix_time);
-        let size_bytes = if must_drain { usize::MAX } else { publication.estimate_size_bytes() };
-        let permit = self.acquire_capacity(size_bytes).await;
-        let pending = self.shared.window.lock().push(publication, permit, unix_time);
-        self.shared.changed.notify_one();
-        pending
+        let mut size_bytes = publication.estimate_size_bytes();
+        loop {
+            let permit = self.acquire_capacity(size_bytes).await;
+            let unix_time = get_unix_time();
+            let mut window = self.shared.window.lock();
+            if window.is_name_overdue(unix_time) && !window.is_empty() {
+                size_bytes = usize::MAX;
+                continue;
+            }
+            let pending = window.push(publication, permit, unix_time);
+            drop(window);
+            self.shared.changed.notify_one();
+            return pending;
+        }
     }
 
     /// Waits until every queued message has an outcome. Concurrent publishes wait meanwhile.
