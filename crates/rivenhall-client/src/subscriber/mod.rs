@@ -109,9 +109,14 @@ impl Subscriber {
     /// Waits for the next message. Cancel-safe: a cancelled call loses no message.
     pub async fn read_message(&mut self) -> Result<DeliveredMessage, Error> {
         self.wait_for_messages().await?;
-        let message = self.messages.next().expect("wait_for_messages leaves a message");
+        Ok(self.try_read_message().expect("wait_for_messages leaves a message"))
+    }
+
+    /// Returns the next message if it arrived together with the previous one.
+    pub fn try_read_message(&mut self) -> Option<DeliveredMessage> {
+        let message = self.messages.next()?;
         self.advance_cursor(std::slice::from_ref(&message));
-        Ok(message)
+        Some(message)
     }
 
     /// Waits for the next message, and returns it with those that arrived together with it.

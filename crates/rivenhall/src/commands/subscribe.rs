@@ -142,7 +142,12 @@ struct Printer {
 impl Printer {
     async fn print_messages(&mut self, message_count: u64, idle_timeout: Duration) -> Result<()> {
         for _ in 0..message_count {
-            let Some(message) = self.read_until_idle(idle_timeout).await? else { break };
+            // Timers and commits are handled once per response.
+            let message = match self.subscriber.try_read_message() {
+                None => self.read_until_idle(idle_timeout).await?,
+                message => message,
+            };
+            let Some(message) = message else { break };
             let cursor = self.subscriber.cursor().to_token(self.client.committee());
             self.output.write_line(&MessageLine::new(&message, cursor))?;
         }
