@@ -59,6 +59,10 @@ impl BoundedMessage for proto::CommitCursorRequest {
 
 impl BoundedMessage for proto::PublishRequest {
     fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
+        // An entry takes at least a tag and a length.
+        if encoding.len() / 2 <= MAX_PUBLISH_ENTRIES {
+            return Ok(());
+        }
         let RequestLists { messages, after } = decode_valid_prefix(encoding);
         let MergedRequest { merged_messages } = decode_valid_prefix(encoding);
         let entry_count = messages.len() + merged_messages.requires.len() + after.len();

@@ -1,5 +1,5 @@
 //! Protobuf encoding from borrowed data. The generated types own their fields, which would cost
-//! several allocations for each delivered message and each receipt.
+//! several allocations for each delivered message.
 
 use prost::encoding::{WireType, encode_varint, encoded_len_varint};
 
