@@ -53,9 +53,10 @@ followed by another sync a few operations later, so only a power loss in between
 
 No seed has shown a fork, a wrong receipt, or a message shown twice or skipped.
 
-Three failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file
+Four failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file
 system was never freed once nodes avoided the write that used to end that fault. An injected write
-error in the archiver was taken for an unexplained one.
+error in the archiver was taken for an unexplained one. A disk that failed only in queries kept failing
+after the fault phase.
 
 ## Wrong guesses
 

@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn start_progress_check(world: &mut World) {
     trace!(world, "the fault phase ends");
+    // A node that writes only for queries retries them, and would never end its disk's failure.
+    world.machines.iter().for_each(|machine| machine.disk.clear_faults());
     for node in Vec::from_iter(world.list_honest_machines().map(|machine| machine.node)) {
         let name = format!("final-{node}").parse().expect("the name is valid");
         start_producer(world, name, vec![node], 1);
