@@ -44,6 +44,13 @@ pub struct NodeEntry {
     pub public_key: PublicKey,
 }
 
+impl NodeEntry {
+    /// Letter case and surrounding spaces do not distinguish regions.
+    pub fn normalize_region(&self) -> String {
+        self.region.trim().to_lowercase()
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum CommitteeFileError {
     #[error("two [[nodes]] entries have id = {0}; give each node its own ID")]

@@ -87,7 +87,11 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: false }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: true }),
-        PeerMessage::RelayRequest(RelayRequest { feed: Feed::Acks(NodeId(2)), lease_ms: 100 }),
+        PeerMessage::RelayRequest(RelayRequest(vec![FeedSelection {
+            signer: NodeId(2),
+            lanes: LaneSet::ALL,
+            stored_height: Height(0),
+        }])),
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),
         request_chunk(SnapshotPart::Producers { offset: 0 }),

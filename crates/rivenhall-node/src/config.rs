@@ -122,14 +122,19 @@ pub struct ProtocolConfig {
     pub ack_interval: Option<Duration>,
     #[serde(with = "duration_text")]
     pub unnamed_producer_lifetime: Option<Duration>,
+    /// Receives from every signer directly, without regional relays. That saves up to two hops
+    /// inside a region. It is off because it multiplies the bytes across regions by the size of a
+    /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
+    pub receive_directly: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
 }
 
 impl ProtocolConfig {
-    pub(crate) fn to_settings(self) -> Settings {
-        let Self { batch_interval, ack_interval, unnamed_producer_lifetime, is_rejoining } = self;
+    pub(crate) fn to_settings(self, regions: Vec<String>) -> Settings {
+        let Self { batch_interval, ack_interval, unnamed_producer_lifetime, is_rejoining, .. } =
+            self;
         let unnamed_producer_lifetime =
             unnamed_producer_lifetime.unwrap_or(Settings::default().unnamed_producer_lifetime);
         Settings {
@@ -137,6 +142,7 @@ impl ProtocolConfig {
             ack_interval,
             unnamed_producer_lifetime,
             is_rejoining,
+            regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }
     }

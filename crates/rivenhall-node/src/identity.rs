@@ -17,6 +17,7 @@ use crate::peer::PeerTls;
 pub(crate) struct Identity {
     pub(crate) committee: Arc<Committee>,
     pub(crate) peer_addresses: Vec<String>,
+    pub(crate) regions: Vec<String>,
     pub(crate) signing_key: SigningKey,
     pub(crate) peer_tls: PeerTls,
     pub(crate) grpc_tls: Arc<ServerConfig>,
@@ -68,9 +69,10 @@ impl Identity {
         let grpc_tls = grpc::create_tls_config(own_firm.parse_root_store()?, chain, key)
             .map_err(create_key_error)?;
 
+        let regions = committee_file.nodes.iter().map(|entry| entry.normalize_region()).collect();
         let peer_addresses =
             committee_file.nodes.into_iter().map(|entry| entry.peer_address).collect();
-        Ok(Self { committee, peer_addresses, signing_key, peer_tls, grpc_tls })
+        Ok(Self { committee, peer_addresses, regions, signing_key, peer_tls, grpc_tls })
     }
 }
 

@@ -69,7 +69,8 @@ impl Node {
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
-        let Identity { committee, peer_addresses, signing_key, peer_tls, grpc_tls } = identity;
+        let Identity { committee, peer_addresses, regions, signing_key, peer_tls, grpc_tls } =
+            identity;
         let peer_listener = bind_listener("listen.peer", listen.peer)?;
         let grpc_listener = bind_listener("listen.grpc", listen.grpc)?;
         let http_listener = bind_listener("listen.http", listen.http)?;
@@ -89,7 +90,7 @@ impl Node {
             interceptor,
         };
         let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
-        let mut settings = protocol.to_settings();
+        let mut settings = protocol.to_settings(regions);
         settings.has_archive = start_config.archive.is_some();
         settings.consumers.clone_from(&start_config.consumers);
         let mut replica = Replica::new(state, signing_key, settings, rand::random());

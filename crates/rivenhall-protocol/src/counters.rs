@@ -37,6 +37,8 @@ define_counters! {
     RebuildFailed => "G2: decoding exposes a liar",
     RangeUsed => "R5: range passed to the intake",
     RelayTried => "R6: relay tried",
+    RelaySuspended => "R6: relay suspended for a signer",
+    SourceReplaced => "R6: source replaced",
     LeaseRenewed => "R6: lease renewed",
     BatchRelayed => "R6: batch relayed",
     AckRelayed => "R6: ack relayed",

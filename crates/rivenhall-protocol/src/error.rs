@@ -53,6 +53,8 @@ pub enum PeerFault {
     Evidence,
     #[error("malformed fetch request: the height range is empty or starts at 0")]
     Fetch,
+    #[error("the signers of a relay request are not in ascending order")]
+    RelayRequest,
 }
 
 /// Returns `error` unless `condition` holds.

@@ -27,7 +27,8 @@ pub enum Output {
 }
 
 /// Payloads are named by their position in the log and loaded when the socket is ready, so a
-/// slow peer holds none in memory (R4). The driver may drop any of these.
+/// slow peer holds none in memory (R4). Forwarded batches do not wait for the log, so they are
+/// messages, and the driver must bound their bytes. It may drop any of these.
 #[derive(Clone, Debug)]
 pub enum Outgoing {
     Message(PeerMessage),

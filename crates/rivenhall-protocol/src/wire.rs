@@ -13,11 +13,11 @@ use crate::certificate::{Certificate, VerifiedCertificate};
 use crate::codec::{self, Encoded};
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
+use crate::feed::RelayRequest;
 use crate::header::{Evidence, SignedHeader};
 use crate::ids::{Height, NodeId};
 use crate::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shard};
 use crate::recovery_message::RecoveryMessage;
-use crate::relay_request::RelayRequest;
 use crate::snapshot_message::SnapshotMessage;
 use crate::verifier::SignatureBatch;
 
@@ -116,7 +116,7 @@ impl PeerMessage {
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
-            Self::RelayRequest(request) => Frame::RelayRequest(*request).encode(),
+            Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -176,7 +176,7 @@ impl PeerMessage {
                 Self::Snapshot(Arc::new(message.into_owned()))
             }
             Frame::RelayRequest(request) => {
-                committee.check_member(request.feed.origin())?;
+                request.validate(committee)?;
                 Self::RelayRequest(request)
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),

@@ -72,10 +72,11 @@ fn create_run(arguments: &Arguments, Regions { round_trip_ms }: &Regions, seed: 
         coalition: Coalition { members: members.into_iter().collect(), seed, ..Default::default() },
         message_interval: Duration::from_millis(20),
         duration: Duration::from_secs(arguments.seconds),
+        ..LatencyRun::default()
     }
 }
 
 fn measure_p99_ms(run: &mut LatencyRun, strategy: &[Behavior]) -> i64 {
     run.coalition.behaviors = strategy.iter().map(|&behavior| (behavior, Duration::ZERO)).collect();
-    compute_p99(&run.measure_completions()).as_millis() as i64
+    compute_p99(&run.measure_load().completions).as_millis() as i64
 }

@@ -92,6 +92,11 @@ impl Config {
         if random.random_bool(0.3) {
             config.draw_producer_limits(random);
         }
+        if random.random_bool(0.5) {
+            let region_count = random.random_range(2..=4_u8);
+            let draw_region = |_| random.random_range(..region_count).to_string();
+            config.settings.regions = (0..node_count).map(draw_region).collect();
+        }
         config
     }
 

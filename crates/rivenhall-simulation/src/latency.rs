@@ -1,8 +1,10 @@
-//! A run without random faults that measures, in simulated time, what liars cost honest senders.
+//! A run without random faults that measures, in simulated time, the latency and traffic of
+//! honest senders.
 //!
 //! Links have a delay and no bandwidth limit, and computation takes no time.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -12,21 +14,43 @@ use crate::config::Config;
 use crate::faults::liars;
 use crate::liar::Coalition;
 use crate::machine;
+use crate::network::{self, Traffic};
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::world::World;
 
 /// Every node has finished its start-up check (S2) by then.
 const LOAD_START: Duration = SECOND;
+/// When the transport closes a silent connection.
+const DISCONNECT_DELAY: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
+#[derive(Default)]
 pub struct LatencyRun {
+    pub settings: Settings,
     /// By source and destination node.
     pub round_trips: Vec<Vec<Duration>>,
     /// Its start times count from the start of the load.
     pub coalition: Coalition,
     /// The mean time between two messages of each node, lying or not.
     pub message_interval: Duration,
+    /// The size of node 0's payloads. The others have one byte.
+    pub hot_payload_bytes: usize,
+    pub outage: Outage,
     pub duration: Duration,
+}
+
+/// Nodes that are cut off from all others. Their messages and deliveries are not measured.
+#[derive(Clone, Default)]
+pub struct Outage {
+    pub nodes: Vec<NodeId>,
+    /// Since the start of the load.
+    pub period: Range<Duration>,
+}
+
+pub struct Measurement {
+    pub completions: Vec<Completion>,
+    /// Of all nodes, for each second of the load.
+    pub traffic: Vec<Traffic>,
 }
 
 /// One message of an honest sender.
@@ -47,23 +71,26 @@ pub fn compute_p99<'a>(completions: impl IntoIterator<Item = &'a Completion>) ->
 
 impl LatencyRun {
     /// Panics if a promise is broken, or an honest sender's message does not complete.
-    pub fn measure_completions(&self) -> Vec<Completion> {
+    pub fn measure_load(&self) -> Measurement {
         let world = &mut self.create_world();
         let load_end = LOAD_START + self.duration;
         let mut publishers: Vec<_> = world.committee.node_ids().map(Publisher::new).collect();
-        let mut completions = Vec::new();
+        let (mut completions, mut traffic) = (Vec::new(), Vec::new());
         world.run_for(LOAD_START);
         while world.now < load_end || publishers.iter().any(|it| !it.publish_times.is_empty()) {
             assert!(world.now < load_end + DRAIN_TIMEOUT, "an honest chain is stalled");
             for publisher in &mut publishers {
                 if (publisher.next_publish_at..load_end).contains(&world.now) {
-                    publisher.publish_message(world, self.message_interval);
+                    publisher.publish_message(world, self);
                 }
-                publisher.collect_completions(world, &mut completions);
+                publisher.collect_completions(world, &self.outage, &mut completions);
             }
             world.run_for(MILLISECOND);
+            if world.now <= load_end && world.now.subsec_millis() == 0 {
+                traffic.push(std::mem::take(&mut world.network.traffic));
+            }
         }
-        completions
+        Measurement { completions, traffic }
     }
 
     fn create_world(&self) -> World {
@@ -72,7 +99,7 @@ impl LatencyRun {
             nodes_per_firm: 1,
             faulty_nodes: self.coalition.members.iter().copied().collect(),
             limits: Limits::default(),
-            settings: Settings::default(),
+            settings: self.settings.clone(),
             store_options: Default::default(),
             max_sync_time: 2 * MILLISECOND,
             fault_duration: Duration::ZERO,
@@ -88,7 +115,29 @@ impl LatencyRun {
         coalition.behaviors.values_mut().for_each(|start| *start += LOAD_START);
         liars::start_coalition(&mut world, &coalition);
         (0..world.machines.len()).for_each(|index| machine::start_process(&mut world, index));
+        self.outage.schedule_events(&mut world);
         world
+    }
+}
+
+impl Outage {
+    fn schedule_events(&self, world: &mut World) {
+        let Range { start, end } = self.period;
+        for machine in self.nodes.iter().map(|node| node.index()) {
+            for (time, partition_count) in [(start, 1), (end, 0)] {
+                world.schedule(LOAD_START + time, move |world| {
+                    for other in 0..world.machines.len() {
+                        world.network.links[machine][other].partition_count = partition_count;
+                        world.network.links[other][machine].partition_count = partition_count;
+                    }
+                });
+            }
+            for time in [start + DISCONNECT_DELAY, end + MILLISECOND] {
+                world.schedule(LOAD_START + time, move |world| {
+                    network::schedule_reconnection(world, machine, 100 * MILLISECOND);
+                });
+            }
+        }
     }
 }
 
@@ -111,18 +160,20 @@ impl Publisher {
         }
     }
 
-    fn publish_message(&mut self, world: &mut World, mean_interval: Duration) {
-        self.next_publish_at += world.random.random_range(Duration::ZERO..2 * mean_interval);
+    fn publish_message(&mut self, world: &mut World, run: &LatencyRun) {
+        self.next_publish_at += world.random.random_range(Duration::ZERO..2 * run.message_interval);
         self.published_count += 1;
         let machine = &world.machines[self.node.index()];
-        self.publish_times.extend((!machine.is_faulty).then_some(world.now));
+        let is_measured = !machine.is_faulty && !run.outage.nodes.contains(&self.node);
+        self.publish_times.extend(is_measured.then_some(world.now));
+        let payload = vec![0; if self.node == NodeId(0) { run.hot_payload_bytes } else { 1 }];
         let process = machine.process_id().expect("no process stops");
         let message = Message {
             producer: "load",
             producer_sequence: self.published_count,
             subject: "load",
             requires: Vec::new().into(),
-            payload: b"1",
+            payload: &payload,
         };
         let fingerprint = message.compute_fingerprint(world.committee.firm_name(self.node));
         world.history.after_cursors.insert(fingerprint, Cursor::default());
@@ -142,8 +193,14 @@ impl Publisher {
         world.pass_input(process, |replica, _| replica.handle_submission(SessionId(0), submission));
     }
 
-    fn collect_completions(&mut self, world: &World, completions: &mut Vec<Completion>) {
-        let processes = world.list_honest_machines().filter_map(|it| it.process.as_ref());
+    fn collect_completions(
+        &mut self,
+        world: &World,
+        outage: &Outage,
+        completions: &mut Vec<Completion>,
+    ) {
+        let machines = world.list_honest_machines().filter(|it| !outage.nodes.contains(&it.node));
+        let processes = machines.filter_map(|it| it.process.as_ref());
         let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
         let incomplete_count = (self.published_count - sequences.min().unwrap_or(0)) as usize;
         let complete_count = self.publish_times.len().saturating_sub(incomplete_count);

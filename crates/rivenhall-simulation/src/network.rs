@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Encoded, NodeId, Outgoing, PeerFault, PeerMessage, RecoveryMessage};
+use rivenhall_protocol::{
+    Encoded, NodeId, Outgoing, PeerFault, PeerMessage, Record, RecoveryMessage,
+};
 
 use crate::checks;
 use crate::config::Config;
@@ -27,6 +29,7 @@ pub(crate) struct Network {
     /// By node.
     pub(crate) twin_machines: Vec<Option<usize>>,
     pub(crate) conditions: Conditions,
+    pub(crate) traffic: Traffic,
     /// By hash, so that all receivers of a frame share its signature checks.
     decoded_frames: BTreeMap<[u8; 32], Frame>,
 }
@@ -38,6 +41,42 @@ pub(crate) struct Link {
     /// Frames arrive in order, so none arrives before this.
     pub(crate) last_arrival_at: Duration,
     pub(crate) latency: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// The frames that one step sends over one link share a write.
+    pub write_count: usize,
+    /// Bodies only.
+    pub cross_region_batch_bytes: usize,
+    pub cross_region_ack_count: usize,
+    /// The bodies of the batches that have been signed.
+    pub signed_batch_bytes: usize,
+    pub signed_ack_count: usize,
+    pub fetch_count: usize,
+}
+
+impl Traffic {
+    pub(crate) fn count_record(&mut self, node: NodeId, record: &Record) {
+        match record {
+            Record::Batch(batch) if batch.header().sender == node => {
+                self.signed_batch_bytes += batch.body().len()
+            }
+            Record::Ack(ack) if ack.signer() == node => self.signed_ack_count += 1,
+            _ => {}
+        }
+    }
+
+    fn count_frame(&mut self, frame: &Frame, is_cross_region: bool) {
+        match frame {
+            Ok(PeerMessage::Batch(batch)) if is_cross_region => {
+                self.cross_region_batch_bytes += batch.body().len()
+            }
+            Ok(PeerMessage::Ack(_)) if is_cross_region => self.cross_region_ack_count += 1,
+            Ok(PeerMessage::Fetch(_)) => self.fetch_count += 1,
+            _ => {}
+        }
+    }
 }
 
 /// Per frame. They end with the fault phase.
@@ -61,6 +100,7 @@ impl Network {
             sides: vec![false; machines.len()],
             twin_machines: vec![None; config.node_count],
             conditions: Conditions::default(),
+            traffic: Traffic::default(),
             decoded_frames: BTreeMap::new(),
         }
     }
@@ -128,6 +168,10 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     if link.partition_count > 0 || world.random.random_bool(conditions.loss_probability) {
         return;
     }
+    let (traffic, regions) = (&mut world.network.traffic, &world.config.settings.regions);
+    let node = world.machines[source.machine].node;
+    traffic.count_frame(&frame, regions.get(node.index()) != regions.get(peer.index()));
+    traffic.write_count += usize::from(link.last_arrival_at != world.now + link.latency);
     link.last_arrival_at = link.last_arrival_at.max(world.now + link.latency);
     let delay = link.last_arrival_at - world.now;
     let copy_count = 1 + usize::from(world.random.random_bool(conditions.duplication_probability));

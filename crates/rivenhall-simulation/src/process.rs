@@ -183,6 +183,7 @@ fn start_commit(world: &mut World, id: ProcessId) {
 fn finish_commit(world: &mut World, id: ProcessId, records: Vec<(LogIndex, Record)>) {
     for (index, record) in &records {
         trace!(world, "machine {} writes {index}: {}", id.machine, describe_record(record));
+        world.network.traffic.count_record(world.machines[id.machine].node, record);
         world.hasher.update(&record.encode().metadata);
     }
     let is_rare = |record: &Record| {

@@ -31,8 +31,9 @@ fn measure_periods(node_count: u16, behaviors: &[Behavior]) -> [Duration; 3] {
         coalition,
         message_interval: Duration::from_millis(50),
         duration: 3 * PERIOD,
+        ..LatencyRun::default()
     };
-    let completions = run.measure_completions();
+    let completions = run.measure_load().completions;
     [0, 1, 2].map(|index| {
         let period = index * PERIOD..(index + 1) * PERIOD;
         compute_p99(completions.iter().filter(|it| period.contains(&it.published_at)))

@@ -1,5 +1,5 @@
-//! The queues from the engine to one connection's writer. They hold references to the log, never
-//! payloads, and drop what does not fit (R4).
+//! The queues from the engine to one connection's writer. They hold references to the log and a
+//! bounded amount of forwarded payloads, and drop what does not fit (R4).
 
 use std::sync::Arc;
 
@@ -13,6 +13,9 @@ use super::frame::FrameHeader;
 /// many fetch requests. A peer that is further behind catches up faster by fetching.
 const MAX_LIVE_COUNT: usize = 1024;
 
+/// A third of a second of what a relay forwards to one peer at 100 MB/s in a region of 8.
+const MAX_FORWARDED_BYTES: usize = 4 << 20;
+
 /// Everything that is sent ahead of fetch responses.
 #[derive(Default)]
 pub(super) struct LiveFrames {
@@ -21,10 +24,17 @@ pub(super) struct LiveFrames {
     pub(super) pong_nonce: Option<u32>,
     pub(super) messages: Vec<Outgoing>,
     own_ack_index: Option<usize>,
+    forwarded_bytes: usize,
 }
 
 impl LiveFrames {
     fn push_message(&mut self, outgoing: Outgoing) {
+        if let Outgoing::Message(PeerMessage::Batch(batch)) = &outgoing {
+            if self.forwarded_bytes >= MAX_FORWARDED_BYTES {
+                return;
+            }
+            self.forwarded_bytes += batch.body().len();
+        }
         // A chunk is as large as a batch, and an honest peer waits for one at a time.
         let is_excess_chunk = has_chunk(&outgoing) && self.messages.iter().any(has_chunk);
         if self.messages.len() < MAX_LIVE_COUNT && !is_excess_chunk {

@@ -7,7 +7,8 @@ use super::outbox::Outbox;
 use super::tally::Tally;
 use crate::ack::{Ack, Progress, VerifiedAck};
 use crate::crypto::SigningKey;
-use crate::output::{Outgoing, Output};
+use crate::feed::Lane;
+use crate::output::Outgoing;
 use crate::record::Record;
 use crate::state::DurableState;
 use crate::wire::PeerMessage;
@@ -21,7 +22,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acker {
     /// When the last ack with new tips was signed.
-    extended_at: Option<Duration>,
+    pub(super) extended_at: Option<Duration>,
     sent_at: Duration,
     pub(super) timeout: Duration,
 }
@@ -58,7 +59,7 @@ impl Acker {
         };
         if now >= self.timeout {
             let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));
-            outbox.push_output(Output::Broadcast(Outgoing::Message(PeerMessage::Ack(ack))));
+            outbox.push_own_message(Lane::Acks, Outgoing::Message(PeerMessage::Ack(ack)));
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
     }

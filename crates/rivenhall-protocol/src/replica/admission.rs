@@ -36,6 +36,7 @@ pub(super) struct Draft<'a> {
     /// Each producer's highest number in `builder`.
     numbers: BTreeMap<ProducerName, u64>,
     max_body_bytes: usize,
+    split_bytes: usize,
     /// Once one message does not fit, none does. Small messages would starve a large one.
     is_full: bool,
 }
@@ -63,6 +64,7 @@ impl<'a> Draft<'a> {
             numbers: BTreeMap::new(),
             // B2
             max_body_bytes: limits.max_batch_bytes.min(free_bytes),
+            split_bytes: usize::MAX,
             is_full: free_bytes == 0 || chain.pending_count() >= limits.window_batches,
         }
     }
@@ -70,6 +72,11 @@ impl<'a> Draft<'a> {
     /// G4: messages beyond `max_bytes` wait for disk space.
     pub(super) fn limit_body(&mut self, max_bytes: usize) {
         self.max_body_bytes = self.max_body_bytes.min(max_bytes);
+    }
+
+    /// The message that reaches `size_bytes` is the last of this batch.
+    pub(super) fn split_at(&mut self, size_bytes: usize) {
+        self.split_bytes = size_bytes;
     }
 
     pub(super) fn height(&self) -> Height {
@@ -169,6 +176,7 @@ impl<'a> Draft<'a> {
             if let Some(requirement) = message.requires.iter().find(is_missing) {
                 return (index, Some(RefusalReason::MissingRequirement(requirement.clone())));
             }
+            self.is_full |= body_bytes >= self.split_bytes;
             body_bytes += message.size_bytes;
             self.is_full |= body_bytes > self.max_body_bytes;
             self.is_full |= self.builder.message_count() + index == max_count;

@@ -12,6 +12,7 @@ use super::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use super::session::{Pause, Session};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
+use crate::feed::{Lane, MIN_STRIPED_BYTES};
 use crate::ids::Height;
 use crate::names::ProducerName;
 use crate::output::{ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId};
@@ -26,6 +27,11 @@ const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
 /// The last eighth of the window is only for clients that have less than that in flight, so that
 /// they need not wait for a flooding client's round trip.
 const WINDOW_RESERVE_DIVISOR: usize = 8;
+
+/// R6: a hot sender splits an interval's messages into batches for several stripes, so that no
+/// connection carries a burst. At 10 ms intervals, four fill half of the default window in 320 ms.
+const MAX_SPLIT_COUNT: usize = 4;
+const MIN_SPLIT_BYTES: usize = 3 * MIN_STRIPED_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 struct Turn {
@@ -60,13 +66,15 @@ pub(super) struct Batcher {
     admissions: VecDeque<Admission>,
     /// The sum of each client's `admissions`.
     in_flight_bytes: BTreeMap<ClientId, usize>,
+    is_striping: bool,
+    drafted_at: Duration,
     next_draft_at: Duration,
     empty_batch_at: Option<Duration>,
 }
 
 impl Batcher {
-    pub(super) fn new(max_queued_bytes: usize) -> Self {
-        Self { max_queued_bytes, ..Self::default() }
+    pub(super) fn new(max_queued_bytes: usize, is_striping: bool) -> Self {
+        Self { max_queued_bytes, is_striping, ..Self::default() }
     }
 
     pub(super) fn queued_bytes(&self) -> usize {
@@ -148,6 +156,13 @@ impl Batcher {
         }
     }
 
+    /// Makes the next batch due with the next ack, so that both share their writes.
+    pub(super) fn align_with_ack(&mut self, acked_at: Option<Duration>, interval: Duration) {
+        if let Some(acked_at) = acked_at.filter(|&time| time >= self.drafted_at) {
+            self.next_draft_at = acked_at + interval;
+        }
+    }
+
     /// Sends a batch at once when idle. Under load it sends one per `interval`, or as many as
     /// the queued messages fill.
     pub(super) fn advance(
@@ -171,10 +186,12 @@ impl Batcher {
         if self.get_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        self.next_draft_at = now + interval;
+        (self.drafted_at, self.next_draft_at) = (now, now + interval);
+        let split_bytes = self.choose_split_bytes(state);
         loop {
             let mut draft = Draft::new(state, outage.clone());
             draft.limit_body(outbox.space.get_publishable_bytes(state));
+            draft.split_at(split_bytes);
             let unsynced_bytes =
                 state.own_chain().count_pending_bytes_after(outbox.durable_index());
             if unsynced_bytes >= CHAIN_UNSYNCED_BYTES {
@@ -189,12 +206,24 @@ impl Batcher {
             // D5: a message of this node's own chain can be required before it is delivered.
             let (header, runs) = (batch.header(), &batch.summary.runs);
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
+            let lane = Lane::from_header(header);
             let index = outbox.append_record(state, Record::Batch(batch));
-            outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
+            outbox.push_own_message(lane, Outgoing::Batch(index));
             self.empty_batch_at = None;
             if !is_full {
                 return;
             }
+        }
+    }
+
+    fn choose_split_bytes(&self, state: &DurableState) -> usize {
+        let split_count = (self.queued_bytes / MIN_SPLIT_BYTES).min(MAX_SPLIT_COUNT);
+        let has_room =
+            state.own_chain().pending_count() < state.committee().limits().window_batches / 2;
+        if self.is_striping && has_room && split_count > 1 {
+            self.queued_bytes.div_ceil(split_count)
+        } else {
+            usize::MAX
         }
     }
 

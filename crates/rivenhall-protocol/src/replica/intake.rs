@@ -22,6 +22,9 @@ use crate::wire::PeerMessage;
 /// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
 /// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
 const REORDER_BUDGET_BYTES: usize = 128 << 20;
+/// For whichever senders exceed their shares. While the relay of one stripe is replaced (R6), the
+/// other stripes of a hot sender accumulate for about half a second.
+const REORDER_RESERVE_BYTES: usize = 32 << 20;
 
 /// One sender's batches that wait for their parents, or for room in the chain.
 #[derive(Clone, Debug, Default)]
@@ -71,6 +74,31 @@ impl Intake {
         self.buffers[sender.index()].batches.len()
     }
 
+    pub(super) fn list_buffered(
+        &self,
+        sender: NodeId,
+    ) -> impl Iterator<Item = &Arc<VerifiedBatch>> {
+        self.buffers[sender.index()].batches.values()
+    }
+
+    /// Whether a batch with the sender and height of `header` is stored or buffered.
+    pub(super) fn holds_height(&self, header: &Header, state: &DurableState) -> bool {
+        header.height <= state.get_chain(header.sender).stored_height()
+            || self.buffers[header.sender.index()].batches.contains_key(&header.height)
+    }
+
+    /// The share of `sender`, and if `added_bytes` exceed it, what the others leave of the reserve.
+    fn get_buffer_limit(&self, sender: NodeId, added_bytes: usize) -> usize {
+        let own_buffer = &self.buffers[sender.index()];
+        if own_buffer.size_bytes + added_bytes <= self.max_buffer_bytes {
+            return self.max_buffer_bytes;
+        }
+        let get_excess = |it: &ReorderBuffer| it.size_bytes.saturating_sub(self.max_buffer_bytes);
+        let used_bytes =
+            self.buffers.iter().map(get_excess).sum::<usize>() - get_excess(own_buffer);
+        self.max_buffer_bytes.max(REORDER_RESERVE_BYTES.saturating_sub(used_bytes))
+    }
+
     /// Buffers a batch from a peer, unless it is old, abandoned or far ahead.
     pub(super) fn buffer_batch(
         &mut self,
@@ -80,6 +108,7 @@ impl Intake {
     ) {
         let header = batch.signed_header().clone();
         let chain = state.get_chain(header.sender);
+        let max_bytes = self.get_buffer_limit(header.sender, batch.weight_bytes());
         let buffer = &mut self.buffers[header.sender.index()];
         let lineage = &mut self.lineages[header.sender.index()];
         let evidence = (chain.find_equivocation(&header))
@@ -95,7 +124,7 @@ impl Intake {
         }
         let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
         if !is_abandoned && (1..=state.committee().max_pending_batches()).contains(&distance) {
-            buffer.insert(batch, self.max_buffer_bytes);
+            buffer.insert(batch, max_bytes);
         } else if distance > 0 {
             outbox.counters.increment(Counter::BatchDropped);
         }

@@ -40,7 +40,7 @@ pub use self::pacer::Settings;
 use self::peers::Peers;
 use self::recovery::Recovery;
 use self::refetch::Refetcher;
-use self::relay::Relay;
+use self::relay::{Forwarder, Router, Topology};
 use self::repair::{Repair, View};
 use self::retention::Retention;
 use self::snapshots::Snapshots;
@@ -72,7 +72,8 @@ pub struct Replica {
     batcher: Batcher,
     acker: Acker,
     repair: Repair,
-    relay: Relay,
+    router: Router,
+    forwarder: Forwarder,
     refetcher: Refetcher,
     recovery: Recovery,
     expiry_clock: ExpiryClock,
@@ -89,6 +90,7 @@ impl Replica {
         let committee = state.committee();
         assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
         let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
+        let topology = Topology::new(state.node(), committee, &settings.regions);
         let mut replica = Self {
             key,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
@@ -97,11 +99,12 @@ impl Replica {
             peers: Peers::new(committee.size()),
             intake: Intake::new(committee),
             tally: Tally::new(committee.size()),
-            batcher: Batcher::new(settings.max_queued_bytes),
+            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
-            relay: Relay::default(),
+            router: Router::new(topology.clone()),
+            forwarder: Forwarder::new(topology),
             refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
@@ -124,30 +127,18 @@ impl Replica {
         }
         self.repair.activate();
         self.snapshots.activate(now);
-        self.relay.expire_leases(now);
         self.refetcher.handle_message(&message);
         match message {
             PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
-            PeerMessage::Batch(batch) => {
-                let sender = batch.header().sender;
-                let is_new = batch.header().height > state.get_chain(sender).stored_height();
-                self.repair.leases.handle_batch(now, peer, batch.header(), is_new);
-                self.tally.insert_delivered(sender, &batch.header().dependencies);
-                self.intake.buffer_batch(batch, state, outbox);
-                self.store_batches(sender);
-            }
+            PeerMessage::Batch(batch) => self.handle_peer_batch(now, peer, &batch),
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
                 self.snapshots.handle_own_ack(&ack);
             }
-            PeerMessage::Ack(ack) => {
-                self.recovery.handle_peer_ack(&ack, state);
-                let is_new = self.tally.insert_ack(ack.clone(), None);
-                self.repair.leases.handle_ack(now, peer, &ack, is_new);
-                if is_new {
-                    self.relay.forward_ack(&ack, outbox);
-                }
+            PeerMessage::Ack(ack) => self.handle_peer_ack(now, peer, &ack),
+            PeerMessage::RelayRequest(request) => {
+                let Self { forwarder, intake, tally, .. } = self;
+                forwarder.handle_request(peer, request, intake, tally, state, outbox);
             }
-            PeerMessage::RelayRequest(request) => self.relay.handle_request(now, peer, request),
             PeerMessage::Recovery(message) => {
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
@@ -162,9 +153,11 @@ impl Replica {
                 let response = repair::build_response(request, chain, max_batch_count);
                 outbox.push_output(Output::Send(peer, Outgoing::Response(response)));
             }
-            PeerMessage::FetchDone(request) => self.run_repair(now, |repair, view, outbox| {
-                repair.handle_done(peer, request, view, outbox);
-            }),
+            PeerMessage::FetchDone(request) => {
+                self.run_repair(now, |repair, view, router, outbox| {
+                    repair.handle_done(peer, request, view, router, outbox);
+                })
+            }
             PeerMessage::RangeRequest(request) => {
                 outbox.push_output(Output::Send(peer, Outgoing::Range(request)));
             }
@@ -176,6 +169,8 @@ impl Replica {
     /// peer fetches anything else.
     pub fn handle_connected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = true;
+        self.router.handle_connected(peer);
+        self.forwarder.handle_connected(peer);
         self.repair.activate();
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
@@ -187,6 +182,7 @@ impl Replica {
 
     pub fn handle_disconnected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = false;
+        self.forwarder.handle_disconnected(peer);
     }
 
     pub fn handle_round_trip(&mut self, peer: NodeId, round_trip: Duration) {
@@ -212,6 +208,7 @@ impl Replica {
     /// Reports that the records up to `index` are synced.
     pub fn handle_durable(&mut self, index: LogIndex) {
         self.outbox.handle_durable(index);
+        self.forwarder.handle_durable(index, &mut self.outbox);
     }
 
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
@@ -270,6 +267,7 @@ impl Replica {
         }
         self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
+        self.advance_relay(now);
         self.refetcher.advance(now, self.state.committee().limits(), &self.peers, &mut self.outbox);
         self.request_maintenance(now);
         let repair = self.repair.get_timeout(self.pacer.ack_interval());
@@ -279,6 +277,8 @@ impl Replica {
             repair,
             acker,
             self.batcher.get_timeout(),
+            self.router.get_timeout(),
+            self.forwarder.get_timeout(),
             self.recovery.get_timeout(),
             self.retention.get_timeout(),
             self.refetcher.get_timeout(),
@@ -291,6 +291,9 @@ impl Replica {
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.find_outage();
         let Self { key, state, outbox, pacer, tally, .. } = self;
+        if self.router.topology.has_relays() && pacer.batch_interval() == pacer.ack_interval() {
+            self.batcher.align_with_ack(self.acker.extended_at, pacer.ack_interval());
+        }
         self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
         let last_index = state.last_index();
         // S2
@@ -408,17 +411,19 @@ impl Replica {
     }
 
     fn store_batches(&mut self, sender: NodeId) {
-        let old_height = self.state.get_chain(sender).stored_height();
         if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
             self.outbox.counters.increment(Counter::LinkRejected);
             self.handle_fault(sender);
         }
-        self.relay.forward_batches(sender, old_height, &self.state, &mut self.outbox);
     }
 
-    fn run_repair(&mut self, now: Duration, step: impl FnOnce(&mut Repair, View, &mut Outbox)) {
+    fn run_repair(
+        &mut self,
+        now: Duration,
+        step: impl FnOnce(&mut Repair, View, &mut Router, &mut Outbox),
+    ) {
         let Self { state, tally, peers, pacer, .. } = self;
         let view = View { now, ack_interval: pacer.ack_interval(), state, tally, peers };
-        step(&mut self.repair, view, &mut self.outbox);
+        step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

@@ -1,16 +1,19 @@
 //! Records on their way to the log, and outputs that wait for them.
 //!
 //! Every output is held until all records before it are durable. That one rule is the
-//! durability clause of B1, B3 and B5, and no caller can forget it.
+//! durability clause of B1, B3 and B5, and no caller can forget it. Only messages that this node
+//! has not signed can bypass it.
 
 use std::collections::VecDeque;
 
 use super::space::DiskSpace;
 use crate::counters::Counters;
-use crate::ids::LogIndex;
-use crate::output::Output;
+use crate::feed::Lane;
+use crate::ids::{LogIndex, NodeId};
+use crate::output::{Outgoing, Output};
 use crate::record::Record;
 use crate::state::DurableState;
+use crate::wire::PeerMessage;
 
 /// A third of a second at 100 MB/s, which rides out a slow sync.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
@@ -25,6 +28,9 @@ pub(super) struct Outbox {
     records: VecDeque<(LogIndex, Record)>,
     /// Each output with the index of the last record before it.
     outputs: VecDeque<(LogIndex, Output)>,
+    immediate_outputs: VecDeque<Output>,
+    /// Batches and acks of this node, until the forwarder addresses them in the same step.
+    own_messages: VecDeque<(Lane, Outgoing)>,
     durable_index: LogIndex,
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
@@ -38,6 +44,8 @@ impl Outbox {
         Self {
             records: VecDeque::new(),
             outputs: VecDeque::new(),
+            immediate_outputs: VecDeque::new(),
+            own_messages: VecDeque::new(),
             durable_index,
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -62,6 +70,20 @@ impl Outbox {
         self.outputs.push_back((last_index, output));
     }
 
+    /// Sends `outgoing` to the subscribers of this node's `lane`.
+    pub(super) fn push_own_message(&mut self, lane: Lane, outgoing: Outgoing) {
+        self.own_messages.push_back((lane, outgoing));
+    }
+
+    pub(super) fn poll_own_message(&mut self) -> Option<(Lane, Outgoing)> {
+        self.own_messages.pop_front()
+    }
+
+    /// Does not wait for the log, so `message` must hold no statement of this node.
+    pub(super) fn send_immediately(&mut self, peer: NodeId, message: PeerMessage) {
+        self.immediate_outputs.push_back(Output::Send(peer, Outgoing::Message(message)));
+    }
+
     pub(super) fn handle_durable(&mut self, index: LogIndex) {
         let record_count = index.0.saturating_sub(self.durable_index.0) as usize;
         self.unsynced_bytes -= self.unsynced_sizes.drain(..record_count).sum::<usize>();
@@ -73,7 +95,8 @@ impl Outbox {
     }
 
     pub(super) fn poll_output(&mut self) -> Option<Output> {
-        Some(self.outputs.pop_front_if(|(index, _)| *index <= self.durable_index)?.1)
+        let released = self.outputs.pop_front_if(|(index, _)| *index <= self.durable_index);
+        released.map(|(_, output)| output).or_else(|| self.immediate_outputs.pop_front())
     }
 
     pub(super) fn is_backlogged(&self) -> bool {

@@ -43,6 +43,8 @@ pub struct Settings {
     pub consumers: BTreeSet<ConsumerName>,
     /// Whether nothing is released until `Replica::handle_archived` has reported it.
     pub has_archive: bool,
+    /// R6: the region of each node. If it is empty, this node receives directly from every signer.
+    pub regions: Vec<String>,
 }
 
 impl Default for Settings {
@@ -57,6 +59,7 @@ impl Default for Settings {
             max_queued_bytes: 128 << 20,
             consumers: BTreeSet::new(),
             has_archive: false,
+            regions: Vec::new(),
         }
     }
 }

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::ids::NodeId;
 
+/// A peer can inflate its round trip, and must not prolong a timeout that way.
+pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Peer {
     pub(super) is_connected: bool,
@@ -22,6 +25,10 @@ impl Peers {
 
     pub(super) fn connected_ids(&self) -> impl Iterator<Item = NodeId> {
         (0..).map(NodeId).zip(&self.0).filter(|(_, peer)| peer.is_connected).map(|(id, _)| id)
+    }
+
+    pub(super) fn get_bounded_round_trip(&self, peer: NodeId) -> Duration {
+        self[peer].round_trip.map_or(MAX_ROUND_TRIP, |round_trip| round_trip.min(MAX_ROUND_TRIP))
     }
 
     /// The connected peers and this node.

@@ -18,7 +18,9 @@ impl Replica {
     ) {
         match response {
             RangeResponse::Shard(shard, _) if shard.holder != peer => self.handle_fault(peer),
-            _ => self.run_repair(now, |it, view, _| it.bulk.handle_response(peer, response, view)),
+            _ => {
+                self.run_repair(now, |it, view, _, _| it.bulk.handle_response(peer, response, view))
+            }
         }
     }
 
@@ -30,7 +32,7 @@ impl Replica {
             Counter::RebuildFailed
         });
         outcome.liars.iter().for_each(|&liar| self.handle_fault(liar));
-        self.run_repair(now, |repair, view, _| repair.bulk.handle_outcome(outcome, view));
+        self.run_repair(now, |repair, view, _, _| repair.bulk.handle_outcome(outcome, view));
     }
 
     /// Stores as much as the chain has room for. The rest stays in the window of bulk catch-up.

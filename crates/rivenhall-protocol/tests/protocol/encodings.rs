@@ -105,7 +105,11 @@ fn encodings_are_pinned() {
         ("attestation", PeerMessage::Snapshot(Arc::new(SnapshotMessage::Attestation(attestation)))),
         (
             "relay_request",
-            PeerMessage::RelayRequest(RelayRequest { feed: Feed::Acks(NodeId(1)), lease_ms: 2000 }),
+            PeerMessage::RelayRequest(RelayRequest(vec![FeedSelection {
+                signer: NodeId(1),
+                lanes: LaneSet::ALL,
+                stored_height: Height(2),
+            }])),
         ),
     ];
     for (name, message) in create_signed_messages(&fixture).into_iter().chain(unsigned) {

@@ -13,7 +13,9 @@ struct Observations {
     /// The most messages that node 1 had delivered and node 0 had not.
     max_lag: u64,
     fetch_count: usize,
-    relay_requests: Vec<Feed>,
+    relayed_batch_count: usize,
+    /// What node 0 has requested from other peers than the signer.
+    relay_requests: Vec<(NodeId, LaneSet)>,
 }
 
 /// Node 3 publishes every 20 ms. `get_delay` replaces the delay of the frames for node 0, given
@@ -32,7 +34,11 @@ fn run_load(
         cluster.run_with_network(2 * DELAY, |source, destination, message| {
             match (source, message) {
                 (0, PeerMessage::Fetch(_)) => observations.fetch_count += 1,
-                (0, PeerMessage::RelayRequest(it)) => observations.relay_requests.push(it.feed),
+                (0, PeerMessage::RelayRequest(it)) => {
+                    let relayed = it.0.iter().filter(|it| it.signer.index() != destination);
+                    observations.relay_requests.extend(relayed.map(|it| (it.signer, it.lanes)));
+                }
+                (1 | 2, PeerMessage::Batch(_)) => observations.relayed_batch_count += 1,
                 _ => {}
             }
             if destination == 0 { get_delay(source, message) } else { Some(DELAY) }
@@ -58,9 +64,9 @@ fn r6_late_or_withheld_chain_arrives_through_a_relay_until_its_sender_is_timely(
         let relayed = run_load(cluster, 51..=200, "a", delay_sender(sender_delay));
         assert!(relayed.max_lag <= 1 && relayed.fetch_count == 0, "{relayed:?}");
 
-        run_load(cluster, 201..=250, "a", delay_sender(Some(DELAY)));
-        let direct = run_load(cluster, 251..=350, "a", delay_sender(Some(DELAY)));
-        assert_eq!((direct.fetch_count, direct.relay_requests), (0, vec![]));
+        run_load(cluster, 201..=320, "a", delay_sender(Some(DELAY)));
+        let direct = run_load(cluster, 321..=400, "a", delay_sender(Some(DELAY)));
+        assert_eq!((direct.fetch_count, direct.relayed_batch_count), (0, 0));
     }
 }
 
@@ -74,7 +80,7 @@ fn r6_missing_acks_are_relayed_without_any_batch() {
     run_load(cluster, 1..=50, "a", drop_acks);
     let relayed = run_load(cluster, 51..=200, "a", drop_acks);
     assert!(relayed.max_lag <= 1 && relayed.fetch_count == 0, "{relayed:?}");
-    assert!(relayed.relay_requests.iter().all(|feed| matches!(feed, Feed::Acks(NodeId(2 | 3)))));
+    assert_eq!(relayed.relayed_batch_count, 0);
 }
 
 #[test]
@@ -97,13 +103,16 @@ fn r6_relay_that_forwards_late_is_replaced() {
 fn r6_lease_is_not_renewed_while_many_bytes_arrive_twice() {
     let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
     let first = run_load(cluster, 1..=50, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(first.relay_requests.contains(&Feed::Batches(NodeId(3))));
-    let later = run_load(cluster, 51..=90, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(!later.relay_requests.contains(&Feed::Batches(NodeId(3))));
+    assert!(first.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
+    // The first lease ends, and only fetches remain.
+    run_load(cluster, 51..=150, &payload, delay_sender(Some(20 * DELAY)));
+    let later = run_load(cluster, 151..=170, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(later.fetch_count > 0, "{later:?}");
+    assert!(!later.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
 }
 
 #[test]
-fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_lease_ends() {
+fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_subscription_ends() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
     let count_forwarded = |node: &mut Node, counters: RangeInclusive<u64>| {
@@ -112,14 +121,19 @@ fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_lease_ends() {
         counters.for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
         node.sent.iter().filter(|(peer, _)| *peer == Some(NodeId(2))).count()
     };
-    let request = RelayRequest { feed: Feed::Acks(NodeId(1)), lease_ms: 1500 };
-    node.handle_frame(2, &PeerMessage::RelayRequest(request));
-    let counts = [1..=3, 1..=3, 4..=200, 201..=203].map(|it| count_forwarded(&mut node, it));
-    assert_eq!(counts, [3, 0, 64, 0]);
+    let selection =
+        FeedSelection { signer: NodeId(1), lanes: LaneSet::ACKS, stored_height: Height(0) };
+    let create_request = |selections| PeerMessage::RelayRequest(RelayRequest(selections));
+    node.handle_frame(2, &create_request(vec![selection]));
+    let counts = [1..=3, 1..=3, 4..=200].map(|it| count_forwarded(&mut node, it));
+    assert_eq!(counts, [3, 0, 64]);
+    node.handle_frame(2, &create_request(vec![]));
+    assert_eq!(count_forwarded(&mut node, 201..=203), 0);
 
-    let request = RelayRequest { feed: Feed::Batches(NodeId(4)), ..request };
-    let result = PeerMessage::RelayRequest(request).decode_frame(&fixture);
-    assert_eq!(result.err(), Some(PeerFault::UnknownNode(NodeId(4))));
+    let find_fault = |selections| create_request(selections).decode_frame(&fixture).err();
+    let unknown = FeedSelection { signer: NodeId(4), ..selection };
+    assert_eq!(find_fault(vec![unknown]), Some(PeerFault::UnknownNode(NodeId(4))));
+    assert_eq!(find_fault(vec![selection; 2]), Some(PeerFault::RelayRequest));
 }
 
 #[test]

@@ -246,21 +246,26 @@ fn r4_lagging_node_fetches_what_it_dropped_during_a_flood() {
 
 #[test]
 fn r4_batches_without_a_parent_hold_bounded_memory_lowest_heights_first() {
-    // With 64 nodes, a sender's share of the buffer holds two of the large batches.
-    for (fixture, payload_bytes, expected_heights) in
-        [(Fixture::with_window(2), 1, 2..=4), (Fixture::with_firms(64, 1), 1_000_000, 2..=3)]
-    {
-        let mut node = create_node(&fixture);
+    let list_held_heights = |node: &mut Node, fixture: &Fixture, sender, count, payload_bytes| {
         let mut references = Vec::new();
-        for batch in fixture.create_chain(1, 7, &"x".repeat(payload_bytes)).drain(1..).rev() {
+        for batch in
+            fixture.create_chain(sender, count, &"x".repeat(payload_bytes)).drain(1..).rev()
+        {
             let batch = Arc::new(batch.verify(&fixture.committee).unwrap());
             references.push(Arc::downgrade(&batch));
-            node.replica.handle_message(node.now, NodeId(1), PeerMessage::Batch(batch));
+            node.replica.handle_message(node.now, NodeId(sender), PeerMessage::Batch(batch));
         }
-        let held_heights =
-            references.iter().rev().filter_map(|batch| Some(batch.upgrade()?.header().height.0));
-        assert_eq!(Vec::from_iter(held_heights), Vec::from_iter(expected_heights));
-    }
+        let held_batches = references.iter().rev().filter_map(|batch| batch.upgrade());
+        Vec::from_iter(held_batches.map(|batch| batch.header().height.0))
+    };
+    let fixture = &Fixture::with_window(2);
+    assert_eq!(list_held_heights(&mut create_node(fixture), fixture, 1, 7, 1), [2, 3, 4]);
+
+    // The first sender takes the reserve. With 64 nodes, a share holds two of these batches.
+    let fixture = &Fixture::with_firms(64, 1);
+    let node = &mut create_node(fixture);
+    assert_eq!(list_held_heights(node, fixture, 1, 36, 1_000_000), Vec::from_iter(2..=34));
+    assert_eq!(list_held_heights(node, fixture, 2, 7, 1_000_000), [2, 3]);
 }
 
 #[test]

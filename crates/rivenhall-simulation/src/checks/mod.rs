@@ -59,7 +59,8 @@ pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogInd
         let log = &mut world.machines[machine].log;
         log.proven_count = log.records.len();
         confirm_records(world, machine, last_index);
-        if world.random.random_ratio(1, 200) {
+        // A run without faults measures latency, with logs that are too large to copy.
+        if !world.config.fault_duration.is_zero() && world.random.random_ratio(1, 200) {
             durability::probe_power_loss(world, machine);
         }
     }

@@ -64,6 +64,10 @@ define_behaviors! {
     SelectiveBatches,
     /// Sends the victims no ack.
     SelectiveAcks,
+    /// Sends the victims its own batches and acks, and none of other nodes.
+    SelectiveRelay,
+    /// Drops half of the batches and acks of other nodes that it should send.
+    LossyRelay,
     /// Sends the victims no certificate.
     SelectiveCertificates,
     /// Sends the victims everything late, but steadily.

@@ -67,9 +67,9 @@ impl Liar {
                 chain.handle_peer_batch(batch, context);
                 noise::impersonate_sender(batch, context);
             }
-            PeerMessage::Ack(ack) if ack.signer() == peer => {
+            PeerMessage::Ack(ack) if ack.signer() != context.node => {
                 recovery.handle_peer_ack(ack, chain, context);
-                if context.is_honest(peer) {
+                if context.is_honest(peer) && context.is_honest(ack.signer()) {
                     snapshots::request_chunk(ack, context);
                     acks.handle_peer_ack(ack, context);
                     noise.handle_peer_ack(ack, chain.height(), context);
@@ -130,6 +130,9 @@ impl Liar {
             PeerMessage::Ack(ack) if ack.signer() == context.node => {
                 acks.handle_own_ack(peer, ack, chain, context);
             }
+            PeerMessage::Batch(_) | PeerMessage::Ack(_)
+                if context.should_lie_to(peer, Behavior::SelectiveRelay)
+                    || context.draw_lie(Behavior::LossyRelay, 0.5) => {}
             PeerMessage::Batch(_) | PeerMessage::Certificate(_)
                 if context.draw_lie(Behavior::WrongRepairData, 0.5) =>
             {

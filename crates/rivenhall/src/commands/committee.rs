@@ -29,7 +29,7 @@ pub(super) fn run(Command::Check { file }: Command) -> Result<()> {
     let max_faulty = committee.max_faulty();
     let firms = count_nodes(file.nodes.iter().map(|node| node.firm.clone()));
     // Two spellings of one region would overstate the tolerance.
-    let regions = count_nodes(file.nodes.iter().map(|node| node.region.trim().to_lowercase()));
+    let regions = count_nodes(file.nodes.iter().map(|node| node.normalize_region()));
     print_line(format_table([
         format!("Digest:\t{}", committee.digest()),
         format!("Nodes (n):\t{}", committee.size()),

@@ -11,6 +11,7 @@ use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::{FetchResponse, Outgoing, Output};
 use crate::replica::outbox::Outbox;
+use crate::replica::relay::Router;
 use crate::state::Chain;
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
@@ -60,6 +61,7 @@ impl Fetcher {
         &mut self,
         view: View,
         bulk: &Bulk,
+        router: &Router,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) -> bool {
@@ -78,9 +80,10 @@ impl Fetcher {
             view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
         let has_claim = !offers.is_empty();
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
-        if self.detector.update_gap(self.chain, &offers, view)
+        if let Some(opened_at) = self.detector.update_gap(self.chain, &offers, view)
             && !bulk.is_covering_gap(self.chain, view)
         {
+            offers.retain(|offer| offer.is_due(opened_at, router, view));
             self.send_request(&offers, view, sources, outbox);
         }
         has_claim

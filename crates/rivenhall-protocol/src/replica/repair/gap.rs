@@ -15,7 +15,7 @@ const STALL_TIMEOUT_INTERVALS: u32 = 3;
 /// Any gap is repaired once it is this much older still: three of the longest round trips.
 const AGE_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) fn get_stall_timeout(view: View) -> Duration {
+pub(crate) fn get_stall_timeout(view: View) -> Duration {
     STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
 }
 
@@ -44,11 +44,16 @@ impl GapDetector {
         self.height = height;
     }
 
-    /// Returns whether the gap is due for repair.
-    pub(super) fn update_gap(&mut self, chain: NodeId, offers: &[Offer], view: View) -> bool {
+    /// Returns when the gap opened, if it is due for repair.
+    pub(super) fn update_gap(
+        &mut self,
+        chain: NodeId,
+        offers: &[Offer],
+        view: View,
+    ) -> Option<Duration> {
         self.gap.take_if(|gap| offers.is_empty() || gap.target <= self.height);
         if offers.is_empty() {
-            return false;
+            return None;
         }
         // R3: only a height that f + 1 peers claim sets a target, because one of them is honest.
         let mut heights: Vec<_> = offers.iter().map(|offer| offer.fetch.last).collect();
@@ -70,6 +75,6 @@ impl GapDetector {
             || offers.iter().any(|offer| delivered[offer.peer.index()] > self.height);
         gap.is_due |= is_urgent && view.now >= self.progressed_at + get_stall_timeout(view);
         gap.is_due |= view.now >= gap.opened_at + get_stall_timeout(view) + AGE_TIMEOUT;
-        gap.is_due
+        gap.is_due.then_some(gap.opened_at)
     }
 }

@@ -7,22 +7,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::gap::get_stall_timeout;
-use super::leases::{LEASE_DURATION, Leases};
 use super::source::Sources;
 use super::{Offer, View};
 use crate::counters::Counter;
+use crate::feed::LaneSet;
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
-use crate::relay_request::Feed;
 use crate::replica::outbox::Outbox;
+use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router};
 use crate::replica::tally::Claims;
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// A trial lasts its round trip and this many stall timeouts: one each for a message to arrive and
 /// to be compared with the origin's copy, and one before each of the checks that notice it.
 const TRIAL_STALL_TIMEOUTS: u32 = 4;
-/// A peer can inflate its round trip, and must not prolong its trial that way.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// R3: a peer is not tried again until its claim has come true, or for this long.
 const UNPROVEN_CLAIM_BACKOFF: Duration = Duration::from_secs(8);
 
@@ -37,8 +35,8 @@ pub(super) struct LatenessDetector {
     checked_at: Duration,
     /// The peers' claims at that time, indexed by chain.
     claims: Vec<Claims>,
-    /// When each chain was last found late.
-    late_times: BTreeMap<(NodeId, FetchKind), Duration>,
+    /// The first and last of the recent checks that found each chain late.
+    late_times: BTreeMap<(NodeId, FetchKind), (Duration, Duration)>,
     /// The last trial for each chain's batches and, under `None`, for acks.
     current_trials: BTreeMap<Option<NodeId>, Trial>,
     /// The last trial of each peer.
@@ -50,7 +48,7 @@ impl LatenessDetector {
         &mut self,
         view: View,
         sources: &Sources,
-        leases: &mut Leases,
+        router: &mut Router,
         outbox: &mut Outbox,
     ) {
         if view.now < self.checked_at + get_stall_timeout(view) {
@@ -67,29 +65,35 @@ impl LatenessDetector {
             // acked it. A certificate may have formed at a single one.
             let min_count = view.state.committee().max_faulty() + 1;
             let late_batches =
-                self.find_late_claims(chain, FetchKind::Batches, acked, min_count, view);
-            if leases.has_budget(view.now)
+                self.find_late_claims(chain, FetchKind::Batches, acked, min_count, router, view);
+            if router.has_budget(view.now)
                 && let Some(trial) =
                     self.start_trial(Some(chain), &late_batches, sources, view, outbox)
             {
                 // Trials in quick succession may fetch the same batches.
-                leases.charge_duplicates(view.now, estimate_missing_bytes(&late_batches, view));
-                let relay = trial.claim.peer;
-                leases.request_lease(Feed::Batches(chain), relay, LEASE_DURATION, view.now, outbox);
+                router.charge_duplicates(view.now, estimate_missing_bytes(&late_batches, view));
+                let (relay, ends_at) = (trial.claim.peer, view.now + LEASE_DURATION);
+                router.request_lease(LeaseRequest {
+                    signer: chain,
+                    lanes: LaneSet::BATCHES,
+                    relay,
+                    ends_at,
+                });
             }
             late_certificates.extend(self.find_late_claims(
                 chain,
                 FetchKind::Certificate,
                 delivered,
                 1,
+                router,
                 view,
             ));
         }
         // Any signer's acks may be the late ones. Only their leases will be renewed.
         if let Some(trial) = self.start_trial(None, &late_certificates, sources, view, outbox) {
-            let (relay, duration) = (trial.claim.peer, trial.get_duration(view));
+            let (relay, ends_at) = (trial.claim.peer, view.now + trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
-                leases.request_lease(Feed::Acks(signer), relay, duration, view.now, outbox);
+                router.request_lease(LeaseRequest { signer, lanes: LaneSet::ACKS, relay, ends_at });
             }
         }
     }
@@ -102,11 +106,12 @@ impl LatenessDetector {
         kind: FetchKind,
         claims: &[Height],
         min_count: usize,
+        router: &Router,
         view: View,
     ) -> Vec<Offer> {
         let height = view.get_height(chain, kind);
         let first = height.next();
-        let late_claims: Vec<_> = (view.peers.connected_ids())
+        let mut late_claims: Vec<_> = (view.peers.connected_ids())
             .map(|peer| Offer {
                 peer,
                 fetch: Fetch { kind, chain, first, last: claims[peer.index()] },
@@ -120,9 +125,14 @@ impl LatenessDetector {
         if late_claims.len() < min_count || (kind == FetchKind::Certificate && lacks_batch) {
             return Vec::new();
         }
-        let previous_time = self.late_times.insert((chain, kind), view.now);
-        let is_repeated = previous_time.is_some_and(|time| view.now < time + LEASE_DURATION);
-        if is_repeated { late_claims } else { Vec::new() }
+        let (first_time, last_time) =
+            self.late_times.entry((chain, kind)).or_insert((view.now, view.now));
+        if view.now >= std::mem::replace(last_time, view.now) + LEASE_DURATION {
+            *first_time = view.now;
+        }
+        late_claims
+            .retain(|claim| *first_time < view.now && claim.is_due(*first_time, router, view));
+        late_claims
     }
 
     /// Chooses a relay for the batches of `chain`, or for acks, and fetches what that peer will not
@@ -143,7 +153,11 @@ impl LatenessDetector {
             .filter(|claim| get_last_trial(claim).is_none_or(|trial| trial.allows_retry(view)))
             .min_by_key(|claim| {
                 let tried_at = get_last_trial(claim).map(|trial| trial.started_at);
-                (tried_at, sources.has_request(claim.peer), get_round_trip(claim.peer, view))
+                (
+                    tried_at,
+                    sources.has_request(claim.peer),
+                    view.peers.get_bounded_round_trip(claim.peer),
+                )
             })?;
         let trial = Trial { claim, started_at: view.now };
         self.current_trials.insert(chain, trial);
@@ -158,12 +172,14 @@ impl LatenessDetector {
 
 impl Trial {
     fn get_duration(&self, view: View) -> Duration {
-        get_round_trip(self.claim.peer, view) + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view)
+        view.peers.get_bounded_round_trip(self.claim.peer)
+            + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view)
     }
 
     /// A trial ends early if the peer does not even answer the fetch request.
     fn is_running(&self, view: View) -> bool {
-        let response_timeout = get_round_trip(self.claim.peer, view) + get_stall_timeout(view);
+        let response_timeout =
+            view.peers.get_bounded_round_trip(self.claim.peer) + get_stall_timeout(view);
         let duration =
             if self.is_proven(view) { self.get_duration(view) } else { response_timeout };
         view.now < self.started_at + duration
@@ -177,10 +193,6 @@ impl Trial {
         let Fetch { kind, chain, last, .. } = self.claim.fetch;
         last <= view.get_height(chain, kind)
     }
-}
-
-fn get_round_trip(peer: NodeId, view: View) -> Duration {
-    view.peers[peer].round_trip.map_or(MAX_ROUND_TRIP, |it| it.min(MAX_ROUND_TRIP))
 }
 
 /// From the lowest of f + 1 claims, which no liar can inflate, and the size of the last batch.

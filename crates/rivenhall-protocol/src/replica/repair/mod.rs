@@ -5,7 +5,6 @@ mod bulk;
 mod fetcher;
 mod gap;
 mod lateness;
-mod leases;
 mod response;
 mod source;
 
@@ -15,12 +14,13 @@ use std::time::Duration;
 use self::bulk::Bulk;
 use self::fetcher::Fetcher;
 use self::gap::STALL_TIMEOUT;
+pub(super) use self::gap::get_stall_timeout;
 use self::lateness::LatenessDetector;
-use self::leases::Leases;
 pub(super) use self::response::build_response;
 use self::source::Sources;
 use super::outbox::Outbox;
 use super::peers::Peers;
+use super::relay::Router;
 use super::tally::Tally;
 use crate::ids::{Height, NodeId};
 use crate::state::DurableState;
@@ -52,7 +52,6 @@ pub(super) struct Repair {
     fetchers: BTreeMap<(NodeId, FetchKind), Fetcher>,
     sources: Sources,
     pub(super) bulk: Bulk,
-    pub(super) leases: Leases,
     lateness: LatenessDetector,
     scanned_at: Duration,
     /// Whether the next scan could find anything. An idle node does not scan.
@@ -66,6 +65,14 @@ struct Offer {
     fetch: Fetch,
 }
 
+impl Offer {
+    /// Whether the offer may be used for a gap that opened at `opened_at`.
+    fn is_due(&self, opened_at: Duration, router: &Router, view: View) -> bool {
+        self.fetch.kind == FetchKind::Certificate
+            || view.now >= opened_at + router.get_repair_delay(self.fetch.chain, self.peer, view)
+    }
+}
+
 impl Repair {
     pub(super) fn new(chains: impl Iterator<Item = NodeId> + Clone) -> Self {
         let keys = (chains.clone())
@@ -73,7 +80,6 @@ impl Repair {
         Self {
             fetchers: keys.map(|key| (key, Fetcher::new(key.0, key.1))).collect(),
             bulk: Bulk::new(chains.clone().count()),
-            leases: Leases::default(),
             lateness: LatenessDetector::default(),
             sources: Sources::new(chains.count()),
             scanned_at: Duration::ZERO,
@@ -91,7 +97,7 @@ impl Repair {
         self.is_active.then(|| self.scanned_at + ack_interval.max(STALL_TIMEOUT / 4))
     }
 
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+    pub(super) fn advance(&mut self, view: View, router: &mut Router, outbox: &mut Outbox) {
         if self.bulk.has_input {
             self.is_active = true;
             self.bulk.advance(view, outbox);
@@ -104,10 +110,10 @@ impl Repair {
         if !outbox.is_backlogged() {
             self.bulk.advance(view, outbox);
             self.is_active = self.bulk.is_active();
-            self.leases.advance(view, outbox);
-            self.lateness.advance(view, &self.sources, &mut self.leases, outbox);
+            self.lateness.advance(view, &self.sources, router, outbox);
             for fetcher in self.fetchers.values_mut() {
-                self.is_active |= fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
+                self.is_active |=
+                    fetcher.advance(view, &self.bulk, router, &mut self.sources, outbox);
             }
         }
     }
@@ -117,6 +123,7 @@ impl Repair {
         peer: NodeId,
         fetch: Fetch,
         view: View,
+        router: &Router,
         outbox: &mut Outbox,
     ) {
         if let Some(fetcher) = self.fetchers.get_mut(&(fetch.chain, fetch.kind))
@@ -126,7 +133,7 @@ impl Repair {
             // G2: an honest peer sends nothing of what it has delivered if it holds only a shard.
             let claim = view.tally.get_claims(fetch.chain).delivered[peer.index()];
             self.bulk.start_stream(fetch.chain, !has_progressed && claim >= fetch.first, view);
-            fetcher.advance(view, &self.bulk, &mut self.sources, outbox);
+            fetcher.advance(view, &self.bulk, router, &mut self.sources, outbox);
         }
     }
 }

@@ -1,0 +1,255 @@
+//! Sends the new messages of each feed, this node's own included, to the feed's subscribers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Position, Topology, get_position};
+use crate::ack::VerifiedAck;
+use crate::batch::VerifiedBatch;
+use crate::counters::Counter;
+use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
+use crate::ids::{Height, LogIndex, NodeId};
+use crate::output::{Outgoing, Output};
+use crate::replica::intake::Intake;
+use crate::replica::outbox::Outbox;
+use crate::replica::repair::View;
+use crate::replica::tally::Tally;
+use crate::state::DurableState;
+use crate::wire::PeerMessage;
+
+/// An own ack goes to every peer this often, so that no relay can hide what exists.
+const DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
+const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
+/// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
+/// committee. A signer that floods would otherwise fill the queues between honest nodes.
+const MAX_ACK_COUNT: usize = 64;
+/// The least time between writes of forwarded messages inside the region, in ack intervals. Above
+/// a half, there is one such write between two that this node's own messages cause.
+const FLUSH_INTERVAL_RATIO: f64 = 0.6;
+
+/// The feeds of one signer.
+#[derive(Clone, Debug, Default)]
+struct Feeds {
+    subscribers: BTreeMap<NodeId, LaneSet>,
+    /// The heights that were forwarded from the reorder buffer. The buffer may drop a batch and
+    /// accept it again, and it must not circle among relays then.
+    unstored_heights: BTreeSet<Height>,
+    ack_count: usize,
+    ack_count_reset_at: Duration,
+}
+
+impl Feeds {
+    fn list_subscribers(&self, lane: Lane) -> impl Iterator<Item = NodeId> {
+        self.subscribers.iter().filter(move |(_, lanes)| lanes.contains(lane)).map(|(&it, _)| it)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Forwarder {
+    topology: Topology,
+    /// Indexed by signer.
+    feeds: Vec<Feeds>,
+    /// Indexed by peer. Repeating a subscription replays no message twice.
+    replayed_positions: Vec<BTreeMap<(NodeId, Lane), Position>>,
+    /// Messages for this node's region that wait to share a write.
+    coalesced: Vec<(NodeId, PeerMessage)>,
+    /// `None` from a flush until the next [`Self::advance`].
+    next_flush_at: Option<Duration>,
+    /// The record whose durability releases this node's next own messages.
+    own_index: Option<LogIndex>,
+    next_direct_ack_at: Duration,
+}
+
+impl Forwarder {
+    pub(crate) fn new(topology: Topology) -> Self {
+        Self {
+            feeds: vec![Feeds::default(); topology.node_count()],
+            replayed_positions: vec![BTreeMap::new(); topology.node_count()],
+            topology,
+            coalesced: Vec::new(),
+            next_flush_at: None,
+            own_index: None,
+            next_direct_ack_at: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn handle_connected(&mut self, peer: NodeId) {
+        self.feeds[self.topology.own_node.index()].subscribers.insert(peer, LaneSet::ALL);
+    }
+
+    pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
+        self.replayed_positions[peer.index()].clear();
+        for feeds in &mut self.feeds {
+            feeds.subscribers.remove(&peer);
+        }
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        peer: NodeId,
+        request: RelayRequest,
+        intake: &Intake,
+        tally: &Tally,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let mut selections = request.0.into_iter().peekable();
+        for signer in state.committee().node_ids() {
+            let subscribers = &mut self.feeds[signer.index()].subscribers;
+            let Some(selection) = selections.next_if(|it| it.signer == signer) else {
+                subscribers.remove(&peer);
+                continue;
+            };
+            let old_lanes = subscribers.insert(peer, selection.lanes).unwrap_or_default();
+            let added = FeedSelection { lanes: selection.lanes.subtract(old_lanes), ..selection };
+            if !added.lanes.is_empty() {
+                self.replay_feeds(peer, added, intake, tally, state, outbox);
+            }
+        }
+    }
+
+    /// Sends a new subscriber what its previous source may have withheld: the undelivered batches
+    /// and the newest ack. A fetch would take another round trip, and return all lanes.
+    fn replay_feeds(
+        &mut self,
+        peer: NodeId,
+        FeedSelection { signer, lanes, stored_height }: FeedSelection,
+        intake: &Intake,
+        tally: &Tally,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let heights =
+            stored_height.next()..=stored_height + state.committee().max_pending_batches();
+        let stored = (state.get_chain(signer).pending_batches())
+            .map(|batch| (&*batch.header, Outgoing::Batch(batch.index)));
+        let buffered = (intake.list_buffered(signer)).map(|batch| {
+            (batch.header(), Outgoing::Message(PeerMessage::Batch(Arc::clone(batch))))
+        });
+        let batches = (stored.chain(buffered))
+            .filter(|(header, _)| heights.contains(&header.height))
+            .map(|(header, outgoing)| (Lane::from_header(header), get_position(header), outgoing));
+        let ack = tally.get_newest_ack(signer).map(|ack| {
+            let outgoing = Outgoing::Message(PeerMessage::Ack(Arc::clone(ack)));
+            (Lane::Acks, ack.statement.version(), outgoing)
+        });
+        for (lane, position, outgoing) in batches.chain(ack).filter(|it| lanes.contains(it.0)) {
+            let replayed = self.replayed_positions[peer.index()].entry((signer, lane)).or_default();
+            if position > *replayed {
+                *replayed = position;
+                outbox.push_output(Output::Send(peer, outgoing));
+            }
+        }
+    }
+
+    /// `batch` came from `source`, and must be new to this node.
+    pub(super) fn forward_batch(
+        &mut self,
+        source: NodeId,
+        batch: &Arc<VerifiedBatch>,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let header = batch.header();
+        let stored_height = state.get_chain(header.sender).stored_height();
+        let heights = &mut self.feeds[header.sender.index()].unstored_heights;
+        heights.extract_if(..=stored_height, |_| true).for_each(drop);
+        if header.height <= stored_height || heights.insert(header.height) {
+            let message = PeerMessage::Batch(Arc::clone(batch));
+            self.forward_message(
+                source,
+                header.sender,
+                Lane::from_header(header),
+                &message,
+                outbox,
+            );
+        }
+    }
+
+    /// `ack` came from `source`, and must be new to this node.
+    pub(super) fn forward_ack(
+        &mut self,
+        now: Duration,
+        source: NodeId,
+        ack: &Arc<VerifiedAck>,
+        outbox: &mut Outbox,
+    ) {
+        let feeds = &mut self.feeds[ack.signer().index()];
+        if now >= feeds.ack_count_reset_at {
+            (feeds.ack_count, feeds.ack_count_reset_at) = (0, now + ACK_COUNT_INTERVAL);
+        }
+        if feeds.ack_count < MAX_ACK_COUNT {
+            feeds.ack_count += 1;
+            let message = PeerMessage::Ack(Arc::clone(ack));
+            self.forward_message(source, ack.signer(), Lane::Acks, &message, outbox);
+        }
+    }
+
+    fn forward_message(
+        &mut self,
+        source: NodeId,
+        signer: NodeId,
+        lane: Lane,
+        message: &PeerMessage,
+        outbox: &mut Outbox,
+    ) {
+        let counter = if lane == Lane::Acks { Counter::AckRelayed } else { Counter::BatchRelayed };
+        for peer in self.feeds[signer.index()].list_subscribers(lane).filter(|&it| it != source) {
+            outbox.counters.increment(counter);
+            if self.topology.has_relays() && self.topology.is_local(peer) {
+                self.coalesced.push((peer, message.clone()));
+            } else {
+                outbox.send_immediately(peer, message.clone());
+            }
+        }
+    }
+
+    /// Lets the coalesced messages share the writes of this node's own.
+    pub(crate) fn handle_durable(&mut self, index: LogIndex, outbox: &mut Outbox) {
+        if self.own_index.take_if(|own_index| *own_index <= index).is_some() {
+            self.flush_messages(outbox);
+        }
+    }
+
+    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+        while let Some((lane, outgoing)) = outbox.poll_own_message() {
+            self.send_own_message(lane, outgoing, view, outbox);
+        }
+        if self.get_timeout().is_some_and(|timeout| view.now >= timeout) {
+            self.flush_messages(outbox);
+        }
+        self.next_flush_at
+            .get_or_insert_with(|| view.now + view.ack_interval.mul_f64(FLUSH_INTERVAL_RATIO));
+    }
+
+    pub(crate) fn get_timeout(&self) -> Option<Duration> {
+        self.next_flush_at.filter(|_| !self.coalesced.is_empty())
+    }
+
+    fn send_own_message(
+        &mut self,
+        lane: Lane,
+        outgoing: Outgoing,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        self.own_index.get_or_insert(view.state.last_index());
+        let is_direct_ack = lane == Lane::Acks && view.now >= self.next_direct_ack_at;
+        if is_direct_ack {
+            self.next_direct_ack_at = view.now + DIRECT_ACK_INTERVAL;
+        }
+        let feeds = &self.feeds[self.topology.own_node.index()];
+        if is_direct_ack || feeds.list_subscribers(lane).eq(view.peers.connected_ids()) {
+            return outbox.push_output(Output::Broadcast(outgoing));
+        }
+        for peer in feeds.list_subscribers(lane) {
+            outbox.push_output(Output::Send(peer, outgoing.clone()));
+        }
+    }
+
+    fn flush_messages(&mut self, outbox: &mut Outbox) {
+        self.coalesced.drain(..).for_each(|(peer, message)| outbox.send_immediately(peer, message));
+        self.next_flush_at = None;
+    }
+}

@@ -1,0 +1,113 @@
+//! Where one feed comes from: its source, and the peers that send a second copy during a lease.
+//!
+//! A message that comes from elsewhere first is a sample. How long the source takes to follow
+//! decides whether the other peer's lease is renewed, and whether the source has failed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Position;
+use crate::ids::NodeId;
+use crate::replica::repair::{View, get_stall_timeout};
+
+/// Spans many samples, so that a pause in the feed does not end a useful lease.
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(2);
+
+/// A relay that is this late is replaced. Repair starts earlier, because a fetch costs less.
+pub(super) fn get_failure_timeout(view: View) -> Duration {
+    2 * get_stall_timeout(view)
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    peer: NodeId,
+    position: Position,
+    received_at: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Route {
+    pub(super) source: NodeId,
+    /// When the source has had time to start sending, and to find a source of its own.
+    pub(super) established_at: Duration,
+    has_source_sent: bool,
+    lease_ends: BTreeMap<NodeId, Duration>,
+    /// One at a time, so of several leases only the fastest is renewed.
+    sample: Option<Sample>,
+}
+
+impl Route {
+    pub(super) fn new(source: NodeId) -> Self {
+        Self {
+            source,
+            established_at: Duration::ZERO,
+            has_source_sent: false,
+            lease_ends: BTreeMap::new(),
+            sample: None,
+        }
+    }
+
+    pub(super) fn list_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.lease_ends.keys().copied().chain([self.source])
+    }
+
+    pub(super) fn has_lease(&self) -> bool {
+        !self.lease_ends.is_empty()
+    }
+
+    /// If `is_cumulative`, the message makes up for earlier ones that the source has omitted.
+    pub(super) fn handle_source_message(&mut self, position: Position, is_cumulative: bool) {
+        // A source does not owe what precedes the subscription.
+        let is_first = !std::mem::replace(&mut self.has_source_sent, true);
+        self.sample.take_if(|sample| {
+            sample.position == position
+                || (sample.position < position && (is_cumulative || is_first))
+        });
+    }
+
+    pub(super) fn record_sample(&mut self, now: Duration, peer: NodeId, position: Position) {
+        self.sample.get_or_insert(Sample { peer, position, received_at: now });
+    }
+
+    pub(super) fn discard_sample(&mut self) {
+        self.sample = None;
+    }
+
+    /// The previous source keeps sending until the new one can be judged.
+    pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
+        let previous = std::mem::replace(&mut self.source, source);
+        self.established_at =
+            view.now + view.peers.get_bounded_round_trip(signer) + get_stall_timeout(view);
+        (self.has_source_sent, self.sample) = (false, None);
+        self.lease_ends.remove(&source);
+        self.extend_lease(previous, self.established_at + get_failure_timeout(view));
+    }
+
+    pub(super) fn extend_lease(&mut self, peer: NodeId, ends_at: Duration) {
+        let lease_end = self.lease_ends.entry(peer).or_default();
+        *lease_end = ends_at.max(*lease_end);
+    }
+
+    /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
+    pub(super) fn renew_lease(&mut self, view: View) -> bool {
+        let peer = self.find_leading_peer(get_stall_timeout(view), view);
+        let peer = peer.filter(|peer| self.lease_ends.contains_key(peer));
+        peer.inspect(|&peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
+    }
+
+    /// Returns whether a lease has ended.
+    pub(super) fn expire_leases(&mut self, now: Duration) -> bool {
+        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= now).count() > 0
+    }
+
+    /// Returns whether the source has failed to follow the sample, which then ends.
+    pub(super) fn expire_sample(&mut self, view: View) -> bool {
+        let has_failed = self.find_leading_peer(get_failure_timeout(view), view).is_some();
+        self.sample.take_if(|_| has_failed).is_some()
+    }
+
+    fn find_leading_peer(&self, min_lead: Duration, view: View) -> Option<NodeId> {
+        let Sample { peer, received_at, .. } = self.sample?;
+        (view.now >= received_at.max(self.established_at) + min_lead).then_some(peer)
+    }
+}
