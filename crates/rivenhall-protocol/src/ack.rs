@@ -168,21 +168,22 @@ impl AckProof {
         committee: &Committee,
     ) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
-        let root =
-            merkle::fold_path(hash_leaf(&self.tip), chain.index(), committee.size(), &self.path);
+        let leaf = Domain::ACK_LEAF.hash(&encode_leaf(&self.tip));
+        let root = merkle::fold_path(leaf, chain.index(), committee.size(), &self.path);
         let fault = PeerFault::Certificate("a tip is not part of its ack");
         ensure(root == Some(self.statement.tips_root), fault)
     }
 }
 
 fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
-    tips.iter().map(hash_leaf).collect()
+    Domain::ACK_LEAF.hash_blocks(&Vec::from_iter(tips.iter().map(encode_leaf)))
 }
 
-fn hash_leaf(tip: &Tip) -> Digest {
-    let mut bytes = [0; 48];
+/// Padded to a block, the unit that SIMD lanes hash.
+fn encode_leaf(tip: &Tip) -> [u8; 64] {
+    let mut bytes = [0; 64];
     bytes[..8].copy_from_slice(&tip.incarnation.0.to_le_bytes());
     bytes[8..16].copy_from_slice(&tip.height.0.to_le_bytes());
-    bytes[16..].copy_from_slice(&tip.digest.0);
-    Domain::ACK_LEAF.hash(&bytes)
+    bytes[16..48].copy_from_slice(&tip.digest.0);
+    bytes
 }

@@ -14,7 +14,7 @@ use crate::crypto::{Digest, Domain, SigningKey};
 use crate::error::{PeerFault, ensure};
 use crate::header::{Header, HeaderFields, SignedHeader};
 use crate::merkle;
-use crate::message::Message;
+use crate::message::{FingerprintBatch, Message};
 use crate::opening::Opening;
 use crate::summary::{Summary, SummaryBuilder};
 
@@ -53,22 +53,23 @@ impl Batch {
         }
 
         let firm = committee.firm_name(header.sender);
-        let mut fingerprints = Vec::with_capacity(header.message_count as usize);
+        let mut fingerprints = FingerprintBatch::with_capacity(header.message_count as usize);
         let summary = self.summarize(committee, |message, encoding| {
             message.validate(committee)?;
-            fingerprints.push(message.hash_encoding(firm, encoding));
+            fingerprints.push(encoding, message.payload.len());
             Ok(())
         })?;
+        let fingerprints: Arc<[_]> = fingerprints.compute_fingerprints(firm).collect();
         let body_digest = merkle::compute_root(hash_leaves(&self.body, &fingerprints));
         check(body_digest == header.body_digest, "its digest differs from body_digest")?;
-        Ok(VerifiedBatch { batch: self, summary, fingerprints: fingerprints.into(), opening: None })
+        Ok(VerifiedBatch { batch: self, summary, fingerprints, opening: None })
     }
 
     /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
-    fn summarize(
-        &self,
+    fn summarize<'a>(
+        &'a self,
         committee: &Committee,
-        mut inspect_message: impl FnMut(&Message, &[u8]) -> Result<(), PeerFault>,
+        mut inspect_message: impl FnMut(&Message, &'a [u8]) -> Result<(), PeerFault>,
     ) -> Result<Arc<Summary>, PeerFault> {
         let mut builder = SummaryBuilder::new(committee, &self.header);
         let mut input = split_body(&self.body).1;
@@ -158,7 +159,7 @@ impl BatchBuilder {
     pub fn push(&mut self, firm: &str, message: &Message) {
         let mut encoding = Vec::new();
         message.encode(&mut encoding);
-        let fingerprint = message.hash_encoding(firm, &encoding);
+        let fingerprint = message.compute_fingerprint(firm);
         self.extend(encoding.into(), &[fingerprint]);
     }
 
@@ -214,7 +215,8 @@ pub(crate) fn hash_leaf(salt: Digest, fingerprint: Digest) -> Digest {
 
 fn hash_leaves(body: &[u8], fingerprints: &[Digest]) -> Vec<Digest> {
     let salts = derive_message_salts(body, fingerprints.len()).into_iter();
-    salts.zip(fingerprints).map(|(salt, &digest)| hash_leaf(Digest(salt), digest)).collect()
+    let pairs = salts.zip(fingerprints).map(|(salt, &fingerprint)| [Digest(salt), fingerprint]);
+    Domain::MESSAGE_LEAF.hash_pairs(pairs)
 }
 
 fn derive_message_salts(body: &[u8], message_count: usize) -> Vec<[u8; SALT_BYTES]> {

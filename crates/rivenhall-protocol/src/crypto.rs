@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::byte_string;
 use crate::error::InvalidInput;
+use crate::simd_hash;
 
 /// What a digest is of. The tag is the BLAKE3 key, so separating domains costs no hashing.
 #[derive(Clone, Copy)]
@@ -57,6 +58,17 @@ impl Domain {
             hasher.update(part);
         }
         Digest(hasher.finalize().into())
+    }
+
+    /// Equals [`Self::hash`] of each block.
+    pub(crate) fn hash_blocks(self, blocks: &[[u8; 64]]) -> Vec<Digest> {
+        simd_hash::hash_blocks(&self.0, blocks)
+    }
+
+    /// Equals [`Self::hash_pair`] of each pair.
+    pub(crate) fn hash_pairs(self, pairs: impl Iterator<Item = [Digest; 2]>) -> Vec<Digest> {
+        let halves = Vec::from_iter(pairs.map(|[left, right]| [left.0, right.0]));
+        self.hash_blocks(halves.as_flattened().as_flattened().as_chunks().0)
     }
 
     pub(crate) fn hash_pair(self, left: Digest, right: Digest) -> Digest {

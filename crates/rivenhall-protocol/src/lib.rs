@@ -41,6 +41,7 @@ mod record;
 mod recovery_message;
 mod replica;
 mod signed;
+mod simd_hash;
 mod snapshot;
 mod snapshot_message;
 mod state;

@@ -8,7 +8,7 @@ use crate::crypto::{Digest, Domain};
 /// The root of `leaves`, or the zero digest if there are none.
 pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
     while leaves.len() > 1 {
-        reduce_level(&mut leaves);
+        leaves = compute_parents(&leaves);
     }
     leaves.pop().unwrap_or_default()
 }
@@ -20,8 +20,8 @@ impl Tree {
     pub(crate) fn new(mut level: Vec<Digest>) -> Self {
         let mut levels = Vec::new();
         while level.len() > 1 {
-            levels.push(level.clone());
-            reduce_level(&mut level);
+            let parents = compute_parents(&level);
+            levels.push(std::mem::replace(&mut level, parents));
         }
         Self(levels)
     }
@@ -57,16 +57,11 @@ pub(crate) fn fold_path(
     siblings.next().is_none().then_some(node)
 }
 
-fn reduce_level(level: &mut Vec<Digest>) {
-    let parent_count = level.len().div_ceil(2);
-    for index in 0..parent_count {
-        let left = level[2 * index];
-        level[index] = match level.get(2 * index + 1) {
-            Some(&right) => Domain::MERKLE_NODE.hash_pair(left, right),
-            None => left,
-        };
-    }
-    level.truncate(parent_count);
+fn compute_parents(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks();
+    let mut parents = Domain::MERKLE_NODE.hash_pairs(pairs.iter().copied());
+    parents.extend_from_slice(unpaired);
+    parents
 }
 
 #[cfg(test)]

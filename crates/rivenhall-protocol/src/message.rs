@@ -11,6 +11,7 @@ use crate::committee::Committee;
 use crate::crypto::{Digest, Domain};
 use crate::error::InvalidInput;
 use crate::names::{MAX_NAME_BYTES, Requirement, validate_producer_name};
+use crate::simd_hash;
 use crate::subject::validate_subject;
 
 /// The most `requires` entries in one message.
@@ -64,12 +65,6 @@ impl<'a> Message<'a> {
         hash_fingerprint(firm, &metadata, payload)
     }
 
-    /// The fingerprint, taken from this message's `encoding` without an allocation.
-    pub(crate) fn hash_encoding(&self, firm: &str, encoding: &[u8]) -> Digest {
-        let metadata = &encoding[..encoding.len() - self.payload.len() - size_of::<u32>()];
-        hash_fingerprint(firm, metadata, hash_payload(self.payload))
-    }
-
     /// Appends the encoding of a valid message.
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         self.encode_metadata(output);
@@ -105,6 +100,29 @@ impl<'a> Message<'a> {
         let payload_bytes = input.try_get_u32_le().ok()? as usize;
         let payload = input.split_off(..payload_bytes)?;
         Some(Self { producer, producer_sequence, subject, requires: requires.into(), payload })
+    }
+}
+
+/// Collects encoded messages, because many payloads hash several times faster together.
+pub(crate) struct FingerprintBatch<'a> {
+    metadata: Vec<&'a [u8]>,
+    payloads: Vec<&'a [u8]>,
+}
+
+impl<'a> FingerprintBatch<'a> {
+    pub(crate) fn with_capacity(count: usize) -> Self {
+        Self { metadata: Vec::with_capacity(count), payloads: Vec::with_capacity(count) }
+    }
+
+    pub(crate) fn push(&mut self, encoding: &'a [u8], payload_bytes: usize) {
+        let (prefix, payload) = encoding.split_at(encoding.len() - payload_bytes);
+        self.metadata.push(&prefix[..prefix.len() - size_of::<u32>()]);
+        self.payloads.push(payload);
+    }
+
+    pub(crate) fn compute_fingerprints(self, firm: &str) -> impl Iterator<Item = Digest> {
+        let messages = self.metadata.into_iter().zip(simd_hash::hash_inputs(&self.payloads));
+        messages.map(|(metadata, payload)| hash_fingerprint(firm, metadata, payload))
     }
 }
 

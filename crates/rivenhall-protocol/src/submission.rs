@@ -11,7 +11,7 @@ use crate::crypto::Digest;
 use crate::cursor::Cursor;
 use crate::error::InvalidInput;
 use crate::ids::NodeId;
-use crate::message::Message;
+use crate::message::{FingerprintBatch, Message};
 use crate::names::{ProducerName, Requirement};
 use crate::output::ClientId;
 
@@ -75,14 +75,24 @@ impl<'a> SubmissionBuilder<'a> {
         message.encode(&mut self.encoding);
         self.submission.messages.push_back(SubmittedMessage {
             size_bytes: self.encoding.len() - offset,
-            fingerprint: message.hash_encoding(self.firm, &self.encoding[offset..]),
+            payload_bytes: payload.len(),
+            fingerprint: Digest::default(),
             requires: message.requires.into_owned(),
         });
         Ok(())
     }
 
     /// `None` if no message was added.
-    pub fn finish(self) -> Option<Submission> {
+    pub fn finish(mut self) -> Option<Submission> {
+        let (messages, mut offset) = (&mut self.submission.messages, 0);
+        let mut batch = FingerprintBatch::with_capacity(messages.len());
+        for message in &*messages {
+            batch.push(&self.encoding[offset..][..message.size_bytes], message.payload_bytes);
+            offset += message.size_bytes;
+        }
+        for (fingerprint, message) in batch.compute_fingerprints(self.firm).zip(messages) {
+            message.fingerprint = fingerprint;
+        }
         let submission = Submission { encoding: self.encoding.into(), ..self.submission };
         (submission.message_count() > 0).then_some(submission)
     }
@@ -105,6 +115,8 @@ pub struct Submission {
 pub(crate) struct SubmittedMessage {
     pub(crate) size_bytes: usize,
     pub(crate) requires: Vec<Requirement>,
+    payload_bytes: usize,
+    /// Set by [`SubmissionBuilder::finish`].
     fingerprint: Digest,
 }
 

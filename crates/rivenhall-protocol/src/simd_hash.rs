@@ -1,0 +1,209 @@
+//! BLAKE3 of many small inputs at once.
+//!
+//! `blake3::hash` gives each 1 KiB chunk of one input a SIMD lane, so a 2 KB message uses 2 of 16
+//! lanes. This module fills the library's lanes with chunks of different inputs. The results are
+//! standard BLAKE3: no format depends on this module, and a loop over `blake3::hash` can replace it.
+//!
+//! `blake3::platform` is exempt from semantic versioning, so the workspace pins the crate.
+
+use blake3::hazmat::{self, ChainingValue};
+use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
+
+use crate::crypto::Digest;
+
+// Tables 1 and 3 of the BLAKE3 specification.
+const IV: [u32; 8] = [
+    0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
+];
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
+
+/// The parameters that all lanes of one call share.
+#[derive(Clone, Copy)]
+struct Lanes {
+    key: [u32; 8],
+    chunk_index: u64,
+    flags: u8,
+    last_block_flags: u8,
+}
+
+impl Lanes {
+    /// The chaining value after the first `SIZE_BYTES` of each input.
+    fn compress<'a, const SIZE_BYTES: usize>(
+        self,
+        inputs: impl Iterator<Item = &'a [u8; SIZE_BYTES]>,
+    ) -> Vec<ChainingValue> {
+        let (platform, mut inputs) = (Platform::detect(), Vec::from_iter(inputs));
+        // The library would process 7 remaining inputs in three passes, of 4, 2 and 1 lanes.
+        let input_count = inputs.len();
+        let remainder = input_count % platform.simd_degree();
+        if remainder > 0 {
+            inputs.resize(input_count - remainder + remainder.next_power_of_two(), inputs[0]);
+        }
+        let mut outputs = vec![ChainingValue::default(); inputs.len()];
+        platform.hash_many(
+            &inputs,
+            &self.key,
+            self.chunk_index,
+            IncrementCounter::No,
+            self.flags,
+            CHUNK_START,
+            self.last_block_flags,
+            outputs.as_flattened_mut(),
+        );
+        outputs.truncate(input_count);
+        outputs
+    }
+}
+
+/// `blake3::keyed_hash` of each block.
+pub(crate) fn hash_blocks(key: &[u8; 32], blocks: &[[u8; BLOCK_LEN]]) -> Vec<Digest> {
+    let lanes = Lanes {
+        key: words_from_le_bytes_32(key),
+        chunk_index: 0,
+        flags: KEYED_HASH,
+        last_block_flags: CHUNK_END | ROOT,
+    };
+    lanes.compress(blocks.iter()).into_iter().map(Digest).collect()
+}
+
+/// Chunks with equal shapes can share a call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
+    chunk_index: u8,
+    full_block_count: u8,
+    has_partial_block: bool,
+    is_root: bool,
+}
+
+struct Chunk<'a> {
+    shape: Shape,
+    bytes: &'a [u8],
+    /// Among the chunks of all inputs.
+    output_index: usize,
+}
+
+/// `blake3::hash` of each input.
+pub(crate) fn hash_inputs(inputs: &[&[u8]]) -> Vec<Digest> {
+    // A larger input fills more lanes by itself.
+    let max_bytes =
+        inputs.len().min(Platform::detect().simd_degree()).saturating_sub(1) * CHUNK_LEN;
+    let shares_lanes = |input: &[u8]| (BLOCK_LEN..=max_bytes).contains(&input.len());
+    let mut chunks = Vec::with_capacity(2 * inputs.len());
+    for input in inputs.iter().filter(|input| shares_lanes(input)) {
+        for (bytes, chunk_index) in input.chunks(CHUNK_LEN).zip(0..) {
+            let shape = Shape {
+                chunk_index,
+                full_block_count: (bytes.len() / BLOCK_LEN) as u8,
+                has_partial_block: !bytes.len().is_multiple_of(BLOCK_LEN),
+                is_root: bytes.len() == input.len(),
+            };
+            chunks.push(Chunk { shape, bytes, output_index: chunks.len() });
+        }
+    }
+    chunks.sort_by_key(|chunk| chunk.shape);
+    let mut values = vec![ChainingValue::default(); chunks.len()];
+    for group in chunks.chunk_by(|first, second| first.shape == second.shape) {
+        for (chunk, value) in group.iter().zip(hash_chunks(group)) {
+            values[chunk.output_index] = value;
+        }
+    }
+    let mut remaining = &values[..];
+    let finish_input = |&input: &&[u8]| {
+        if !shares_lanes(input) {
+            return Digest(blake3::hash(input).into());
+        }
+        let values;
+        (values, remaining) = remaining.split_at(input.len().div_ceil(CHUNK_LEN));
+        Digest(merge_chunks(values, true))
+    };
+    inputs.iter().map(finish_input).collect()
+}
+
+/// `chunks` have one shape.
+fn hash_chunks(chunks: &[Chunk]) -> Vec<ChainingValue> {
+    let Shape { chunk_index, full_block_count, has_partial_block, is_root } = chunks[0].shape;
+    let end_flags = if is_root { CHUNK_END | ROOT } else { CHUNK_END };
+    let last_block_flags = if has_partial_block { 0 } else { end_flags };
+    let lanes = Lanes { key: IV, chunk_index: chunk_index.into(), flags: 0, last_block_flags };
+    // The library takes the length as a constant.
+    macro_rules! compress_full_blocks {
+        ($($count:literal)*) => {
+            match full_block_count {
+                $($count => lanes.compress::<{ $count * BLOCK_LEN }>(
+                    chunks.iter().map(|chunk| &chunk.bytes.as_chunks().0[0]),
+                ),)*
+                _ => vec![le_bytes_from_words_32(&IV); chunks.len()],
+            }
+        };
+    }
+    let mut values = compress_full_blocks!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+    if has_partial_block {
+        let platform = Platform::detect();
+        let flags = if full_block_count == 0 { CHUNK_START | end_flags } else { end_flags };
+        for (chunk, value) in chunks.iter().zip(&mut values) {
+            let bytes = chunk.bytes.as_chunks::<BLOCK_LEN>().1;
+            let (mut words, mut block) = (words_from_le_bytes_32(value), [0; BLOCK_LEN]);
+            block[..bytes.len()].copy_from_slice(bytes);
+            let size_bytes = bytes.len() as u8;
+            platform.compress_in_place(&mut words, &block, size_bytes, lanes.chunk_index, flags);
+            *value = le_bytes_from_words_32(&words);
+        }
+    }
+    values
+}
+
+fn merge_chunks(values: &[ChainingValue], is_root: bool) -> ChainingValue {
+    if let [value] = values {
+        return *value;
+    }
+    let (left, right) = values.split_at(values.len().next_power_of_two() / 2);
+    let (left, right) = (merge_chunks(left, false), merge_chunks(right, false));
+    if is_root {
+        hazmat::merge_subtrees_root(&left, &right, hazmat::Mode::Hash).into()
+    } else {
+        hazmat::merge_subtrees_non_root(&left, &right, hazmat::Mode::Hash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_bytes() -> Vec<u8> {
+        let mut bytes = vec![0; 20 * CHUNK_LEN];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    fn assert_standard_digests(bytes: &[u8], sizes: impl Iterator<Item = usize>) {
+        let inputs = Vec::from_iter(sizes.enumerate().map(|(index, size)| &bytes[index..][..size]));
+        let expected = Vec::from_iter(inputs.iter().map(|it| Digest(blake3::hash(it).into())));
+        assert_eq!(hash_inputs(&inputs), expected);
+    }
+
+    #[test]
+    fn inputs_of_every_size_have_standard_digests() {
+        let bytes = create_bytes();
+        for first_size in 0..37 {
+            assert_standard_digests(&bytes, (first_size..17 * CHUNK_LEN).step_by(37));
+        }
+    }
+
+    #[test]
+    fn every_lane_count_gives_standard_digests() {
+        let (bytes, key) = (create_bytes(), [9; 32]);
+        for count in 0..=33 {
+            for size_bytes in (1..=48).flat_map(|blocks| [0, 1].map(|it| blocks * BLOCK_LEN + it)) {
+                assert_standard_digests(&bytes, std::iter::repeat_n(size_bytes, count));
+            }
+            let blocks = &bytes.as_chunks().0[..count];
+            let hash_block =
+                |block: &[u8; BLOCK_LEN]| Digest(blake3::keyed_hash(&key, block).into());
+            assert_eq!(hash_blocks(&key, blocks), Vec::from_iter(blocks.iter().map(hash_block)));
+        }
+    }
+}
