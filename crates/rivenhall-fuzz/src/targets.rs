@@ -39,6 +39,7 @@ pub const TARGETS: &[Target] = &[
         },
         list_seeds: || encode_seeds(SAMPLE.frames.iter().map(|it| Draft::from_frame(&it.frame))),
     },
+    Target { name: "compact_acks", run_input: decode_compact_acks, list_seeds: list_ack_seeds },
     Target { name: "replica", run_input: run_replica, list_seeds: list_replica_seeds },
     Target {
         name: "log_record",
@@ -91,6 +92,31 @@ fn decode_frame(frame: Bytes) -> Option<()> {
     let forwarded = PeerMessage::decode(frame, &COMMITTEE).ok()?.encode();
     assert_eq!(PeerMessage::decode(forwarded.to_frame(), &COMMITTEE).unwrap().encode(), forwarded);
     Some(())
+}
+
+/// Each ack that a node accepts from one stream must arrive unchanged through another.
+fn decode_compact_acks(input: &[u8]) -> Option<()> {
+    let [mut incoming, mut outgoing, mut receiver] =
+        [(); 3].map(|()| TipDictionary::new(&COMMITTEE));
+    for frame in postcard::from_bytes::<Vec<&[u8]>>(input).ok()? {
+        let ack = verify_ack(UnverifiedMessage::Ack(incoming.decode_ack(frame).ok()?))?;
+        assert_eq!(receiver.decode_ack(&outgoing.encode_ack(&ack).metadata).unwrap(), **ack);
+    }
+    Some(())
+}
+
+fn verify_ack(message: UnverifiedMessage) -> Option<Arc<VerifiedAck>> {
+    let message = PeerMessage::decode_bundle([message], &COMMITTEE).ok()?.pop()?;
+    if let PeerMessage::Ack(ack) = message { Some(ack) } else { None }
+}
+
+fn list_ack_seeds() -> Seeds {
+    let messages = SAMPLE.frames.iter().map(|sent| UnverifiedMessage::Frame(sent.frame.clone()));
+    let acks = Vec::from_iter(messages.filter_map(verify_ack));
+    encode_seeds(acks.chunks(8).map(|stream| {
+        let mut dictionary = TipDictionary::new(&COMMITTEE);
+        Vec::from_iter(stream.iter().map(|ack| dictionary.encode_ack(ack).metadata))
+    }))
 }
 
 fn decode_record(input: &[u8]) -> Option<()> {

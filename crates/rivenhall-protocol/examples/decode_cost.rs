@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rivenhall_protocol::{
     Ack, BatchBuilder, Committee, Digest, HeaderFields, Height, Limits, Member, Message, NodeId,
-    PeerMessage, Progress, SigningKey, Tip, encode_ack, encode_batch,
+    PeerMessage, Progress, SigningKey, Tip, UnverifiedMessage, encode_ack, encode_batch,
 };
 
 const NODE_COUNT: usize = 64;
@@ -49,8 +49,9 @@ fn print_row(label: &str, item_count: usize, frames: &[Bytes], members: &[Member
     for _ in 0..REPETITION_COUNT {
         let committee = create_committee(members);
         for duration in &mut durations {
+            let bundle = frames.iter().cloned().map(UnverifiedMessage::Frame);
             let start = Instant::now();
-            let messages = PeerMessage::decode_bundle(frames.iter().cloned(), &committee);
+            let messages = PeerMessage::decode_bundle(bundle, &committee);
             black_box(messages.expect("the frames are valid"));
             *duration = (start.elapsed() / item_count as u32).min(*duration);
         }

@@ -48,6 +48,7 @@ mod state;
 mod subject;
 mod submission;
 mod summary;
+mod tip_dictionary;
 mod verifier;
 mod warning;
 mod wire;
@@ -99,8 +100,9 @@ pub use state::{DurableState, RecoveryRecord};
 pub use subject::{SubjectPattern, validate_subject};
 pub use submission::{Submission, SubmissionBuilder};
 pub use summary::ProducerRun;
+pub use tip_dictionary::TipDictionary;
 pub use warning::{LimitKind, LimitUsage, Warning};
 pub use wire::{
-    Fetch, FetchKind, PeerMessage, WIRE_VERSION, encode_ack, encode_batch, encode_certificate,
-    encode_range, encode_shard,
+    Fetch, FetchKind, PeerMessage, UnverifiedMessage, WIRE_VERSION, encode_ack, encode_batch,
+    encode_certificate, encode_range, encode_shard,
 };

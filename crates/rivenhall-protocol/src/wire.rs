@@ -41,6 +41,13 @@ pub enum PeerMessage {
     RelayRequest(RelayRequest),
 }
 
+/// A message as a transport receives it.
+pub enum UnverifiedMessage {
+    Frame(Bytes),
+    /// From a [`TipDictionary`](crate::TipDictionary).
+    Ack(Ack),
+}
+
 /// A request for a range of one chain. The response may hold any prefix of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {
@@ -128,20 +135,36 @@ impl PeerMessage {
 
     /// Decodes `frame`, and does all hashing and signature verification for it.
     pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
-        Ok(Self::decode_bundle([frame], committee)?.remove(0))
+        Ok(Self::decode_bundle([UnverifiedMessage::Frame(frame)], committee)?.remove(0))
     }
 
-    /// Decodes frames that arrived together, and verifies the signatures of their acks and batches
-    /// in one operation. One invalid frame rejects all.
+    /// Decodes messages that arrived together, and verifies the signatures of their acks and batches
+    /// in one operation. One invalid message rejects all.
     pub fn decode_bundle(
-        frames: impl IntoIterator<Item = Bytes>,
+        bundle: impl IntoIterator<Item = UnverifiedMessage>,
         committee: &Committee,
     ) -> Result<Vec<Self>, PeerFault> {
         let mut signatures = SignatureBatch::new(committee);
-        let decode = |frame| Self::decode_frame(frame, committee, &mut signatures);
-        let messages = frames.into_iter().map(decode).collect();
+        let decode = |message| match message {
+            UnverifiedMessage::Frame(frame) => {
+                Self::decode_frame(frame, committee, &mut signatures)
+            }
+            UnverifiedMessage::Ack(ack) => Self::check_ack(ack, committee, &mut signatures),
+        };
+        let messages = bundle.into_iter().map(decode).collect();
         // A forged header is reported as such, not as a mismatch with its body.
         signatures.verify().and(messages)
+    }
+
+    /// The message is valid only once `signatures` is verified.
+    fn check_ack(
+        ack: Ack,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> Result<Self, PeerFault> {
+        ack.verify_content(committee)?;
+        signatures.push(&ack.statement)?;
+        Ok(Self::Ack(Arc::new(VerifiedAck { frame: encode_ack(&ack).metadata, ack })))
     }
 
     /// The message is valid only once `signatures` is verified.
@@ -154,11 +177,7 @@ impl PeerMessage {
         let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_) | Frame::Range(_));
         ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
         Ok(match decoded {
-            Frame::Ack(ack) => {
-                ack.verify_content(committee)?;
-                signatures.push(&ack.statement)?;
-                Self::Ack(Arc::new(VerifiedAck { ack: ack.into_owned(), frame }))
-            }
+            Frame::Ack(ack) => Self::check_ack(ack.into_owned(), committee, signatures)?,
             Frame::Batch(header) => {
                 let batch = Batch { header: header.into_owned(), body: frame.slice_ref(body) };
                 signatures.push(&batch.header)?;

@@ -6,11 +6,12 @@
 //! | 1          | ping      | `u32` nonce                                 |
 //! | 2          | pong      | `u32` nonce of the ping                     |
 //! | 3          | keepalive | `u32` zero                                  |
+//! | 4          | ack       | `u32` length, then a compact ack            |
 
 use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
-use rivenhall_protocol::Encoded;
+use rivenhall_protocol::{Committee, Encoded, TipDictionary, VerifiedAck};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::error::ConnectionError;
@@ -22,6 +23,7 @@ pub(super) const MAX_WRITE_BYTES: usize = 512 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FrameHeader {
     Message { size_bytes: u32 },
+    CompactAck { size_bytes: u32 },
     Ping { nonce: u32 },
     Pong { nonce: u32 },
     Keepalive,
@@ -35,13 +37,14 @@ pub(super) async fn read_header(
     stream.read_exact(&mut bytes).await?;
     let [kind, value @ ..] = bytes;
     match (kind, u32::from_be_bytes(value)) {
-        (0, size_bytes) if size_bytes as usize > max_frame_bytes => {
+        (0 | 4, size_bytes) if size_bytes as usize > max_frame_bytes => {
             Err(ConnectionError::FrameSize { size_bytes, max_frame_bytes })
         }
         (0, size_bytes) => Ok(FrameHeader::Message { size_bytes }),
         (1, nonce) => Ok(FrameHeader::Ping { nonce }),
         (2, nonce) => Ok(FrameHeader::Pong { nonce }),
         (3, 0) => Ok(FrameHeader::Keepalive),
+        (4, size_bytes) => Ok(FrameHeader::CompactAck { size_bytes }),
         _ => Err(ConnectionError::FrameKind(kind)),
     }
 }
@@ -66,13 +69,19 @@ pub(super) async fn read_body(
 /// Gathers frames without copying them, so that they share TLS records and one system call.
 pub(super) struct FrameWriter<S> {
     stream: S,
+    dictionary: TipDictionary,
     frames: Vec<([u8; 5], Encoded)>,
     size_bytes: usize,
 }
 
 impl<S: AsyncWrite + Unpin> FrameWriter<S> {
-    pub(super) fn new(stream: S) -> Self {
-        Self { stream, frames: Vec::new(), size_bytes: 0 }
+    pub(super) fn new(stream: S, committee: &Committee) -> Self {
+        Self {
+            stream,
+            dictionary: TipDictionary::new(committee),
+            frames: Vec::new(),
+            size_bytes: 0,
+        }
     }
 
     pub(super) fn push_frame(&mut self, header: FrameHeader, body: Encoded) {
@@ -81,6 +90,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             FrameHeader::Ping { nonce } => (1, nonce),
             FrameHeader::Pong { nonce } => (2, nonce),
             FrameHeader::Keepalive => (3, 0),
+            FrameHeader::CompactAck { size_bytes } => (4, size_bytes),
         };
         let mut bytes = [kind; 5];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -90,7 +100,17 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
 
     pub(super) async fn write_message(&mut self, message: Encoded) -> io::Result<()> {
         let size_bytes = u32::try_from(message.size_bytes()).map_err(io::Error::other)?;
-        self.push_frame(FrameHeader::Message { size_bytes }, message);
+        self.write_frame(FrameHeader::Message { size_bytes }, message).await
+    }
+
+    pub(super) async fn write_ack(&mut self, ack: &VerifiedAck) -> io::Result<()> {
+        let body = self.dictionary.encode_ack(ack);
+        self.write_frame(FrameHeader::CompactAck { size_bytes: body.size_bytes() as u32 }, body)
+            .await
+    }
+
+    async fn write_frame(&mut self, header: FrameHeader, body: Encoded) -> io::Result<()> {
+        self.push_frame(header, body);
         if self.size_bytes >= MAX_WRITE_BYTES { self.flush().await } else { Ok(()) }
     }
 

@@ -8,10 +8,9 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::try_unfold;
-use rivenhall_protocol::PeerMessage;
+use rivenhall_protocol::{PeerMessage, TipDictionary, UnverifiedMessage};
 use tokio::io::ReadHalf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -26,7 +25,7 @@ use super::{PeerEvent, ReceivedMessage};
 const MAX_BUNDLE_LENGTH: usize = 64;
 
 enum Frame {
-    Message(Bytes, OwnedSemaphorePermit),
+    Message(UnverifiedMessage, OwnedSemaphorePermit),
     Heartbeat(FrameHeader),
 }
 
@@ -37,8 +36,10 @@ pub(super) async fn read_frames(
     byte_share: Arc<Semaphore>,
 ) -> Result<Infallible, ConnectionError> {
     let (connection, byte_share) = (&*connection, &byte_share);
-    let frames = try_unfold(&mut stream, |stream| async move {
-        read_frame(connection, stream, byte_share).await.map(|frame| Some((frame, stream)))
+    let mut dictionary = TipDictionary::new(&connection.transport.config.committee);
+    let frames = try_unfold((&mut stream, &mut dictionary), |(stream, dictionary)| async move {
+        let frame = read_frame(connection, stream, dictionary, byte_share).await;
+        frame.map(|frame| Some((frame, (stream, dictionary))))
     });
     let mut bundles = pin!(frames.ready_chunks(MAX_BUNDLE_LENGTH));
     loop {
@@ -51,16 +52,25 @@ pub(super) async fn read_frames(
 async fn read_frame(
     connection: &Connection,
     stream: &mut ReadHalf<PeerStream>,
+    dictionary: &mut TipDictionary,
     byte_share: &Arc<Semaphore>,
 ) -> Result<Frame, ConnectionError> {
     let record_input = || connection.heartbeat.lock().record_input();
     let max_frame_bytes = connection.transport.config.committee.max_frame_bytes();
     let header = read_header(stream, max_frame_bytes).await?;
     record_input();
-    let FrameHeader::Message { size_bytes } = header else { return Ok(Frame::Heartbeat(header)) };
+    let (FrameHeader::Message { size_bytes } | FrameHeader::CompactAck { size_bytes }) = header
+    else {
+        return Ok(Frame::Heartbeat(header));
+    };
     let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
     let byte_permit = wait_for_engine(connection, acquisition).await?;
-    Ok(Frame::Message(read_body(stream, size_bytes as usize, record_input).await?, byte_permit))
+    let body = read_body(stream, size_bytes as usize, record_input).await?;
+    let message = match header {
+        FrameHeader::CompactAck { .. } => UnverifiedMessage::Ack(dictionary.decode_ack(&body)?),
+        _ => UnverifiedMessage::Frame(body),
+    };
+    Ok(Frame::Message(message, byte_permit))
 }
 
 async fn handle_bundle(
@@ -93,7 +103,7 @@ async fn handle_bundle(
 
 async fn pass_messages(
     connection: &Connection,
-    frames: Vec<(Bytes, OwnedSemaphorePermit)>,
+    frames: Vec<(UnverifiedMessage, OwnedSemaphorePermit)>,
 ) -> Result<(), ConnectionError> {
     let Connection { ref transport, peer, .. } = *connection;
     let (frames, byte_permits): (Vec<_>, Vec<_>) = frames.into_iter().unzip();

@@ -26,7 +26,7 @@ pub(super) async fn write_frames(
     stream: WriteHalf<PeerStream>,
     mut responses: mpsc::Receiver<Outgoing>,
 ) -> Result<Infallible, ConnectionError> {
-    let mut stream = FrameWriter::new(stream);
+    let mut stream = FrameWriter::new(stream, &connection.transport.config.committee);
     // A response loads in the background, so that live frames do not wait for the disk.
     let mut response_load = pin!(Fuse::terminated());
     let interceptor = connection.transport.config.interceptor.as_ref();
@@ -67,7 +67,11 @@ async fn write_live_frames(
         stream.push_frame(header, Encoded::default());
     }
     for outgoing in frames.messages {
-        if let Outgoing::Message(message) = &outgoing {
+        if let Outgoing::Message(PeerMessage::Ack(ack)) = &outgoing
+            && connection.transport.config.interceptor.is_none()
+        {
+            stream.write_ack(ack).await?;
+        } else if let Outgoing::Message(message) = &outgoing {
             send_message(connection, stream, message.encode()).await?;
         } else if let Outgoing::Batch(index) = outgoing
             && let Some(batch) = connection.transport.store.get_cached_batch(index)

@@ -9,7 +9,9 @@ use rivenhall_protocol::{Fetch, FetchKind, Height, NodeId, PeerMessage};
 use tokio::io::AsyncWriteExt;
 
 use crate::cluster::{generate_four_firms, get_connected_peers, publish_message};
-use crate::mock_peer::{MESSAGE_KIND, MockPeer, PING_KIND, TESTED_NODE, wait_until_closed};
+use crate::mock_peer::{
+    ACK_KIND, MESSAGE_KIND, MockPeer, PING_KIND, TESTED_NODE, wait_until_closed,
+};
 
 fn create_fetch(first: u64, last: u64) -> Fetch {
     Fetch {
@@ -26,8 +28,10 @@ async fn bad_frame_closes_only_its_connection() {
     cluster.start_node(TESTED_NODE).await;
     let peer = MockPeer::new(&cluster, 0);
     let empty_range = PeerMessage::Fetch(create_fetch(2, 1)).encode().to_frame();
-    let cases: [(&str, u8, u32, &[u8]); 5] = [
+    let cases: [(&str, u8, u32, &[u8]); 7] = [
         ("unknown kind", 9, 0, &[]),
+        ("malformed ack", ACK_KIND, 64, &[0xff; 64]),
+        ("oversized ack", ACK_KIND, u32::MAX, &[]),
         ("empty message", MESSAGE_KIND, 0, &[]),
         ("malformed message", MESSAGE_KIND, 64, &[0xff; 64]),
         ("invalid message", MESSAGE_KIND, empty_range.len() as u32, &empty_range),

@@ -18,6 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 pub(crate) const MESSAGE_KIND: u8 = 0;
 pub(crate) const PING_KIND: u8 = 1;
 pub(crate) const PONG_KIND: u8 = 2;
+pub(crate) const ACK_KIND: u8 = 4;
 
 /// The real node in tests with a mock: node 0 dials it, and it dials nodes 2 and 3.
 pub(crate) const TESTED_NODE: u16 = 1;
@@ -108,7 +109,8 @@ impl MockConnection {
         loop {
             let kind = run_with_timeout(self.stream.read_u8()).await?;
             let value = self.stream.read_u32().await?;
-            let mut body = vec![0; if kind == MESSAGE_KIND { value as usize } else { 0 }];
+            let has_body = matches!(kind, MESSAGE_KIND | ACK_KIND);
+            let mut body = vec![0; if has_body { value as usize } else { 0 }];
             self.stream.read_exact(&mut body).await?;
             if kind == expected_kind {
                 return Ok((value, body));

@@ -2,6 +2,7 @@
 
 mod acking;
 mod certificates;
+mod compact_acks;
 mod consumers;
 mod decoding;
 mod delivery;
