@@ -125,6 +125,7 @@ impl Intake {
         let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
         if !is_abandoned && (1..=state.committee().max_pending_batches()).contains(&distance) {
             buffer.insert(batch, max_bytes);
+            outbox.work_list.insert(header.sender);
         } else if distance > 0 {
             outbox.counters.increment(Counter::BatchDropped);
         }

@@ -9,6 +9,7 @@ mod acker;
 mod admission;
 mod batcher;
 mod consumers;
+mod delivery;
 mod expiry;
 mod intake;
 mod lineage;
@@ -95,11 +96,11 @@ impl Replica {
             key,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining),
-            outbox: Outbox::new(state.last_index()),
+            outbox: Outbox::new(&state),
             peers: Peers::new(committee.size()),
             intake: Intake::new(committee),
-            tally: Tally::new(committee.size()),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
+            tally: Tally::new(committee),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
@@ -388,26 +389,6 @@ impl Replica {
             warnings: self.list_warnings(),
             members: self.state.committee().node_ids().map(get_member_status).collect(),
         }
-    }
-
-    /// Stores, certifies and delivers until no chain can move. A delivery can unblock any chain.
-    fn deliver_batches(&mut self, now: Duration) {
-        let mut has_delivered = !self.snapshots.is_installing;
-        while std::mem::take(&mut has_delivered) {
-            for sender in self.state.committee().node_ids() {
-                self.store_ranges(now, sender);
-                self.store_batches(sender);
-                self.tally.certify_chain(sender, &mut self.state, &mut self.outbox);
-                while let Some(delivery) =
-                    self.state.prepare_delivery(sender, &mut self.outbox.counters)
-                {
-                    self.batcher.handle_delivery(&delivery, &self.state);
-                    self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
-                    has_delivered = true;
-                }
-            }
-        }
-        self.batcher.issue_receipts(self.state.own_chain().delivered_height(), &mut self.outbox);
     }
 
     fn store_batches(&mut self, sender: NodeId) {

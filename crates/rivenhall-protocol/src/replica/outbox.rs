@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::delivery::WorkList;
 use super::space::DiskSpace;
 use crate::counters::Counters;
 use crate::feed::Lane;
@@ -37,26 +38,29 @@ pub(super) struct Outbox {
     unsynced_bytes: usize,
     pub(super) counters: Counters,
     pub(super) space: DiskSpace,
+    pub(super) work_list: WorkList,
 }
 
 impl Outbox {
-    pub(super) fn new(durable_index: LogIndex) -> Self {
+    pub(super) fn new(state: &DurableState) -> Self {
         Self {
             records: VecDeque::new(),
             outputs: VecDeque::new(),
             immediate_outputs: VecDeque::new(),
             own_messages: VecDeque::new(),
-            durable_index,
+            durable_index: state.last_index(),
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
             counters: Counters::default(),
             space: DiskSpace::new(),
+            work_list: WorkList::new(state.committee()),
         }
     }
 
     /// Applies `record` to `state` and queues it for the log.
     pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
         state.apply(&record);
+        self.work_list.handle_record(&record, state.committee());
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;

@@ -1,11 +1,12 @@
 //! Every node's recent acks: the quorums that they form, and the heights that they claim.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::outbox::Outbox;
 use crate::ack::VerifiedAck;
+use crate::committee::Committee;
 use crate::header::Tip;
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::record::{Quorum, Record};
@@ -37,25 +38,44 @@ pub(super) struct Claims {
     pub(super) delivered: Vec<Height>,
 }
 
+/// How many signers have acked a chain above `floor`, which is at most its certified height.
+#[derive(Clone, Copy, Debug, Default)]
+struct Support {
+    floor: Height,
+    signer_count: usize,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Tally {
     /// Indexed by signer, oldest first. Acks can arrive before the batches that they cover, so
     /// with only the newest ones a distant receiver might never hold a quorum that it can link.
     queues: Vec<VecDeque<QueuedAck>>,
     max_queue_length: usize,
-    /// Indexed by chain.
+    quorum: usize,
+    /// Both are indexed by chain.
     claims: Vec<Claims>,
+    supports: Vec<Support>,
+    /// The chains on which a recent ack may have completed a quorum.
+    candidates: BTreeSet<NodeId>,
 }
 
 impl Tally {
-    pub(super) fn new(node_count: usize) -> Self {
+    pub(super) fn new(committee: &Committee) -> Self {
+        let node_count = committee.size();
         let heights = vec![Height(0); node_count];
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
         Self {
             queues: vec![VecDeque::new(); node_count],
             max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(2, 256),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
+            quorum: committee.quorum(),
+            supports: vec![Support::default(); node_count],
+            candidates: BTreeSet::new(),
         }
+    }
+
+    pub(super) fn take_candidates(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.candidates)
     }
 
     pub(super) fn get_claims(&self, chain: NodeId) -> &Claims {
@@ -79,8 +99,14 @@ impl Tally {
             return false;
         }
         let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
-        for (claims, tip) in self.claims.iter_mut().zip(&ack.tips) {
-            claims.acked[signer.index()] = tip.height;
+        let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
+        for (((claims, support), tip), chain) in chains {
+            let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
+            support.signer_count += usize::from(tip.height > support.floor);
+            support.signer_count -= usize::from(old_height > support.floor);
+            if support.signer_count >= self.quorum && tip.height > support.floor {
+                self.candidates.insert(NodeId(chain));
+            }
             if has_lost_disk {
                 claims.delivered[signer.index()] = Height(0);
             }
@@ -128,6 +154,11 @@ impl Tally {
         outbox: &mut Outbox,
     ) {
         let chain = state.get_chain(sender);
+        if self.count_signers_above(sender, chain.certified_height()) < self.quorum
+            || chain.stored_height() <= chain.certified_height()
+        {
+            return;
+        }
         let Some(votes) = self.find_quorum(sender, state) else {
             return;
         };
@@ -144,19 +175,20 @@ impl Tally {
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
 
+    fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
+        let (claims, support) = (&self.claims[chain.index()], &mut self.supports[chain.index()]);
+        if support.floor != floor {
+            let signer_count = claims.acked.iter().filter(|&&height| height > floor).count();
+            *support = Support { floor, signer_count };
+        }
+        support.signer_count
+    }
+
     /// The q highest votes of one sender incarnation (B8), highest first.
     fn find_quorum(&self, sender: NodeId, state: &DurableState) -> Option<Vec<Vote>> {
-        let (chain, quorum) = (state.get_chain(sender), state.committee().quorum());
-        let certified_height = chain.certified_height();
-        let acked = &self.get_claims(sender).acked;
-        // Most calls end here, after a scan of contiguous memory.
-        if chain.stored_height() <= certified_height
-            || acked.iter().filter(|&&height| height > certified_height).count() < quorum
-        {
-            return None;
-        }
-        let mut votes: Vec<_> =
-            (0..acked.len()).filter_map(|index| self.find_vote(index, sender, state)).collect();
+        let quorum = self.quorum;
+        let mut votes = Vec::with_capacity(self.queues.len());
+        votes.extend((0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, state)));
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.tip.height));
         let start = (votes.windows(quorum))

@@ -66,6 +66,10 @@ impl Bulk {
         self.streams.get(&chain).is_some_and(|stream| stream.is_covering_gap(view))
     }
 
+    pub(crate) fn list_chains(&self) -> impl Iterator<Item = NodeId> {
+        self.streams.keys().copied()
+    }
+
     /// The downloaded ranges of `chain`, up to the first that is incomplete.
     pub(crate) fn list_ranges(&self, chain: NodeId) -> Vec<Arc<VerifiedRange>> {
         let downloads = self.streams.get(&chain).into_iter().flat_map(|stream| &stream.downloads);
