@@ -7,8 +7,7 @@ use std::sync::Arc;
 use super::outbox::Outbox;
 use crate::ack::VerifiedAck;
 use crate::committee::Committee;
-use crate::header::Tip;
-use crate::ids::{Height, LogIndex, NodeId};
+use crate::ids::{Height, Incarnation, LogIndex, NodeId};
 use crate::record::{Quorum, Record};
 use crate::state::DurableState;
 
@@ -25,8 +24,10 @@ struct QueuedAck {
 }
 
 /// One signer's best ack for a chain.
+#[derive(Clone, Copy)]
 struct Vote {
-    tip: Tip,
+    incarnation: Incarnation,
+    height: Height,
     signer_index: usize,
     queue_index: usize,
 }
@@ -162,8 +163,8 @@ impl Tally {
         let Some(votes) = self.find_quorum(sender, state) else {
             return;
         };
-        let height = votes[votes.len() - 1].tip.height;
-        let batch_count = votes[0].tip.height.count_above(chain.certified_height());
+        let height = votes[votes.len() - 1].height;
+        let batch_count = votes[0].height.count_above(chain.certified_height());
         let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
         let mut acks = Vec::with_capacity(votes.len());
         for vote in votes {
@@ -190,25 +191,40 @@ impl Tally {
         let mut votes = Vec::with_capacity(self.queues.len());
         votes.extend((0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, state)));
         // Incarnations never fall along a chain, so this order also groups them.
-        votes.sort_by_key(|vote| Reverse(vote.tip.height));
+        votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
-            .position(|votes| votes[0].tip.incarnation == votes[quorum - 1].tip.incarnation)?;
-        Some(votes.drain(start..start + quorum).collect())
+            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)?;
+        votes.drain(..start);
+        votes.truncate(quorum);
+        Some(votes)
     }
 
     /// The signer's newest vote for a stored, uncertified batch of `sender`.
     fn find_vote(&self, signer_index: usize, sender: NodeId, state: &DurableState) -> Option<Vote> {
-        let (chain, queue) = (state.get_chain(sender), &self.queues[signer_index]);
-        let certified_height = chain.certified_height();
-        let tips = queue.iter().map(|queued| queued.ack.tips[sender.index()]);
-        (tips.enumerate().rev())
-            .take_while(|(_, tip)| tip.height > certified_height)
-            .find(|&(queue_index, tip)| {
-                let statement = &queue[queue_index].ack.statement;
-                chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
-                    && statement.knowledge.is_vote(sender, tip)
-                    && state.is_current(statement)
-            })
-            .map(|(queue_index, tip)| Vote { tip, signer_index, queue_index })
+        let certified_height = state.get_chain(sender).certified_height();
+        // Saves a cache miss on the ack.
+        if self.get_claims(sender).acked[signer_index] <= certified_height {
+            return None;
+        }
+        (self.queues[signer_index].iter().enumerate().rev())
+            .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
+            .find_map(|(queue_index, _)| self.get_vote(signer_index, queue_index, sender, state))
+    }
+
+    /// `None` unless that ack votes for a stored batch of `sender`.
+    fn get_vote(
+        &self,
+        signer_index: usize,
+        queue_index: usize,
+        sender: NodeId,
+        state: &DurableState,
+    ) -> Option<Vote> {
+        let (chain, ack) = (state.get_chain(sender), &self.queues[signer_index][queue_index].ack);
+        let (statement, tip) = (&ack.statement, ack.tips[sender.index()]);
+        let is_vote = chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
+            && statement.knowledge.is_vote(sender, tip)
+            && state.is_current(statement);
+        let (incarnation, height) = (tip.incarnation, tip.height);
+        is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
     }
 }
