@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::siblings::Findings;
 use crate::batch::VerifiedBatch;
-use crate::copies::CopySearch;
 use crate::crypto::Digest;
 use crate::header::{Evidence, Header, SignedHeader, Slot, Tip};
 use crate::ids::{Height, Incarnation, LogIndex, Sequence};
@@ -39,6 +38,12 @@ pub(crate) struct PendingBatch {
     pub(super) findings: Findings,
 }
 
+impl PendingBatch {
+    pub(super) fn weight_bytes(&self) -> u64 {
+        self.weight_offsets.end - self.weight_offsets.start
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct CertifiedBatch {
     digest: Digest,
@@ -60,8 +65,6 @@ pub(crate) struct Chain {
     pub(super) producers: Producers,
     /// No delivered batch above this height has a message.
     pub(super) last_message_height: Height,
-    #[serde(skip)]
-    pub(super) new_searches: Vec<CopySearch>,
     pub(crate) evidence: Option<Evidence>,
     pub(crate) conflict_count: u64,
     /// G4

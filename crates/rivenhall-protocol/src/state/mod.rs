@@ -16,6 +16,7 @@ use self::release::Release;
 use crate::certificate::VerifiedCertificate;
 use crate::codec;
 use crate::committee::Committee;
+use crate::copies::CopySearch;
 use crate::error::{PeerFault, ensure};
 use crate::header::{Evidence, Tip, get_producer_expiry};
 use crate::ids::{Height, LogIndex, NodeId};
@@ -33,6 +34,8 @@ pub struct DurableState {
     chains: Vec<Chain>,
     release: Release,
     recovery: RecoveryState,
+    /// D3: not durable, because a pending batch repeats its search after a restart.
+    new_searches: Vec<CopySearch>,
 }
 
 impl DurableState {
@@ -48,6 +51,7 @@ impl DurableState {
             release: Release::new(&chains),
             chains,
             recovery: RecoveryState::default(),
+            new_searches: Vec::new(),
             committee,
         }
     }
@@ -55,6 +59,7 @@ impl DurableState {
     pub fn encode(&self) -> Vec<u8> {
         let Self {
             committee: _,
+            new_searches: _,
             node,
             last_index,
             ack_counter,
@@ -88,6 +93,7 @@ impl DurableState {
             chains,
             release,
             recovery,
+            new_searches: Vec::new(),
         };
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
@@ -171,14 +177,14 @@ impl DurableState {
 
     fn deliver_next(&mut self, delivery: &Delivery) {
         let chain = &mut self.chains[delivery.chain.index()];
-        chain.deliver_next();
+        let batch = chain.deliver_next();
         chain.conflict_count += delivery.conflict_count;
         chain.producers.insert_batch(&self.committee, delivery.height, &delivery.producers);
         if delivery.message_count > 0 {
             chain.last_message_height = delivery.height;
         }
         self.apply_horizons(delivery.chain);
-        self.release.handle_delivery(&self.chains);
+        self.release.handle_delivery(&batch);
     }
 
     /// The delivered heights.
@@ -258,7 +264,7 @@ impl DurableState {
     }
 
     pub fn delivered_heights(&self) -> impl Iterator<Item = Height> {
-        self.chains.iter().map(Chain::delivered_height)
+        self.release.delivered_heights().iter().copied()
     }
 
     /// The highest delivered number of `producer` in the firm of `node`.

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::chain::PendingBatch;
 use super::{Chain, DurableState};
 use crate::consumer::{ConsumerName, ConsumerState, ReleaseBlocker};
 use crate::cursor::Cursor;
@@ -70,8 +71,21 @@ impl Release {
         }
     }
 
-    pub(super) fn handle_delivery(&mut self, chains: &[Chain]) {
-        self.frontiers.push_back(Frontier::from_delivered(chains));
+    pub(super) fn delivered_heights(&self) -> &[Height] {
+        &self.get_last_frontier().heights
+    }
+
+    fn get_last_frontier(&self) -> &Frontier {
+        self.frontiers.back().expect("the last frontier is never removed")
+    }
+
+    pub(super) fn handle_delivery(&mut self, batch: &PendingBatch) {
+        let (mut frontier, header) = (self.get_last_frontier().clone(), &batch.header);
+        frontier.heights[header.sender.index()] = header.height;
+        let last_id = MessageId { sender: header.sender, sequence: header.last_sequence() };
+        frontier.cursor.advance(last_id);
+        frontier.offset_bytes += batch.weight_bytes() + BATCH_OVERHEAD_BYTES;
+        self.frontiers.push_back(frontier);
         self.advance_heights();
         if self.frontiers.len() > MAX_FRONTIERS {
             let compute_gap_bytes = |&index: &usize| {

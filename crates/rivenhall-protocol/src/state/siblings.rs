@@ -71,13 +71,13 @@ impl DurableState {
             body_bytes: batch.header.body_bytes,
         };
         let search = CopySearch { batch: batch.index, outline, overlaps, after, until };
-        self.chains[sender.index()].new_searches.push(search);
+        self.new_searches.push(search);
         self.get_pending_mut(sender, height).findings.is_searching = true;
         false
     }
 
     pub(crate) fn take_searches(&mut self) -> impl Iterator<Item = CopySearch> {
-        self.chains.iter_mut().flat_map(|chain| chain.new_searches.drain(..))
+        self.new_searches.drain(..)
     }
 
     /// Whether the batch of `search` is still stored and undelivered.
