@@ -19,6 +19,9 @@ use crate::wire::{Fetch, FetchKind, PeerMessage};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request also ends after this many timeouts, or a peer could keep it open by sending slowly.
 const MAX_REQUEST_TIMEOUTS: u32 = 4;
+/// Comparing every peer's tip with the stored branch costs a cache miss for each, so it is this
+/// rare while no peer claims a greater height.
+const FORK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 fn get_request_timeout(peer: NodeId, view: View) -> Duration {
     REQUEST_TIMEOUT + get_stall_timeout(view) + view.peers[peer].round_trip.unwrap_or_default()
@@ -32,6 +35,7 @@ pub(super) struct Fetcher {
     detector: GapDetector,
     request: Option<Request>,
     backoffs: BTreeMap<NodeId, Backoff>,
+    next_fork_check_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,10 +57,11 @@ impl Fetcher {
             detector: GapDetector::default(),
             request: None,
             backoffs: BTreeMap::new(),
+            next_fork_check_at: Duration::ZERO,
         }
     }
 
-    /// Returns whether a request or a claim is outstanding.
+    /// Returns whether a request, a claim or a fork check is outstanding.
     pub(super) fn advance(
         &mut self,
         view: View,
@@ -76,9 +81,13 @@ impl Fetcher {
             outbox.counters.increment(Counter::FetchUnanswered);
             self.finish_request(view, sources);
         }
+        if view.now < self.next_fork_check_at && !self.has_higher_claim(view) {
+            return true;
+        }
         let mut offers: Vec<_> =
             view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
         let has_claim = !offers.is_empty();
+        self.next_fork_check_at = if has_claim { view.now } else { view.now + FORK_CHECK_INTERVAL };
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
         if let Some(opened_at) = self.detector.update_gap(self.chain, &offers, view)
             && !bulk.is_covering_gap(self.chain, view)
@@ -95,6 +104,13 @@ impl Fetcher {
 
     fn update_height(&mut self, view: View) {
         self.detector.update_height(view.get_height(self.chain, self.kind), view.now);
+    }
+
+    fn has_higher_claim(&self, view: View) -> bool {
+        let claims = view.tally.get_claims(self.chain);
+        let is_higher = |heights: &[Height]| heights.iter().any(|&it| it > self.detector.height);
+        is_higher(&claims.delivered)
+            || (self.kind == FetchKind::Batches && is_higher(&claims.acked))
     }
 
     fn find_offer(&self, peer: NodeId, view: View) -> Option<Offer> {
