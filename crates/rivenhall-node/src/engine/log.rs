@@ -5,11 +5,12 @@ use std::time::Duration;
 use rivenhall_protocol::{LogIndex, Record, Replica};
 use rivenhall_storage::StoreWriter;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use crate::error::Result;
 
-/// One write per engine iteration. While the queue is full, records stay in the replica, whose
-/// backlog limit bounds their bytes in both places.
+/// While the queue is full, records stay in the replica, whose backlog limit bounds their bytes in
+/// both places.
 const WRITE_QUEUE_LENGTH: usize = 1024;
 
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ pub(super) struct Log {
     writes: mpsc::Sender<Write>,
     progress: watch::Receiver<Progress>,
     reported: Progress,
+    submitted_at: Instant,
 }
 
 impl Log {
@@ -37,17 +39,21 @@ impl Log {
         // Not the replica's last index, which may include records that are still to be written.
         let reported = Progress { durable_index: LogIndex(0), is_disk_full: false };
         let (progress_sender, progress) = watch::channel(reported);
-        let log = Self { writes, progress, reported };
+        let log = Self { writes, progress, reported, submitted_at: Instant::now() };
         (log, LogThread { writer, writes: write_receiver, progress: progress_sender, deliveries })
     }
 
-    /// Hands the replica's new records to the thread.
-    pub(super) fn submit_records(&mut self, replica: &mut Replica) {
-        let Ok(permit) = self.writes.try_reserve() else { return };
-        let records: Write = std::iter::from_fn(|| replica.poll_record()).collect();
-        if !records.is_empty() {
-            permit.send(records);
+    /// Hands the replica's new records to the thread, or returns the time at which that is due.
+    pub(super) fn submit_records(&mut self, replica: &mut Replica) -> Option<Instant> {
+        let (due_at, now) = (self.submitted_at + replica.get_commit_interval()?, Instant::now());
+        if now < due_at {
+            return Some(due_at);
         }
+        if let Ok(permit) = self.writes.try_reserve() {
+            permit.send(std::iter::from_fn(|| replica.poll_record()).collect());
+            self.submitted_at = now;
+        }
+        None
     }
 
     pub(super) async fn wait_for_commit(&mut self) {

@@ -133,11 +133,12 @@ impl Engine {
             self.handle_peer_messages(&mut messages);
             self.handle_client_inputs(&mut requests);
             self.replica.advance(self.clock_origin.elapsed());
-            self.log.submit_records(&mut self.replica);
+            let commit_deadline = self.log.submit_records(&mut self.replica);
             self.route_outputs();
             self.publish_readiness();
 
             let deadline = self.clock_origin + self.replica.poll_timeout();
+            let deadline = commit_deadline.map_or(deadline, |it| it.min(deadline));
             if deadline != timer.deadline() {
                 timer.as_mut().reset(deadline);
             }

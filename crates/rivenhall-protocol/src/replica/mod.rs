@@ -309,6 +309,15 @@ impl Replica {
         self.timeout.unwrap_or_default()
     }
 
+    /// How long after its previous commit a driver may leave the records unpolled, to save syncs.
+    /// `None` if there is no record.
+    pub fn get_commit_interval(&self) -> Option<Duration> {
+        // S2: a halted node stops at once, and its last record marks the disk loss.
+        let is_urgent = self.outbox.is_commit_urgent() || self.recovery.is_halted();
+        let interval = if is_urgent { Duration::ZERO } else { self.pacer.commit_interval() };
+        self.outbox.has_records().then_some(interval)
+    }
+
     /// The next record to append to the log.
     pub fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
         self.outbox.poll_record()

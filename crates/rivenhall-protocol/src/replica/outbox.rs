@@ -21,6 +21,8 @@ const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 /// What one chain may add to the unsynced bytes, which every other chain's acks wait for. It still
 /// allows 100 MB/s with syncs of 40 ms.
 pub(super) const CHAIN_UNSYNCED_BYTES: usize = MAX_UNSYNCED_BYTES / 4;
+/// From this size on, the fixed cost of a sync is small, and a larger commit would delay the next.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
 const MAX_HELD_OUTPUTS: usize = 8192;
 
@@ -101,6 +103,17 @@ impl Outbox {
     pub(super) fn poll_output(&mut self) -> Option<Output> {
         let released = self.outputs.pop_front_if(|(index, _)| *index <= self.durable_index);
         released.map(|(_, output)| output).or_else(|| self.immediate_outputs.pop_front())
+    }
+
+    /// Whether an output waits for a record that has not been polled, or the records are large.
+    pub(super) fn is_commit_urgent(&self) -> bool {
+        let is_awaited = (self.records.front().zip(self.outputs.back()))
+            .is_some_and(|((first_index, _), (awaited_index, _))| first_index <= awaited_index);
+        is_awaited || self.unsynced_bytes >= MAX_DEFERRED_BYTES
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        !self.records.is_empty()
     }
 
     pub(super) fn is_backlogged(&self) -> bool {

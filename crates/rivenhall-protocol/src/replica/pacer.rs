@@ -17,6 +17,8 @@ const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(10);
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
 const BURST_ACK_COUNT: u32 = 4;
+/// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
+const COMMITS_PER_INTERVAL: u32 = 4;
 
 /// With a free core, a millisecond timer fires up to 2 ms late.
 const TARGET_LATENESS: Duration = Duration::from_millis(3);
@@ -98,6 +100,11 @@ impl Pacer {
 
     pub(super) fn ack_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.compute_interval())
+    }
+
+    /// The least time between commits, unless an output waits.
+    pub(super) fn commit_interval(&self) -> Duration {
+        self.compute_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
     }
 
     fn compute_interval(&self) -> Duration {

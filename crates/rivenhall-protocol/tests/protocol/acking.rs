@@ -241,3 +241,20 @@ fn late_timeouts_stretch_the_ack_interval() {
         assert_eq!(node.get_acked_tip(1).height, Height(expected_height));
     }
 }
+
+#[test]
+fn commit_is_deferred_only_under_sustained_load_and_while_no_output_waits() {
+    let fixture = Fixture::new();
+    let batches = fixture.create_chain(1, 20, "a");
+    let handle_batch = |node: &mut Node, batch: &Batch| {
+        node.replica.handle_message(node.now, NodeId(1), batch.decode_frame(&fixture).unwrap());
+        node.replica.get_commit_interval()
+    };
+    let mut node = Node::new(&fixture, 0);
+    assert_eq!(handle_batch(&mut node, &batches[0]), Some(Duration::ZERO));
+    batches[1..19].iter().for_each(|batch| node.receive_batches([batch]));
+    assert_eq!(node.replica.get_commit_interval(), None);
+    assert_eq!(handle_batch(&mut node, &batches[19]), Some(Duration::from_millis(1)));
+    node.replica.advance(node.now + Duration::from_millis(4));
+    assert_eq!(node.replica.get_commit_interval(), Some(Duration::ZERO));
+}
