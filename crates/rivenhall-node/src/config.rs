@@ -83,6 +83,8 @@ pub struct StorageConfig {
     /// How long messages that nobody holds stay readable, unless the budget needs their space.
     #[serde(with = "duration_text")]
     pub replay_retention: Duration,
+    /// See [`StoreOptions::direct_io`].
+    pub direct_io: bool,
 }
 
 impl Default for StorageConfig {
@@ -92,6 +94,7 @@ impl Default for StorageConfig {
             data_directory: "data".into(),
             disk_budget: ByteSize(options.disk_budget_bytes),
             replay_retention: options.replay_retention,
+            direct_io: options.direct_io,
             is_restored: false,
         }
     }
@@ -107,6 +110,7 @@ impl StorageConfig {
         Ok(StoreOptions {
             disk_budget_bytes: self.disk_budget.as_u64(),
             replay_retention: self.replay_retention,
+            direct_io: self.direct_io,
             ..StoreOptions::default()
         })
     }

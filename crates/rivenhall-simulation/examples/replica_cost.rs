@@ -28,6 +28,9 @@ struct Arguments {
     /// Also write the records to a new store in this directory
     #[arg(long)]
     data_directory: Option<PathBuf>,
+    /// Write with O_DIRECT
+    #[arg(long)]
+    direct_io: bool,
     /// The time between commits, in steps of 200 µs
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
     commit_steps: u16,
@@ -81,7 +84,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let Some(path) = arguments.data_directory else { return Ok(()) };
     let file_system = Arc::new(OsFileSystem::create(path)?);
     format_store(file_system.clone(), &committee, NodeId(0), [0; 32])?;
-    let options = StoreOptions::default();
+    let options = StoreOptions { direct_io: arguments.direct_io, ..StoreOptions::default() };
     let (_, mut writer, _) = open_store(file_system, committee, NodeId(0), options)?;
     let (start_time, start_cpu_s) = (Instant::now(), read_cpu_seconds());
     for steps in log.chunks_mut(arguments.commit_steps.into()) {

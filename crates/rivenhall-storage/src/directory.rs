@@ -99,8 +99,16 @@ impl Directory {
 
     /// Returns `None` if the file does not exist.
     pub(crate) fn open_file(&self, name: FileName) -> Result<Option<NamedFile>> {
+        self.open_file_with(name, IoMode::Buffered)
+    }
+
+    pub(crate) fn open_file_with(&self, name: FileName, mode: IoMode) -> Result<Option<NamedFile>> {
         let path = self.get_file_path(name);
-        match self.0.open_file(&name.to_string()) {
+        let result = match mode {
+            IoMode::Buffered => self.0.open_file(&name.to_string()),
+            IoMode::Direct => self.0.open_direct_file(&name.to_string()),
+        };
+        match result {
             Ok(file) => Ok(Some(NamedFile { path, file })),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(StorageError::from_io("open", &path, error)),
@@ -167,6 +175,12 @@ impl Directory {
     fn list_entries(&self) -> Result<Vec<String>> {
         self.0.list_files().map_err(|error| StorageError::from_io("list", self.0.path(), error))
     }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum IoMode {
+    Buffered,
+    Direct,
 }
 
 pub(crate) struct NamedFile {

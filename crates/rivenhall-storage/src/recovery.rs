@@ -106,7 +106,7 @@ impl<'a> Recovery<'a> {
     }
 
     /// Opens the segment that follows the recovered sealed ones.
-    pub(crate) fn open_segment(&self) -> Result<Segment> {
+    fn open_segment(&self) -> Result<Segment> {
         // Case 7
         Segment::open(self.directory, self.catalog.active.first_index(), self.identity.salt)
     }

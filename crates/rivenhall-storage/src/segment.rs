@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
 use rivenhall_protocol::{Encoded, LogIndex};
 
-use crate::directory::{Directory, FileName, NamedFile};
+use crate::directory::{Directory, FileName, IoMode, NamedFile};
 use crate::error::{Damage, Result, StorageError};
 use crate::identity::{Identity, Salt};
 
@@ -106,12 +106,24 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(crate) fn open(directory: &Directory, first_index: LogIndex, salt: Salt) -> Result<Self> {
-        Self::open_named(directory, FileName::Segment(first_index), first_index, salt)
+        Self::open_named(
+            directory,
+            FileName::Segment(first_index),
+            first_index,
+            salt,
+            IoMode::Buffered,
+        )
     }
 
     /// A carry file holds records in the same format, with gaps between their indexes.
     pub(crate) fn open_carry_file(directory: &Directory, number: u64, salt: Salt) -> Result<Self> {
-        Self::open_named(directory, FileName::Carry(number), CARRY_FIRST_INDEX, salt)
+        Self::open_named(
+            directory,
+            FileName::Carry(number),
+            CARRY_FIRST_INDEX,
+            salt,
+            IoMode::Buffered,
+        )
     }
 
     pub(crate) fn open_named(
@@ -119,8 +131,9 @@ impl Segment {
         name: FileName,
         first_index: LogIndex,
         salt: Salt,
+        mode: IoMode,
     ) -> Result<Self> {
-        match directory.open_file(name)? {
+        match directory.open_file_with(name, mode)? {
             Some(file) => Ok(Self { file, first_index, salt }),
             None => Err(StorageError::MissingSegment { path: directory.get_file_path(name) }),
         }

@@ -11,7 +11,7 @@ use crate::archive::Archive;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::damage::DamageQueue;
-use crate::directory::Directory;
+use crate::directory::{Directory, FileName, IoMode};
 use crate::error::{Result, StorageError};
 use crate::file_system::{FileSystem, MeteredFileSystem};
 use crate::history::{HistoryStore, recover_history};
@@ -45,6 +45,11 @@ pub struct StoreOptions {
     pub batch_cache_bytes: usize,
     /// The memory for the indexes of sealed segments.
     pub index_cache_bytes: usize,
+    /// Appends with `O_DIRECT`, which saves the CPU time of allocating and writing back the page
+    /// cache. It is off because recent data beyond the batch cache is then read from the disk, and
+    /// not every file system supports it. Turn it on for a high rate on a local disk (see
+    /// `journal/log-writes.md`).
+    pub direct_io: bool,
 }
 
 impl Default for StoreOptions {
@@ -62,6 +67,7 @@ impl Default for StoreOptions {
             batch_cache_bytes: 128 << 20,
             // About 8 indexes of segments whose batches hold a few 2 KB messages each.
             index_cache_bytes: 32 << 20,
+            direct_io: false,
         }
     }
 }
@@ -93,9 +99,9 @@ pub fn open_store(
         Arc::new(files.map_err(|error| StorageError::from_io("list", file_system.path(), error))?);
     let directory = Directory(files.clone());
     let recovery = Recovery::recover_directory(&directory, &committee, node)?;
-    let segment = recovery.open_segment()?;
     let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
     catalog.logged_bytes = replayed_bytes;
+    let active_index = catalog.active.first_index();
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
@@ -106,6 +112,7 @@ pub fn open_store(
         options,
         files,
         segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
+        active_index: active_index.0.into(),
         spares: Mutex::default(),
         catalog: RwLock::new(catalog),
         recent_batches: Cache::new(
@@ -124,7 +131,7 @@ pub fn open_store(
     if !verify_own_batches(&state, &reader)? {
         return open_store(file_system, store.committee.clone(), node, options);
     }
-    let mut writer = StoreWriter::new(store.clone(), segment);
+    let mut writer = StoreWriter::new(store.clone(), store.open_segment(active_index)?);
     recover_history(&store, &mut state, &mut writer)?;
     commit_loss(&store.directory, &mut state, &mut writer)?;
     Ok((state, writer, reader))
@@ -139,6 +146,8 @@ pub(crate) struct Store {
     pub(crate) files: Arc<MeteredFileSystem>,
     /// Maintenance lowers it while the file system has less room than the budget.
     pub(crate) segment_bytes: AtomicU64,
+    /// The first index of the segment that the writer appends to.
+    pub(crate) active_index: AtomicU64,
     /// Maintenance adds them, and the writer takes them.
     pub(crate) spares: Mutex<Vec<Spare>>,
     /// Never held during I/O.
@@ -169,8 +178,17 @@ impl Store {
         self.segment_bytes.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn get_append_mode(&self) -> IoMode {
+        if self.options.direct_io { IoMode::Direct } else { IoMode::Buffered }
+    }
+
+    /// The active segment is read in the mode in which it is written, because a buffered read
+    /// during a direct write can leave stale pages in the cache.
     pub(crate) fn open_segment(&self, first_index: LogIndex) -> Result<Segment> {
-        Segment::open(&self.directory, first_index, self.identity.salt)
+        let is_active = first_index.0 >= self.active_index.load(Ordering::Acquire);
+        let mode = if is_active { self.get_append_mode() } else { IoMode::Buffered };
+        let name = FileName::Segment(first_index);
+        Segment::open_named(&self.directory, name, first_index, self.identity.salt, mode)
     }
 }
 

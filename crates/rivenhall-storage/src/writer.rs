@@ -1,6 +1,7 @@
 //! The store's one writer: group commit, and the switch to the next segment.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{Encoded, LogIndex, Record};
 
@@ -115,6 +116,7 @@ impl StoreWriter {
             None => store.identity.create_file(&store.directory, name)?,
         }
         self.segment = store.open_segment(next_index)?;
+        store.active_index.store(next_index.0, Ordering::Release);
         let summary = store.catalog.read().summarize_active();
         let mut catalog = store.catalog.write();
         let index = Arc::new(catalog.seal_segment(summary));

@@ -56,6 +56,11 @@ impl MeteredFileSystem {
         self.total_bytes.load(Relaxed)
     }
 
+    fn wrap_file(&self, name: &str, inner: Box<dyn File>) -> Box<dyn File> {
+        let size = self.sizes.lock().get(name).map(Arc::downgrade).unwrap_or_default();
+        Box::new(MeteredFile { inner, size })
+    }
+
     fn insert_size(&self, name: &str) -> Arc<FileSize> {
         let size =
             Arc::new(FileSize { size_bytes: 0.into(), total_bytes: self.total_bytes.clone() });
@@ -79,9 +84,11 @@ impl FileSystem for MeteredFileSystem {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let inner = self.inner.open_file(name)?;
-        let size = self.sizes.lock().get(name).map(Arc::downgrade).unwrap_or_default();
-        Ok(Box::new(MeteredFile { inner, size }))
+        Ok(self.wrap_file(name, self.inner.open_file(name)?))
+    }
+
+    fn open_direct_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(self.wrap_file(name, self.inner.open_direct_file(name)?))
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The file operations that the store needs, on one flat directory.
 
+mod direct;
 #[cfg(feature = "simulation")]
 mod memory;
 mod metered;
@@ -22,6 +23,11 @@ pub trait FileSystem: Send + Sync {
     /// Creates an empty file, discarding any previous content under `name`.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>>;
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file for I/O that bypasses the page cache, if there is one. It suits only appends:
+    /// a write may also fill the rest of its last 4 KiB block with zeros.
+    fn open_direct_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name)
+    }
     /// Atomically replaces `target` with `source`.
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;

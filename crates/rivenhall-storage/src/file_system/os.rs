@@ -5,6 +5,9 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+
+use super::direct::DirectFile;
 use super::{File, FileSystem};
 use crate::error::{Result, StorageError};
 
@@ -82,6 +85,16 @@ impl FileSystem for OsFileSystem {
         Ok(Box::new(OsFile(fs::File::options().read(true).write(true).open(self.path.join(name))?)))
     }
 
+    fn open_direct_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::DIRECT;
+        match rustix::fs::open(self.path.join(name), flags, Mode::empty()) {
+            Err(rustix::io::Errno::INVAL) => {
+                Err(io::Error::other("the file system does not support storage.direct_io"))
+            }
+            result => Ok(Box::new(DirectFile::new(OsFile(result?.into())))),
+        }
+    }
+
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
         fs::rename(self.path.join(source), self.path.join(target))
     }
@@ -102,7 +115,7 @@ impl FileSystem for OsFileSystem {
     }
 }
 
-struct OsFile(fs::File);
+pub(super) struct OsFile(pub(super) fs::File);
 
 impl File for OsFile {
     fn get_size_bytes(&self) -> io::Result<u64> {

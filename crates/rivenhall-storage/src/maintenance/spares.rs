@@ -113,9 +113,10 @@ impl SparePool {
     fn fill_spare(&mut self, store: &Store) -> Result<bool> {
         let Some(spare) = self.incomplete.last_mut() else { return Ok(false) };
         let (name, segment_bytes) = (FileName::Spare(spare.number), store.get_segment_bytes());
-        let file = (store.directory.open_file(name)?).ok_or_else(|| {
-            StorageError::MissingSegment { path: store.directory.get_file_path(name) }
-        })?;
+        let file =
+            (store.directory.open_file_with(name, store.get_append_mode())?).ok_or_else(|| {
+                StorageError::MissingSegment { path: store.directory.get_file_path(name) }
+            })?;
         let size_bytes = segment_bytes.min(spare.size_bytes + FILL_STEP_BYTES);
         match size_bytes.checked_sub(spare.size_bytes) {
             Some(fill_bytes) => {

@@ -4,7 +4,7 @@
 use bytes::Buf;
 use rivenhall_protocol::LogIndex;
 
-use crate::directory::{Directory, FileName};
+use crate::directory::{Directory, FileName, IoMode};
 use crate::error::{Result, StorageError};
 use crate::identity::{Identity, Salt};
 use crate::manifest::Manifest;
@@ -47,7 +47,7 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
 /// The index of the file's first record, if that is valid as the start of a segment.
 fn find_first_index(directory: &Directory, name: FileName, salt: Salt) -> Result<Option<LogIndex>> {
     const INDEX_BYTES: u64 = size_of::<LogIndex>() as u64;
-    let mut segment = Segment::open_named(directory, name, LogIndex(0), salt)?;
+    let mut segment = Segment::open_named(directory, name, LogIndex(0), salt, IoMode::Buffered)?;
     if segment.file.get_size_bytes()? < Identity::ENCODED_BYTES + INDEX_BYTES {
         return Ok(None);
     }

@@ -31,6 +31,7 @@ pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
     checkpoint_interval_bytes: 6 << 10,
     batch_cache_bytes: 0,
     index_cache_bytes: 0,
+    direct_io: false,
 };
 
 /// What the replica of `NODE` committed during a short run.

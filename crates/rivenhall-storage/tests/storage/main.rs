@@ -5,6 +5,7 @@ mod budget;
 mod cluster;
 mod damage;
 mod deletion;
+mod direct_io;
 mod directory;
 mod disk_loss;
 mod fixture;
