@@ -58,6 +58,10 @@ filled all but a sixteenth, so it could never write the file that would have fre
 one segment's deliveries can name any amount of batches in earlier segments, and all their shards are written before any is freed.
 So catch-up also keeps undelivered batches under a sixteenth of the capacity.
 
+In a run of 16 processes with 128 MiB each, the returning node stopped at 115,165 of 151,811 messages, with 60 MB of shards and
+44 MB of carry files. Live batches that depended on the end of the backlog had filled the quota of undelivered batches, and those
+cannot be compacted. Batches with undelivered dependencies now get a quarter of that quota.
+
 With `k = 1`, compacting a segment of payloads frees nothing and ends its replay retention, so such segments stay.
 
 Random faults rarely reach this code: 150 simulator seeds of 7 nodes rebuilt a range in 7 and exposed a liar in none. With seeds

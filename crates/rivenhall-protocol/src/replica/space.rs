@@ -110,13 +110,28 @@ impl DiskSpace {
 
     pub(super) fn can_store_batch(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
         let header = batch.header();
+        let is_early =
+            header.dependencies.iter().zip(state.delivered_heights()).any(|it| *it.0 > it.1);
+        if is_early && !self.can_store_early(batch, state) {
+            return false;
+        }
         // Exempt from the quota, so that batches that wait for this one cannot keep it out.
-        let is_deliverable = is_next_delivery_missing(header.sender, state)
-            && header.dependencies.iter().zip(state.delivered_heights()).all(|it| *it.0 <= it.1);
+        let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
         let is_draining = is_deliverable || header.message_count == 0;
         (is_deliverable || self.is_within_quota(header.sender, state))
             && self.get_bytes_above(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT })
                 > batch.body().len()
+    }
+
+    /// At a returning node, a batch may wait for its dependencies until the whole backlog is in.
+    /// It cannot be compacted meanwhile, so such batches get a quarter of the quota.
+    fn can_store_early(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let (chains, size_bytes) = (state.chains(), batch.weight_bytes());
+        let quota_bytes = (self.usage.capacity_bytes / 16 * PENDING_QUOTA / 4) as usize;
+        chains[batch.header().sender.index()].pending_bytes() + size_bytes
+            <= quota_bytes / chains.len()
+            || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() + size_bytes
+                <= quota_bytes
     }
 
     /// Whether the next batch of `sender` might be stored, and so is worth fetching.

@@ -319,3 +319,20 @@ fn r4_unanswered_first_range_bounds_the_requests_for_later_ones() {
     }
     assert_eq!(numbers, (1..8).collect());
 }
+
+#[test]
+fn r5_live_batches_that_depend_on_the_backlog_take_a_sixteenth_of_the_disk() {
+    let (fixture, payload) = (Fixture::new(), "x".repeat(30_000));
+    let mut node = Node::new(&fixture, 0);
+    let disk = DiskUsage { capacity_bytes: 1_600_000, free_bytes: 1_600_000, ..Default::default() };
+    node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+    let mut draft = fixture.draft_first(1).set_dependency(2, 1);
+    for number in 1..=10 {
+        let batch = draft.add_message(create_message("p", number, &payload)).sign();
+        node.receive_batches([&batch]);
+        draft = fixture.draft_child(&batch);
+    }
+    assert_eq!(node.get_member(1).stored_height, Height(3));
+    node.receive_certified_batches(&fixture.create_chain(2, 1, "backlog"));
+    assert_eq!(node.get_acked_tip(1).height, Height(10));
+}
