@@ -66,3 +66,15 @@ With `k = 1`, compacting a segment of payloads frees nothing and ends its replay
 
 Random faults rarely reach this code: 150 simulator seeds of 7 nodes rebuilt a range in 7 and exposed a liar in none. With seeds
 that cut one member off under a small budget, 400 seeds rebuilt in 64 and exposed a liar in 15.
+
+## The capacity of `absent-member.toml`
+
+The scenario is to carry twice the budget, but first offered 156,000 messages, or 2.38 times, all of which its liar holds for good.
+On 8 quiet cores the nodes were full at 141,765. G4 stops publishes at 97 MB of data out of 134 MB; the rest of the 118 MB on disk
+is mostly spare segments and what is still in flight. Open ranges and the active segment take about 8 MB, which leaves about 630
+bytes per message. By calculation, 525 of those are the shard, 37 are certificates and fingerprints, and each batch adds about 330
+for its header, signature and outline. Outlines stay after the absent node returns, since their batches are still unstable.
+
+The scenario now offers 132,000 messages, or 2.01 times the budget, at three times the rate, and the absent node misses 126,000.
+The calculated margin is only 3%. With one message per batch, the same budget covers 1.5 times its size. The largest avoidable part
+is the signed header in each outline, at 182 bytes.
