@@ -40,6 +40,8 @@ valid signature, and no `f+1` digests would agree.
 - With about one message a batch, the signed header dominates an outline: roughly 250 bytes at 16
   nodes, by computation. Twenty disk budgets of absence would not fit, so a node with an archive saves
   no outlines and reads them from there.
+- A skip first counted everything delivered as released. A chain that was already beyond the snapshot
+  then lost its consumers' hold, and could be deleted unread. A skip now releases nothing by itself.
 
 ## Limits
 

@@ -96,11 +96,15 @@ impl Release {
         }
     }
 
-    /// G5: nothing before a snapshot can be read here. A snapshot is installed chain by chain, so
-    /// a frontier inside it would not be causally closed.
+    /// G5: a chain that is not skipped may be beyond the snapshot, and beyond a consumer or the
+    /// archive. A snapshot is installed chain by chain, so a frontier inside it would not be
+    /// causally closed, and no consumer may stop at one.
     pub(super) fn handle_skip(&mut self, chains: &[Chain]) {
-        let Self { frontiers, heights, .. } = Self::new(chains);
-        (self.frontiers, self.heights) = (frontiers, heights);
+        self.frontiers.truncate(1);
+        self.frontiers.push_back(Frontier::from_delivered(chains));
+        if self.consumers.is_empty() {
+            self.advance_heights();
+        }
     }
 
     pub(super) fn apply_change(&mut self, change: &HoldChange) {

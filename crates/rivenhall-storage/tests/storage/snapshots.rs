@@ -279,3 +279,39 @@ fn g5_outlines_beyond_the_disk_budget_are_not_stored() {
         assert!(matches!(answer, Answer::StoreOutlines { is_stored } if is_stored == expected));
     }
 }
+
+#[test]
+fn g5_snapshot_releases_no_later_message_that_a_consumer_has_not_committed() {
+    let mut cluster = create_cluster_with_late_copy();
+    let settings =
+        Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
+    let restart_node = |cluster: &mut Cluster, node: NodeId, is_rejoining| {
+        let file_system = cluster.nodes[node.index()].file_system.clone();
+        cluster.restart_node(node, file_system, Settings { is_rejoining, ..settings.clone() });
+    };
+    (0..4).for_each(|node| restart_node(&mut cluster, NodeId(node), false));
+    assert_late_copy_is_linked(&mut cluster);
+    restart_node(&mut cluster, SIBLING, true);
+    publish_batches(&mut cluster, 31..=31);
+    let node = &cluster.nodes[SIBLING.index()];
+    let earliest = node.reader.get_earliest_cursor();
+    assert!(earliest.covers(create_id(0, 20)) && !earliest.covers(create_id(2, 1)));
+    assert_eq!(node.replica.durable_state().released_heights()[SIBLING.index()], Height(0));
+}
+
+#[test]
+fn d4_fingerprints_of_a_damaged_batch_that_every_peer_has_deleted_are_fetched_as_outlines() {
+    let mut cluster =
+        Cluster::with_options(|node| if node < SIBLING { OPTIONS } else { SMALL_OPTIONS });
+    isolate_sibling_with_copy(&mut cluster);
+    for node in &mut cluster.nodes[..2] {
+        node.replica.set_abandoned(CommitId(0), &Holder::Node(SIBLING), true).unwrap();
+    }
+    publish_batches(&mut cluster, 1..=60);
+    cluster.nodes[BROKER.index()].write_checkpoint();
+    cluster.nodes[BROKER.index()].file_system.remove_file(FIRST_SEGMENT).unwrap();
+    cluster.reopen_node(BROKER, None);
+    assert_late_copy_is_linked(&mut cluster);
+    let node = &cluster.nodes[BROKER.index()];
+    assert!(node.reader.get_certificate(create_id(0, 1)).unwrap_err().is_damage());
+}
