@@ -145,8 +145,11 @@ impl<'a> Recovery<'a> {
                 let name = FileName::Index(first_index);
                 tracing::warn!(%name, "rebuilding a missing or damaged index");
                 let (summary, content) = self.catalog.encode_active_index();
-                self.directory.replace_file(name, &[&content])?;
-                summary
+                match self.directory.replace_file(name, &[&content]) {
+                    Err(error) if !error.is_disk_full() => return Err(error),
+                    // Without the file, a read rebuilds the index again.
+                    _ => summary,
+                }
             }
         };
         self.catalog.seal_segment(summary);

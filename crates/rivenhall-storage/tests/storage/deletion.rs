@@ -71,9 +71,7 @@ fn run_store(
     loop {
         *durable_index = store.state.last_index();
         store.delete_stable(1)?;
-        // The cost of interrupting each operation is quadratic in the length of the history.
-        if *durable_index >= HISTORY[HISTORY.len() / 2][0].0 {
-            assert!(!list_files(file_system, "manifest").is_empty(), "nothing was deleted");
+        if store.get_next_group().is_none() {
             store.assert_state();
             return Ok(store);
         }
@@ -215,4 +213,15 @@ fn read_that_races_with_recycling_never_reports_damage() {
             result.unwrap();
         });
     }
+}
+
+#[test]
+fn store_with_unfinished_segments_opens_on_a_full_file_system() {
+    let file_system = format_node(NODE);
+    open_store(file_system.clone(), SMALL_OPTIONS).unwrap().commit_groups(usize::MAX).unwrap();
+    for name in [list_files(&file_system, ".index"), list_files(&file_system, ".spare")].concat() {
+        file_system.remove_file(&name).unwrap();
+    }
+    file_system.set_capacity_bytes(file_system.get_used_bytes());
+    open_store(file_system, SMALL_OPTIONS).unwrap().assert_complete();
 }
