@@ -44,11 +44,16 @@ fn measure_state_bytes(node: &Node) -> usize {
 #[test]
 fn d1_expiry_is_durable_and_ignores_one_wrong_clock_reading() {
     let mut cluster = Cluster::new(&Fixture::new());
-    for minute in [79, 80] {
+    for minute in [20, 79, 80] {
         assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(minute, 0)), None);
     }
     report_clock(&mut cluster, &[0], &[100, 100, 5000, 100, 50, 50]);
     for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
+        // After the restart, a clock that is behind confirms an earlier expiry time.
+        for _ in 0..3 {
+            node.replica.handle_wall_clock(node.now, 50 * MINUTE_MS);
+            node.run_for(Duration::from_mins(2));
+        }
         let refusal = submit_first(&mut node, &create_unnamed(79, 0));
         assert_eq!(refusal, Some(RefusalReason::ProducerExpired));
         assert_eq!(submit_first(&mut node, &create_unnamed(80, 1)), None);

@@ -178,6 +178,20 @@ fn d3_copy_that_is_delivered_after_the_ack_is_linked_too() {
 }
 
 #[test]
+fn d2_number_whose_digest_is_released_cannot_be_reused() {
+    let (fixture, mut node) = create_observer();
+    node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
+    let releasing = [4, 5].map(|sender| fixture.draft_first(sender).set_dependency(3, 1).sign());
+    releasing.iter().for_each(|batch| node.receive_certified_batches(from_ref(batch)));
+    let nodes = node.list_restart_variants();
+    for (number, expected) in [(200, false), (201, true)] {
+        let message = create_message("p", number, "a");
+        let batch = fixture.draft_child(&releasing[1]).add_message(message).sign();
+        assert!(nodes.iter().all(|node| is_acked(node, &batch) == expected));
+    }
+}
+
+#[test]
 fn d4_needed_fingerprints_are_not_in_the_state() {
     let (fixture, mut node) = create_observer();
     node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
