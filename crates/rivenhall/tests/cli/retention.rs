@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::cluster::{Cluster, Workspace};
-use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, get_column};
+use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, get_column, wait_until};
 
 const PROFILE: &str = "--profile node-0/client.toml";
 
@@ -23,8 +23,17 @@ async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
 
     cluster.wait_for_status(0, "ready", false).await;
     cluster.wait_for_status(0, "retention_holders", json!(["consumer ledger"])).await;
-    let refused = cluster.publish("node-0", "--timeout 2s", "refused").await;
-    refused.expect_failure(REFUSED, &["DISK_FULL", "consumer ledger", "retention abandon"]);
+    wait_until(async || {
+        let result = cluster.publish("node-0", "--timeout 2s", "refused").await;
+        assert!(matches!(result.status, Some(REFUSED | UNKNOWN)), "{result:?}");
+        // On a slow machine, the timeout may end before a connection or before an answer.
+        let is_refused = result.status == Some(REFUSED) && result.stderr.contains("DISK_FULL");
+        if is_refused {
+            result.expect_failure(REFUSED, &["consumer ledger", "retention abandon"]);
+        }
+        is_refused
+    })
+    .await;
 
     let abandon = cluster.run(&format!("retention abandon {PROFILE} --consumer ledger")).await;
     abandon.expect_output(&["node 0 has abandoned consumer ledger"]);

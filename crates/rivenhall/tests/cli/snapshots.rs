@@ -5,8 +5,11 @@ use serde_json::json;
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
 use crate::process::{FAILED, UNKNOWN, get_column, wait_until};
 
-async fn start_small_cluster() -> Cluster {
+async fn start_small_cluster(consumers: &[&str]) -> Cluster {
     let workspace = Workspace::generate().await;
+    let config = workspace.read_file("node-1/node.toml");
+    let declaration = format!("consumers = {consumers:?}");
+    workspace.write_file("node-1/node.toml", config.replace("consumers = []", &declaration));
     for name in (0..NODE_COUNT).map(|node| format!("node-{node}/node.toml")) {
         workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "16MiB"));
     }
@@ -39,7 +42,7 @@ async fn assert_node_1_continues_from_a_snapshot(cluster: &Cluster) {
 
 #[tokio::test]
 async fn empty_disk_recovers_after_the_peers_have_deleted_data() {
-    let cluster = start_small_cluster().await;
+    let cluster = start_small_cluster(&[]).await;
     exceed_budget(&cluster).await;
     cluster.kill_node(1).await;
     std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
@@ -50,7 +53,7 @@ async fn empty_disk_recovers_after_the_peers_have_deleted_data() {
 
 #[tokio::test]
 async fn abandoned_node_asks_for_the_rejoin_flag_and_then_catches_up() {
-    let cluster = start_small_cluster().await;
+    let cluster = start_small_cluster(&[]).await;
     cluster.kill_node(1).await;
     for node in [0, 2, 3] {
         let command = format!("retention abandon --profile node-{node}/client.toml --node 1");
@@ -70,4 +73,22 @@ async fn abandoned_node_asks_for_the_rejoin_flag_and_then_catches_up() {
     wait_until(async || cluster.run(get_certificate).await.status == Some(0)).await;
     cluster.wait_for_status(1, "warnings", json!([])).await;
     assert_node_1_continues_from_a_snapshot(&cluster).await;
+}
+
+#[tokio::test]
+async fn named_consumer_continues_from_its_cursor_after_its_node_loses_the_disk() {
+    const SUBSCRIBE: &str = "subscribe --profile node-1/client.toml --consumer ledger";
+    let cluster = start_small_cluster(&["ledger"]).await;
+    let mut subscriber = cluster.spawn(&format!("{SUBSCRIBE} --count 100"));
+    let (result, ()) = tokio::join!(subscriber.wait_for_exit(), exceed_budget(&cluster));
+    let cursor = result.expect_json_lines()[99]["cursor"].as_str().unwrap().to_owned();
+    cluster.kill_node(1).await;
+    std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
+    let _node = cluster.spawn_node(1);
+    cluster.wait_for_status(1, "ready", true).await;
+
+    // The committed cursor was on the lost disk, which must not turn into a silent skip.
+    cluster.run(SUBSCRIBE).await.expect_failure(FAILED, &["deleted"]);
+    let result = cluster.run(&format!("{SUBSCRIBE} --cursor {cursor} --count 20")).await;
+    assert_eq!(get_column(&result.expect_json_lines(), "sequence"), Vec::from_iter(101..=120));
 }
