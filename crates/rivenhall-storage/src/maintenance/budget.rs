@@ -16,8 +16,10 @@ const PREFERRED_SEGMENT_BYTES: u64 = 64 << 20;
 const MAX_SEGMENT_COUNT: u64 = 4096;
 const MIN_SEGMENT_BYTES: u64 = 1 << 10;
 
-/// One each for a compaction, a carry file, and the unwritten end and index of a sealed segment.
-const RESERVED_SEGMENT_COUNT: u64 = 3;
+/// One for a compaction, and one for the unwritten end and index of a sealed segment.
+const RESERVED_SEGMENT_COUNT: u64 = 2;
+/// The smallest valid budget holds this many full batches. A file system may have less room.
+const MIN_BATCH_COUNT: u64 = 8;
 /// One for the temporary file, and one for the growth of the state.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
 
@@ -47,11 +49,19 @@ impl Maintainer {
         let segment_bytes = derive_segment_bytes(budget_bytes, &store.options);
         store.segment_bytes.store(segment_bytes, Ordering::Relaxed);
         let capacity_bytes = budget_bytes.saturating_sub(
-            RESERVED_SEGMENT_COUNT * segment_bytes + RESERVED_CHECKPOINT_COUNT * checkpoint_bytes,
+            RESERVED_SEGMENT_COUNT * segment_bytes
+                + self.get_carry_reserve_bytes(budget_bytes)
+                + RESERVED_CHECKPOINT_COUNT * checkpoint_bytes,
         );
         let free_bytes =
             capacity_bytes.saturating_sub(used_bytes.saturating_sub(preallocated_bytes));
         Ok(DiskUsage { budget_bytes, used_bytes, capacity_bytes, free_bytes })
+    }
+
+    /// A carry file may copy a whole segment, and a batch above the segment size is a segment.
+    pub(super) fn get_carry_reserve_bytes(&self, budget_bytes: u64) -> u64 {
+        let batch_bytes = self.store.committee.limits().max_batch_bytes as u64;
+        batch_bytes.min(budget_bytes / MIN_BATCH_COUNT).max(self.store.get_segment_bytes())
     }
 }
 

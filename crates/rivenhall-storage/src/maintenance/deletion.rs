@@ -52,15 +52,18 @@ impl Maintainer {
             carried,
             kept,
         };
-        let mut moved = self.select_sparse_records(&manifest)?;
+        let mut moved = BTreeMap::new();
         if let Some(segment) = segment {
             let records = step.reader.load_index(segment)?;
             let indexes = live.range(segment.first_index..=segment.progress.last_index);
             moved.extend(indexes.map(|&index| (index, records.get_record_bytes(index))));
         }
-        // One segment is reserved for the file. It is written in any case, or nothing is freed.
-        let max_used_bytes = (self.measure_disk()?.capacity_bytes + store.get_segment_bytes())
-            .saturating_sub(moved.values().sum());
+        let disk = self.measure_disk()?;
+        let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
+        let remaining_bytes = reserve_bytes.saturating_sub(moved.values().sum());
+        moved.append(&mut self.select_sparse_records(&manifest, remaining_bytes)?);
+        let max_used_bytes =
+            (disk.capacity_bytes + reserve_bytes).saturating_sub(moved.values().sum());
         while store.files.get_used_bytes() > max_used_bytes && self.spares.remove_spare(&store)? {}
         self.write_carry_file(step, &moved, &mut manifest)?;
         self.replace_manifest(&old, manifest)?;
@@ -92,7 +95,6 @@ impl Maintainer {
             if delivery.height > discardable[delivery.chain.index()]
                 && !delivery.is_skip()
                 && self.store.shards.get_entry(id).is_none()
-                && !delivery.is_skip()
             {
                 kept.entry(delivery.chain).or_default().push(delivery.clone());
             }
@@ -145,15 +147,18 @@ impl Maintainer {
 
     /// The records, with their sizes, of carry files that are mostly unreferenced. Moving them
     /// frees more than it writes.
-    fn select_sparse_records(&self, manifest: &Manifest) -> Result<BTreeMap<LogIndex, u64>> {
-        let mut remaining_bytes = self.store.get_segment_bytes() / 2;
+    fn select_sparse_records(
+        &self,
+        manifest: &Manifest,
+        mut remaining_bytes: u64,
+    ) -> Result<BTreeMap<LogIndex, u64>> {
         let mut sparse_files = BTreeSet::new();
         for (number, live_bytes) in manifest.sum_carried_bytes() {
-            if remaining_bytes > 0
+            if live_bytes <= remaining_bytes
                 && let Some(file) = self.store.directory.open_file(FileName::Carry(number))?
                 && 2 * (Identity::ENCODED_BYTES + live_bytes) < file.get_size_bytes()?
             {
-                remaining_bytes = remaining_bytes.saturating_sub(live_bytes);
+                remaining_bytes -= live_bytes;
                 sparse_files.insert(number);
             }
         }
