@@ -26,3 +26,6 @@ the checkpoint, even a missing segment, costs no signing state, because the inde
 
 Appending the mark after truncating would leave a window in which a crash hides the loss, and a record cannot be appended
 before it. An empty marker file brackets both steps.
+
+A node's own uncertified batch has no patch, because possibly no peer has it. The scrub reads the lowest one, and damage stops the
+node, so that its next start recovers. Continuing would leave a node that reports itself ready and can never publish.

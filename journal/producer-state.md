@@ -46,6 +46,15 @@ So whatever the sender or one honest node accepts, all honest nodes accept in th
 A first draft counted only a chain's delivered producers. That count rises with deliveries, so one
 honest node could ack a batch that the others never would, and a recovering node waits for such tips.
 
+The committee's limit says nothing about a disk. With a small budget, the digests of one abandoned node's
+siblings filled every disk first, and no command could free them. Three remedies were considered.
+
+| Option | Verdict |
+|---|---|
+| Drop the digests on abandonment | The silent node may hold a copy, which some nodes would then show twice. |
+| Every node stops acking at a part of its own budget | Honest nodes would again differ for good on one batch, and a liar could stall recoveries. |
+| The sender refuses at a part of its own budget | Chosen. It stops only the firm that can start the node. Two faulty nodes of one firm remain bounded by the committee's limit alone. |
+
 ## Measurements
 
 `cargo run --profile simulation --example producer_state`: 64 nodes, one message a run, one run of the

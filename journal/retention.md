@@ -65,3 +65,9 @@ number of producers.
   wrote shards for one after another, deleted none, and exceeded the budget in 2 of 1,100 seeds.
 - Spares count as free space, but only the log can use them. With segments smaller than a range, a shard file went past the budget
   while spares held the room. Spares now leave room for one range.
+- One segment seemed enough for a carry file. But a batch above the segment size is a segment of its own: one seed in 12,500, with 3 kB
+  segments and batches of up to 63 kB, exceeded its budget by 3%. The reserve is now the larger of the two sizes, and sparse carry
+  files are rewritten only within what is left of it.
+- Control records seemed bounded on a full node, since all follow from stored batches. Announcements do not: a liar could hold
+  retention and add a record and an ack twice a second forever. Refusing them would block an honest holder that has lost its disk, and
+  a hard limit on all writes would block the operator's abandonment. So their interval doubles while the disk is full.

@@ -31,6 +31,10 @@ pub struct MaintenanceRequest {
     pub quorum_delivered: Vec<Height>,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
     pub restored_ranges: Vec<Arc<VerifiedRange>>,
+    /// D4: the heights above which digests are needed.
+    pub horizon: Vec<Height>,
+    /// B1: this node's lowest uncertified batch, which possibly no peer has.
+    pub uncertified_batch: Option<LogIndex>,
     /// The records up to `last_index` that later records may refer to.
     pub pinned: Vec<LogIndex>,
     /// The encoded [`DurableState`](crate::DurableState), if the last report asked for it.
@@ -57,6 +61,8 @@ pub struct MaintenanceReport {
     pub peer_releases: Vec<Vec<Height>>,
     /// G5: the earliest position that the store can attest.
     pub snapshot_floor: Option<Vec<Height>>,
+    /// D4: by chain, the space of the needed digests whose batches are deleted.
+    pub digest_bytes: Vec<u64>,
     /// G4: space is short, and maintenance cannot free any until these heights are stable.
     pub awaited: Option<Vec<Height>>,
 }

@@ -20,7 +20,7 @@ pub enum Warning {
     Limit(LimitUsage),
 }
 
-/// D4: what every node keeps for one chain, against the committee's limit.
+/// D4: what every node keeps for one chain, against its limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LimitUsage {
     pub chain: NodeId,
@@ -34,6 +34,8 @@ pub struct LimitUsage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LimitKind {
     NeededDigests,
+    /// A part of the sender's own disk budget, which its peers do not enforce.
+    DigestBytes,
     Producers,
 }
 
@@ -42,6 +44,7 @@ impl fmt::Display for LimitUsage {
         let Self { chain, kind, count, limit, holder } = self;
         let unit = match kind {
             LimitKind::NeededDigests => "duplicate digests (limits.max_needed_digests)",
+            LimitKind::DigestBytes => "bytes of duplicate digests (part of storage.disk_budget)",
             LimitKind::Producers => "producers (limits.max_producers)",
         };
         write!(formatter, "node {chain} uses {count} of its {limit} {unit}; ")?;

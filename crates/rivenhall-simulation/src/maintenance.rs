@@ -19,6 +19,9 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     let old_files = list_files(world, id);
     let report = match world.get_process(id).maintainer.run_step(request, unix_ms) {
         Ok(report) => report,
+        Err(error) if error.is_damage() && has_damaged_own_batch(world, id, request) => {
+            return machine::stop_process(world, id.machine);
+        }
         Err(error) => return machine::handle_storage_error(world, id.machine, &error),
     };
     trace!(world, "machine {} maintains its store: {report:?}", id.machine);
@@ -49,6 +52,12 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     world.coverage.add_events("S1: patch fetched", patches.count() as u64);
     checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
+}
+
+fn has_damaged_own_batch(world: &mut World, id: ProcessId, request: &MaintenanceRequest) -> bool {
+    world.machines[id.machine].is_damaged
+        && (request.uncertified_batch)
+            .is_some_and(|index| world.get_process(id).reader.load_record(index).is_err())
 }
 
 fn list_files(world: &World, id: ProcessId) -> Vec<String> {

@@ -178,8 +178,11 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
-        // G4: empty batches let a full disk drop fingerprints.
-        let may_send = matches!(outage, None | Some(RefusalReason::DiskFull { .. }));
+        // D4, G4: empty batches release the fingerprints that cause these outages.
+        let may_send = matches!(
+            outage,
+            None | Some(RefusalReason::DiskFull { .. } | RefusalReason::LimitReached(_))
+        );
         let is_empty_batch_needed = may_send && state.is_holding_firm_state();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));

@@ -361,8 +361,10 @@ impl Replica {
             Some(RefusalReason::Recovering(self.phase()))
         } else if self.state.own_chain().evidence.is_some() {
             Some(RefusalReason::Equivocated)
+        } else if self.is_disk_full() {
+            Some(RefusalReason::DiskFull { holders: self.list_holders() })
         } else {
-            self.is_disk_full().then(|| RefusalReason::DiskFull { holders: self.list_holders() })
+            self.find_digest_limit().map(RefusalReason::LimitReached)
         }
     }
 

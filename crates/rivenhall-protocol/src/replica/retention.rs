@@ -12,6 +12,7 @@ use crate::maintenance::{
 };
 use crate::output::Output;
 use crate::record::Record;
+use crate::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// While space is short, the delay from a holder's release to the deletion.
@@ -122,6 +123,8 @@ impl Replica {
             peer_releases: self.state.committee().node_ids().map(get_release).collect(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
             restored_ranges: self.repair.bulk.take_restored_ranges(),
+            horizon: self.state.list_horizon_heights(),
+            uncertified_batch: self.state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),
             checkpoint: report.is_checkpoint_due.then(|| self.state.encode()),
         };
@@ -143,6 +146,23 @@ impl Replica {
         self.retention.report.awaited.is_none()
             && space.is_under_pressure()
             && space.is_low(&self.state)
+    }
+
+    /// D4: no deletion frees needed digests, so a node stops adding to them before they fill every
+    /// disk. Acks ignore this limit: recovery relies on all honest nodes acking the same batches.
+    pub(super) fn find_digest_limit(&self) -> Option<LimitUsage> {
+        let MaintenanceReport { digest_bytes, disk, .. } = &self.retention.report;
+        let (chain, kind) = (self.state.node(), LimitKind::DigestBytes);
+        let count = *digest_bytes.get(chain.index())?;
+        let other_bytes = digest_bytes.iter().sum::<u64>() - count;
+        let limit = disk.get_max_digest_bytes(other_bytes, digest_bytes.len());
+        (count > limit).then(|| LimitUsage {
+            chain,
+            kind,
+            count,
+            limit,
+            holder: self.state.find_holder(chain, kind),
+        })
     }
 
     pub(super) fn list_holders(&self) -> Vec<Holder> {

@@ -24,6 +24,9 @@ const DRAIN_LIMIT: u64 = 1;
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
 const PENDING_QUOTA: u64 = 4;
+/// D4: the digests of deleted batches, for all chains together. One more sixteenth is split into
+/// equal shares, so that one firm's silent node does not stop another firm.
+const DIGEST_QUOTA: u64 = 3;
 
 impl Limits {
     /// Every chain may exceed its share of the quota by one batch. With a smaller budget, those
@@ -37,6 +40,12 @@ impl DiskUsage {
     /// G1, G2: whether the budget needs the space of data that could otherwise stay.
     pub fn is_under_pressure(&self) -> bool {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
+    }
+
+    /// D4: what one chain's digests may take while the other chains' take `other_bytes`.
+    pub(super) fn get_max_digest_bytes(&self, other_bytes: u64, chain_count: usize) -> u64 {
+        let unit_bytes = self.capacity_bytes / 16;
+        (unit_bytes * DIGEST_QUOTA).saturating_sub(other_bytes).max(unit_bytes / chain_count as u64)
     }
 
     fn get_bytes_above(&self, limit: u64) -> u64 {
@@ -85,6 +94,11 @@ impl DiskSpace {
     /// Whether a batch of the largest size might be more than this node may publish.
     pub(super) fn is_low(&self, state: &DurableState) -> bool {
         self.get_bytes_above(PUBLISH_LIMIT) < state.committee().limits().max_batch_bytes
+    }
+
+    /// Whether only the space for control records is left.
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.get_bytes_above(DRAIN_LIMIT) == 0
     }
 
     pub(super) fn is_under_pressure(&self) -> bool {
@@ -136,7 +150,7 @@ impl DiskSpace {
 
     /// Whether the next batch of `sender` might be stored, and so is worth fetching.
     pub(super) fn can_fetch_batches(&self, sender: NodeId, state: &DurableState) -> bool {
-        self.get_bytes_above(DRAIN_LIMIT) > 0
+        !self.is_exhausted()
             && (is_next_delivery_missing(sender, state) || self.is_within_quota(sender, state))
     }
 
@@ -145,7 +159,7 @@ impl DiskSpace {
         if chain.certified_height() > chain.delivered_height() {
             return self.get_bytes_above(CERTIFICATE_LIMIT) > 0;
         }
-        chain.pending_count() > 0 || self.get_bytes_above(DRAIN_LIMIT) > 0
+        chain.pending_count() > 0 || !self.is_exhausted()
     }
 
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {

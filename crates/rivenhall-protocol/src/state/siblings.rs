@@ -195,6 +195,11 @@ impl DurableState {
         }
     }
 
+    /// D4: by chain, the height above which digests are needed.
+    pub(crate) fn list_horizon_heights(&self) -> Vec<Height> {
+        self.committee.node_ids().map(|chain| self.get_horizon(chain).height).collect()
+    }
+
     fn get_horizon(&self, chain: NodeId) -> Horizon {
         Horizon::new(&self.committee, chain, |node| self.get_chain(node).delivered_header())
     }
@@ -210,13 +215,13 @@ impl DurableState {
     }
 
     /// The sibling whose delivered header is furthest behind that of `sender`.
-    fn find_holder(&self, sender: NodeId, kind: LimitKind) -> Option<NodeId> {
+    pub(crate) fn find_holder(&self, sender: NodeId, kind: LimitKind) -> Option<NodeId> {
         let get_progress = |&node: &NodeId| {
             let header = self.get_chain(node).delivered_header()?;
             Some(match kind {
-                LimitKind::NeededDigests if node == sender => header.height.0,
-                LimitKind::NeededDigests => header.dependencies[sender.index()].0,
                 LimitKind::Producers => header.producer_expiry_unix_ms,
+                _ if node == sender => header.height.0,
+                _ => header.dependencies[sender.index()].0,
             })
         };
         let slowest = self.committee.list_siblings(sender).min_by_key(get_progress);

@@ -114,3 +114,20 @@ fn undeliverable_batches_cannot_take_the_space_of_other_chains() {
     // A quarter of the capacity, and then a sixteenth.
     assert_eq!([1, 2].map(|chain| node.get_member(chain).stored_height.0), [9, 3]);
 }
+
+#[test]
+fn full_node_logs_a_liar_s_announcements_at_doubling_intervals_until_it_has_space() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    for (free_bytes, incarnations, expected_count) in
+        [(0, 1..=128, 8), (CAPACITY_BYTES, 129..=138, 10)]
+    {
+        report_disk(&mut node, CAPACITY_BYTES, free_bytes, None);
+        let is_logged = |&incarnation: &u64| {
+            node.run_for(SECOND);
+            node.receive_frame(1, &fixture.sign_announcement(1, incarnation));
+            node.get_member(1).incarnation == Incarnation(incarnation)
+        };
+        assert_eq!(incarnations.filter(is_logged).count(), expected_count);
+    }
+}

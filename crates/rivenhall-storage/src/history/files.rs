@@ -1,5 +1,6 @@
-//! Outline files. Each has two envelopes, so that start-up can read its ranges alone.
+//! Outline files. Each has two envelopes, so that start-up can read its summary alone.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
@@ -19,6 +20,14 @@ const OUTLINES_MAGIC: &[u8; 8] = b"RVNHOUTL";
 /// The newest file is merged into the next while it is below this fraction of a segment. A chain of
 /// empty batches could otherwise add a file per segment forever.
 const MIN_SEGMENT_DIVISOR: u64 = 16;
+
+/// What stays in memory of an outline file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FileSummary {
+    pub(super) ranges: HeightRanges,
+    /// The encoded size of each chain's outlines and headers.
+    chain_bytes: BTreeMap<NodeId, u64>,
+}
 
 /// Both lists are sorted by chain and height.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +61,16 @@ impl OutlineFile {
         self.set.outlines.iter().map(Outline::estimate_size_bytes).chain(header_sizes).sum()
     }
 
+    fn to_summary(&self) -> FileSummary {
+        let outlines = self.set.outlines.iter().map(|it| (it.chain, encode_body(it).len()));
+        let headers = self.headers.iter().map(|it| (it.sender, encode_body(it).len()));
+        let mut chain_bytes = BTreeMap::new();
+        for (chain, size_bytes) in outlines.chain(headers) {
+            *chain_bytes.entry(chain).or_default() += size_bytes as u64;
+        }
+        FileSummary { ranges: self.set.ranges.clone(), chain_bytes }
+    }
+
     fn extend(&mut self, other: &Self) {
         other.set.ranges.iter().for_each(|(chain, heights)| self.set.ranges.insert(chain, heights));
         self.set.outlines.extend_from_slice(&other.set.outlines);
@@ -67,7 +86,7 @@ impl Store {
         for name in self.directory.list_files()? {
             let FileName::Outlines(number) = name else { continue };
             match self.read_value(name, &[RANGES_MAGIC])? {
-                Some(ranges) => self.publish_outline_file(number, ranges),
+                Some(summary) => self.publish_outline_file(number, summary),
                 None => self.remove_outline_file(number)?,
             }
         }
@@ -79,13 +98,34 @@ impl Store {
         let files = &self.history.catalog.read().files;
         files
             .iter()
-            .filter_map(|(&number, it)| Some((number, it.find_end(chain, height)?)))
+            .filter_map(|(&number, it)| Some((number, it.ranges.find_end(chain, height)?)))
             .collect()
     }
 
     pub(super) fn list_files_within(&self, position: &[Height]) -> Vec<u64> {
         let files = &self.history.catalog.read().files;
-        files.iter().filter(|(_, it)| it.is_within(position)).map(|(&number, _)| number).collect()
+        files
+            .iter()
+            .filter(|(_, it)| it.ranges.is_within(position))
+            .map(|(&number, _)| number)
+            .collect()
+    }
+
+    /// D4: by chain, its space in the files that hold nothing of it up to `horizon`.
+    pub(crate) fn measure_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
+        let mut digest_bytes = vec![0; self.committee.size()];
+        for file in self.history.catalog.read().files.values() {
+            let mut chain_bytes = file.chain_bytes.clone();
+            for (chain, heights) in file.ranges.iter() {
+                if Some(heights.start()) <= horizon.get(chain.index()) {
+                    chain_bytes.remove(&chain);
+                }
+            }
+            for (chain, size_bytes) in chain_bytes {
+                digest_bytes[chain.index()] += size_bytes;
+            }
+        }
+        digest_bytes
     }
 
     /// A file within `headers` of which a base with those headers would not need some range.
@@ -95,7 +135,13 @@ impl Store {
             ranges.is_within(&position)
                 && ranges.iter().any(|(chain, heights)| *heights.end() <= horizon[chain.index()])
         };
-        self.history.catalog.read().files.iter().find(|it| is_reducible(it.1)).map(|it| *it.0)
+        self.history
+            .catalog
+            .read()
+            .files
+            .iter()
+            .find(|it| is_reducible(&it.1.ranges))
+            .map(|it| *it.0)
     }
 
     /// Replaces a file within the base by its part above `horizon`. One silent node would otherwise
@@ -148,10 +194,11 @@ impl Store {
         let mut file = OutlineFile::default();
         merged.as_deref().into_iter().chain([&addition]).for_each(|part| file.extend(part));
 
-        let ranges = self.encode_value(RANGES_MAGIC, &file.set.ranges);
+        let summary = file.to_summary();
+        let prefix = self.encode_value(RANGES_MAGIC, &summary);
         let content = self.encode_value(OUTLINES_MAGIC, &file);
-        self.directory.replace_file(FileName::Outlines(last_number + 1), &[&ranges, &content])?;
-        self.publish_outline_file(last_number + 1, file.set.ranges);
+        self.directory.replace_file(FileName::Outlines(last_number + 1), &[&prefix, &content])?;
+        self.publish_outline_file(last_number + 1, summary);
         let mut old_numbers = merged.map(|_| last_number).into_iter().chain(replaced);
         old_numbers.try_for_each(|number| self.remove_outline_file(number))
     }
@@ -187,9 +234,9 @@ impl Store {
         Ok(last_body.and_then(|body| postcard::from_bytes(&body).ok()))
     }
 
-    fn publish_outline_file(&self, number: u64, ranges: HeightRanges) {
+    fn publish_outline_file(&self, number: u64, summary: FileSummary) {
         let mut catalog = self.history.catalog.write();
-        catalog.files.insert(number, ranges);
+        catalog.files.insert(number, summary);
         catalog.last_file_number = number;
     }
 }

@@ -120,7 +120,7 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
 fn find_next_boundary(store: &Store, limit: &[Height]) -> Vec<Height> {
     let position = store.get_base_position();
     let mut ends: Vec<_> = (store.history.catalog.read().files.values())
-        .map(|it| it.extend_position(&position))
+        .map(|it| it.ranges.extend_position(&position))
         .collect();
     let catalog = store.catalog.read();
     let segments = catalog.sealed.iter().map(|segment| &segment.progress);

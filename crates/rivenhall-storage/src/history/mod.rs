@@ -14,16 +14,17 @@ use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, Height, HeightRanges, Outline, OutlineSet,
-    Record, Snapshot, SnapshotHeaders,
+    Attestation, ChunkId, Delivery, DurableState, Height, OutlineSet, Record, Snapshot,
+    SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
 
 use self::archived::ArchiveTask;
-use self::files::OutlineFile;
+use self::files::{FileSummary, OutlineFile};
 pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
 use crate::cache::Cache;
 use crate::directory::FileName;
+use crate::envelope::encode_body;
 use crate::error::{Result, StorageError};
 use crate::reader::StoreReader;
 use crate::store::Store;
@@ -53,7 +54,7 @@ struct HistoryCatalog {
     headers: SnapshotHeaders,
     horizon: Vec<Height>,
     /// By file number.
-    files: BTreeMap<u64, HeightRanges>,
+    files: BTreeMap<u64, FileSummary>,
     last_file_number: u64,
     archive_task: ArchiveTask,
 }
@@ -136,7 +137,7 @@ impl StoreReader {
             return Ok(());
         }
         // Peers with larger budgets may hold more outlines than fit here. Deletion needs some room.
-        let size_bytes: usize = set.outlines.iter().map(Outline::estimate_size_bytes).sum();
+        let size_bytes = encode_body(&set).len();
         let reserved_bytes = 2 * self.store.get_segment_bytes();
         if self.get_size_bytes() + size_bytes as u64 + reserved_bytes
             > self.store.options.disk_budget_bytes

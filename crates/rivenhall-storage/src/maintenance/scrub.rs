@@ -46,6 +46,11 @@ impl Scrubber {
         }
         self.remove_obsolete_patches(store)?;
         if step.request.now >= self.next_step_at {
+            // B1: damage here blocks the node's chain. The error stops the node, and its next start
+            // recovers from the peers.
+            if let Some(index) = step.request.uncertified_batch {
+                step.reader.load_record(index)?;
+            }
             let mut interval = STEP_INTERVAL;
             if self.read_deliveries(step.reader) {
                 self.pass_count += 1;

@@ -1,6 +1,6 @@
 //! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
 
-use rivenhall_protocol::{CommitId, Holder, NodeId, RefusalReason};
+use rivenhall_protocol::{CommitId, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings};
 use rivenhall_storage::StoreOptions;
 
 use crate::cluster::Cluster;
@@ -129,4 +129,41 @@ fn node_deletes_stable_data_when_another_program_fills_the_file_system() {
     file_system.set_capacity_bytes(file_system.get_used_bytes());
     cluster.run_idle_steps();
     (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+}
+
+#[test]
+fn carry_file_of_a_batch_above_the_segment_size_fits_beside_a_full_log() {
+    let limits = Limits::default();
+    let mut cluster = Cluster::new(create_options(limits.get_min_disk_budget_bytes(4)));
+    cluster.run_idle_steps();
+    let disk = cluster.nodes[0].replica.get_status().retention.disk;
+    assert!(disk.capacity_bytes + (limits.max_batch_bytes as u64) < disk.budget_bytes, "{disk:?}");
+}
+
+#[test]
+fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
+    const BATCH_MESSAGES: u64 = 50;
+    let (sender, sibling, broker) = (NodeId(0), NodeId(2), NodeId(3));
+    let mut cluster = Cluster::new(create_options(BUDGET_BYTES / 2));
+    cluster.isolate_node(sibling);
+    for index in [0, 1, 3] {
+        let replica = &mut cluster.nodes[index].replica;
+        replica.set_abandoned(CommitId(0), &Holder::Node(sibling), true).unwrap();
+    }
+    let reason = (0..BUDGET_BYTES / 32).step_by(BATCH_MESSAGES as usize).find_map(|last| {
+        cluster.publish(sender, "payments", last + 1..=last + BATCH_MESSAGES, |_| Vec::new());
+        cluster.run_until_delivered();
+        cluster.nodes[0].replica.find_outage()
+    });
+    let Some(RefusalReason::LimitReached(usage)) = reason else { panic!("{reason:?}") };
+    assert_eq!((usage.kind, usage.holder), (LimitKind::DigestBytes, Some(sibling)));
+
+    for number in 1..=BUDGET_BYTES / PAYLOAD_BYTES {
+        cluster.publish(broker, "quotes", number..=number, |_| vec![7; PAYLOAD_BYTES as usize]);
+        cluster.run_until_delivered();
+    }
+    cluster.reconnect_node();
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(sibling, cluster.nodes[sibling.index()].file_system.clone(), settings);
+    cluster.run_until_ready();
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{DamageStatus, MessageId, Record};
+use rivenhall_protocol::{DamageStatus, MessageId, Output, Record};
 use rivenhall_storage::{FileSystem, Maintainer, StoreOptions};
 
 use crate::cluster::Cluster;
@@ -104,4 +104,33 @@ fn damaged_patch_is_fetched_again_and_patches_are_deleted_with_their_segment() {
     // The batches of an open range outlive their segment.
     cluster.publish_rounds(16);
     cluster.run_until(|_| list_files(&file_system, ".patch").is_empty());
+}
+
+#[test]
+fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
+    let mut cluster =
+        Cluster::new(StoreOptions { batch_cache_bytes: 0, ..StoreOptions::default() });
+    cluster.run_until_ready();
+    cluster.publish(NODE, "payments", 1..=1, |_| b"unsent".to_vec());
+    cluster.nodes[0].replica.advance(cluster.now);
+    cluster.isolate_node(NODE);
+    cluster.run_idle_steps();
+    let node = &mut cluster.nodes[0];
+    node.write_checkpoint();
+    let content = read_file(&node.file_system, FIRST_SEGMENT);
+    let offset = content.windows(6).position(|window| window == b"unsent").unwrap();
+    node.file_system.flip_bit(FIRST_SEGMENT, 8 * offset as u64).unwrap();
+
+    cluster.now += Duration::from_secs(2);
+    node.replica.advance(cluster.now);
+    let request = std::iter::from_fn(|| node.replica.poll_output()).find_map(|output| {
+        if let Output::Maintain(request) = output { Some(request) } else { None }
+    });
+    let result = Maintainer::new(&node.reader).unwrap().run_step(&request.unwrap(), 1);
+    assert!(result.unwrap_err().is_damage());
+
+    cluster.published = Default::default();
+    cluster.reconnect_node();
+    cluster.reopen_node(NODE, None);
+    cluster.publish_rounds(1);
 }

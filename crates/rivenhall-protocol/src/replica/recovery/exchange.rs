@@ -27,9 +27,16 @@ const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Exchange {
     scheduled_peers: BTreeSet<NodeId>,
     request_at: Option<Duration>,
-    /// By peer and announcing node, when the next announcement is accepted. With one limit for all
-    /// peers, a liar could use it up and keep out the proofs that make honest acks count (B8).
-    announcement_times: BTreeMap<(NodeId, NodeId), Duration>,
+    /// By peer and announcing node, the last accepted announcement. With one limit for all peers, a
+    /// liar could use it up and keep out the proofs that make honest acks count (B8).
+    announcement_limits: BTreeMap<(NodeId, NodeId), AnnouncementLimit>,
+}
+
+#[derive(Clone, Debug)]
+struct AnnouncementLimit {
+    admitted_at: Duration,
+    /// P7: the interval while the disk is full. It doubles, since nothing else bounds these records.
+    backoff: Duration,
 }
 
 impl Exchange {
@@ -51,11 +58,20 @@ impl Exchange {
         }
     }
 
-    pub(super) fn admit_announcement(&mut self, now: Duration, peer: NodeId, node: NodeId) -> bool {
-        let admit_at = self.announcement_times.entry((peer, node)).or_default();
-        let is_admitted = *admit_at <= now;
+    pub(super) fn admit_announcement(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        node: NodeId,
+        is_disk_full: bool,
+    ) -> bool {
+        let last = self.announcement_limits.get(&(peer, node));
+        let interval =
+            last.filter(|_| is_disk_full).map_or(MIN_ANNOUNCEMENT_INTERVAL, |it| it.backoff);
+        let is_admitted = last.is_none_or(|it| it.admitted_at + interval <= now);
         if is_admitted {
-            *admit_at = now + MIN_ANNOUNCEMENT_INTERVAL;
+            let limit = AnnouncementLimit { admitted_at: now, backoff: 2 * interval };
+            self.announcement_limits.insert((peer, node), limit);
         }
         is_admitted
     }

@@ -144,7 +144,12 @@ impl Recovery {
         }
         if announcement.node == state.node() {
             self.handle_lost_statement(state, outbox);
-        } else if !self.exchange.admit_announcement(now, peer, announcement.node) {
+        } else if !self.exchange.admit_announcement(
+            now,
+            peer,
+            announcement.node,
+            outbox.space.is_exhausted(),
+        ) {
             return;
         }
         intake::store_announcement(announcement, state, outbox);
