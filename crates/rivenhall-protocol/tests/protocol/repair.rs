@@ -334,3 +334,29 @@ fn r4_flood_of_acks_holds_bounded_memory() {
     (2..300).for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
     assert!(matches!(oldest, PeerMessage::Ack(ack) if Arc::strong_count(&ack) == 1));
 }
+
+#[test]
+fn r4_paused_peers_and_a_paused_consumer_hold_no_memory_and_stall_nobody() {
+    const ROUND_COUNT: u64 = 300;
+    let fixture = Fixture::with_limits(7, 1, Limits { window_batches: 8, ..Limits::default() });
+    let mut cluster = Cluster::new(&fixture);
+    let settings =
+        Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
+    cluster.nodes[0] = Node::with_settings(&fixture, 0, settings);
+    for number in 1..=ROUND_COUNT {
+        cluster.nodes[0].submit_numbers(1, number..=number, "a");
+        // Nodes 5 and 6 stay connected.
+        cluster
+            .run_with_links(100 * MILLISECOND, |source, destination| source.max(destination) < 5);
+        assert_eq!(cluster.list_sequences(0)[..5], [number; 5]);
+    }
+    for Node { replica, .. } in &cluster.nodes[..5] {
+        let usage = replica.get_buffer_usage(NodeId(0));
+        assert_eq!((usage.pending_count, usage.reordered_count), (0, 0));
+        assert!(usage.ack_count <= 256, "{} acks", usage.ack_count);
+        let state_bytes = replica.durable_state().encode().len();
+        assert!(state_bytes < 8 << 10, "{state_bytes} bytes of state");
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.list_sequences(0), [ROUND_COUNT; 7]);
+}
