@@ -29,3 +29,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |
 | [liar-placement](liar-placement.md) | A filter around an honest replica |
 | [late-chains](late-chains.md) | Relays instead of earlier fetches |
+| [verification](verification.md) | The real replica in the model; signing after the mutation |

@@ -23,7 +23,6 @@ use crate::signed::{Signable, Signed, build_signed_bytes};
 const RECENT_SIGNATURE_COUNT: usize = 32;
 
 /// One member's key, and a cache that changes no verdict.
-#[derive(Debug)]
 pub(crate) struct Verifier {
     key: VerificationKey,
     /// Valid signatures with their statements' digests, newest first.
@@ -42,6 +41,13 @@ impl Verifier {
 
     pub(crate) fn get_verified_count(&self) -> u64 {
         self.verified_count.load(Ordering::Relaxed)
+    }
+}
+
+/// Omits the cache, because the model checker identifies a replica's state by this text.
+impl std::fmt::Debug for Verifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Verifier").finish_non_exhaustive()
     }
 }
 

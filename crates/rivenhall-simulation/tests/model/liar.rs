@@ -137,7 +137,9 @@ impl Liar {
         let build_proofs = |tip| {
             let votes = find_acks(nodes, |ack| self.includes_tip(ack.tips[CHAIN.index()], tip));
             self.build_once(Kind::Proof, tip, &votes, |liar, options| {
-                let lies = sign_acks(nodes, tip, vec![(CHAIN, tip.incarnation)]);
+                // B8: no vote supersedes the liar's.
+                let named = votes.iter().map(|ack| ack.statement.knowledge.get_incarnation(CHAIN));
+                let lies = sign_acks(nodes, tip, vec![(CHAIN, named.max().unwrap())]);
                 liar.add_proofs(tip, &votes, &lies, options);
             })
         };

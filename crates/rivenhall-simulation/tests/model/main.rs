@@ -7,7 +7,7 @@ mod node;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use rivenhall_protocol::{Incarnation, NodeId, Phase, Tip};
+use rivenhall_protocol::{Incarnation, NodeId, Tip};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::liar::{CHAIN, Kind, Liar, list_acked_tips};
@@ -109,7 +109,7 @@ impl Model for Broadcast {
         let options = self.liar.lock().unwrap().list_options(&self.list_nodes(state));
         for (kind, input) in options.iter().flat_map(|options| &options.inputs) {
             let receiver_count = match kind {
-                Kind::Replies => first.replica.durable_state().is_recovering().into(),
+                Kind::Replies => first.is_awaiting_replies().into(),
                 _ => state.nodes.len(),
             };
             actions.extend((0..receiver_count).map(|index| (index, *kind, input.clone())));
@@ -178,7 +178,8 @@ impl Model for Broadcast {
                 let node = &model.list_nodes(state)[0];
                 let ack = node.acks.last().unwrap();
                 let tip = ack.tips[CHAIN.index()];
-                (state.budget.crash_count, node.replica.phase()) == (0, Phase::Active)
+                state.budget.crash_count == 0
+                    && !node.replica.durable_state().is_recovering()
                     && node.unsynced.is_empty()
                     && ack.statement.knowledge.is_vote(CHAIN, tip)
                     && model.list_certified(state).contains(&tip)

@@ -8,6 +8,9 @@ use rivenhall_protocol::*;
 
 use crate::liar::{CHAIN, COMMITTEE, create_key};
 
+/// Ends a search that does not converge, before it exhausts the memory.
+const MAX_NODE_STATES: usize = 100_000;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Messages(Vec<PeerMessage>),
@@ -58,6 +61,10 @@ impl Node {
             disk_mode,
         };
         node.apply_input(&Input::Sync)
+    }
+
+    pub(crate) fn is_awaiting_replies(&self) -> bool {
+        self.disk.is_recovering() && self.now.is_zero()
     }
 
     fn apply_input(mut self, input: &Input) -> Self {
@@ -136,12 +143,14 @@ impl Node {
         }
     }
 
-    /// Covers the replica's whole state except its statistics.
+    /// Covers the replica's whole state except its statistics and its routing, which affects only
+    /// outputs that the model drops.
     fn compute_digest(&self) -> blake3::Hash {
         let Self { replica, disk, unsynced, delivered, now, .. } = self;
         let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
         let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
-        let text = text.replace(&format!("{:?}", replica.counters()), "");
+        let mut text = text.replace(&format!("{:?}", replica.counters()), "");
+        text.drain(text.find("router: Router").unwrap()..text.find("refetcher: ").unwrap());
         blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()
     }
 }
@@ -178,6 +187,7 @@ impl NodeTable {
         let digest = node.compute_digest();
         let Entries { nodes, states, .. } = &mut *self.0.lock().unwrap();
         *states.entry(digest).or_insert_with(|| {
+            assert!(nodes.len() < MAX_NODE_STATES, "equal replicas may have different Debug texts");
             nodes.push(Arc::new(node));
             NodeState(nodes.len() - 1)
         })
