@@ -30,3 +30,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [liar-placement](liar-placement.md) | A filter around an honest replica |
 | [late-chains](late-chains.md) | Relays instead of earlier fetches |
 | [verification](verification.md) | The real replica in the model; signing after the mutation |
+| [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |

@@ -81,6 +81,14 @@ impl Intake {
         self.buffers[sender.index()].batches.values()
     }
 
+    /// The highest height of `sender` that is neither stored nor buffered, below a buffered one.
+    pub(super) fn find_last_missing(&self, sender: NodeId, state: &DurableState) -> Option<Height> {
+        let batches = &self.buffers[sender.index()].batches;
+        let mut parents = batches.keys().rev().map(|height| Height(height.0 - 1));
+        let height = parents.find(|parent| !batches.contains_key(parent))?;
+        (height > state.get_chain(sender).stored_height()).then_some(height)
+    }
+
     /// Whether a batch with the sender and height of `header` is stored or buffered.
     pub(super) fn holds_height(&self, header: &Header, state: &DurableState) -> bool {
         header.height <= state.get_chain(header.sender).stored_height()

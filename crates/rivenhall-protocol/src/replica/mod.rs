@@ -414,8 +414,8 @@ impl Replica {
         now: Duration,
         step: impl FnOnce(&mut Repair, View, &mut Router, &mut Outbox),
     ) {
-        let Self { state, tally, peers, pacer, .. } = self;
-        let view = View { now, ack_interval: pacer.ack_interval(), state, tally, peers };
+        let Self { state, intake, tally, peers, pacer, .. } = self;
+        let view = View { now, ack_interval: pacer.ack_interval(), state, intake, tally, peers };
         step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

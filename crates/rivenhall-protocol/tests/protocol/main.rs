@@ -17,6 +17,7 @@ mod producers;
 mod ranges;
 mod recovery;
 mod refetch;
+mod regions;
 mod relaying;
 mod repair;
 mod retention;

@@ -18,6 +18,7 @@ struct PeerHealth {
     /// When a message last came from the peer, or a new ack of it from anyone.
     heard_at: Duration,
     probation_ends_at: Duration,
+    is_silent: bool,
     is_healthy: bool,
 }
 
@@ -36,6 +37,10 @@ impl HealthMonitor {
 
     pub(super) fn is_healthy(&self, peer: NodeId) -> bool {
         self.peers[peer.index()].is_healthy
+    }
+
+    pub(super) fn is_silent(&self, peer: NodeId) -> bool {
+        self.peers[peer.index()].is_silent
     }
 
     pub(super) fn record_activity(&mut self, now: Duration, peer: NodeId) {
@@ -57,9 +62,10 @@ impl HealthMonitor {
         }
         for peer in view.state.committee().node_ids() {
             let ack = view.tally.get_newest_ack(peer);
-            let has_failed =
-                ack.is_some_and(|ack| self.is_silent(ack, view) || self.is_lagging(ack, view));
+            let is_silent = ack.is_some_and(|ack| self.detect_silence(ack, view));
+            let has_failed = is_silent || ack.is_some_and(|ack| self.detect_lag(ack, view));
             let health = &mut self.peers[peer.index()];
+            health.is_silent = is_silent;
             if has_failed {
                 health.probation_ends_at = view.now + PROBATION;
             }
@@ -69,16 +75,22 @@ impl HealthMonitor {
         }
     }
 
-    /// Whether the signer of `ack` has something to ack, and sends nothing.
-    fn is_silent(&self, ack: &VerifiedAck, view: View) -> bool {
-        let timeout = get_failure_timeout(view);
-        view.now >= self.peers[ack.signer().index()].heard_at + timeout
-            && (self.find_own_ack(timeout, view))
+    /// Whether the signer of `ack` has something to ack, and sends nothing. A stream of acks that
+    /// stops shows that without a round trip. A peer that was idle needs one to respond.
+    fn detect_silence(&self, ack: &VerifiedAck, view: View) -> bool {
+        let (peer, timeout) = (ack.signer(), get_failure_timeout(view));
+        let silence = view.now - self.peers[peer.index()].heard_at;
+        let is_behind = |age| {
+            (self.find_own_ack(age, view))
                 .is_some_and(|own_ack| list_lower_chains(ack, own_ack).next().is_some())
+        };
+        silence >= timeout
+            && (is_behind(silence - timeout / 2)
+                || is_behind(view.peers.get_bounded_round_trip(peer) + timeout))
     }
 
     /// Whether `ack` is behind on every active chain, or on more chains than liars can withhold.
-    fn is_lagging(&self, ack: &VerifiedAck, view: View) -> bool {
+    fn detect_lag(&self, ack: &VerifiedAck, view: View) -> bool {
         let age = view.peers.get_bounded_round_trip(ack.signer()) + 2 * get_failure_timeout(view);
         let Some(own_ack) = self.find_own_ack(age, view) else { return false };
         let mut active_chains = list_lower_chains(&self.own_acks[0].1, own_ack).peekable();

@@ -75,8 +75,8 @@ impl Replica {
     }
 
     pub(super) fn advance_relay(&mut self, now: Duration) {
-        let Self { state, tally, peers, pacer, outbox, .. } = self;
-        let view = View { now, ack_interval: pacer.ack_interval(), state, tally, peers };
+        let Self { state, intake, tally, peers, pacer, outbox, .. } = self;
+        let view = View { now, ack_interval: pacer.ack_interval(), state, intake, tally, peers };
         self.forwarder.advance(view, outbox);
         self.router.advance(view, outbox);
     }

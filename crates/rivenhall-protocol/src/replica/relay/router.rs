@@ -159,6 +159,11 @@ impl Router {
         }
     }
 
+    /// Whether `peer` has stopped sending. The transport takes seconds to notice that.
+    pub(crate) fn is_silent(&self, peer: NodeId) -> bool {
+        self.health.is_silent(peer)
+    }
+
     /// How long a gap in the batches of `chain` must last before this node asks `peer`. A gap is
     /// usually the whole region's, so the relay goes first, and one copy crosses regions.
     pub(crate) fn get_repair_delay(&self, chain: NodeId, peer: NodeId, view: View) -> Duration {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::bulk::Bulk;
 use super::gap::{GapDetector, get_stall_timeout};
 use super::source::{Backoff, Sources};
-use super::{Offer, View};
+use super::{Offer, View, retain_usable_offers};
 use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::{FetchResponse, Outgoing, Output};
@@ -72,7 +72,10 @@ impl Fetcher {
     ) -> bool {
         self.update_height(view);
         if let Some(request) = self.request {
-            let timeout = get_request_timeout(request.peer, view);
+            let mut timeout = get_request_timeout(request.peer, view);
+            if router.is_silent(request.peer) {
+                timeout -= REQUEST_TIMEOUT;
+            }
             let deadline = (self.detector.progressed_at + timeout)
                 .min(request.sent_at + timeout * MAX_REQUEST_TIMEOUTS);
             if view.peers[request.peer].is_connected && view.now < deadline {
@@ -89,10 +92,10 @@ impl Fetcher {
         let has_claim = !offers.is_empty();
         self.next_fork_check_at = if has_claim { view.now } else { view.now + FORK_CHECK_INTERVAL };
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
-        if let Some(opened_at) = self.detector.update_gap(self.chain, &offers, view)
+        if let Some(opened_at) = self.detector.update_gap(self.chain, self.kind, &offers, view)
             && !bulk.is_covering_gap(self.chain, view)
         {
-            offers.retain(|offer| offer.is_due(opened_at, router, view));
+            retain_usable_offers(&mut offers, opened_at, router, view);
             self.send_request(&offers, view, sources, outbox);
         }
         has_claim
@@ -159,6 +162,9 @@ impl Fetcher {
         let nearest = sources.acquire_nearest(offers, &self.backoffs, view);
         let Some(Offer { peer, mut fetch }) = nearest else { return };
         fetch.last = fetch.last.min(view.state.get_max_pending_height(self.chain));
+        if let Some(height) = view.find_last_missing(self.chain, self.kind) {
+            fetch.last = fetch.last.min(height);
+        }
         let first_needed = fetch.first;
         if self.is_fork_suspected(peer, chain) {
             outbox.counters.increment(Counter::ForkProbed);

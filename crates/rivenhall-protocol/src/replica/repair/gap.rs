@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::{Offer, View};
 use crate::ids::{Height, NodeId};
+use crate::wire::FetchKind;
 
 /// An urgent gap is repaired once it has not shrunk for this long, plus a few ack intervals.
 /// That is above the jitter of a WAN path and of a sync.
@@ -48,6 +49,7 @@ impl GapDetector {
     pub(super) fn update_gap(
         &mut self,
         chain: NodeId,
+        kind: FetchKind,
         offers: &[Offer],
         view: View,
     ) -> Option<Duration> {
@@ -69,9 +71,11 @@ impl GapDetector {
             }
         });
 
-        // What a peer has delivered, its next batch depends on.
+        // A stripe that is lost in its sender's region has few claims, but later batches wait for
+        // it. What a peer has delivered, its next batch depends on.
         let delivered = &view.tally.get_claims(chain).delivered;
         let is_urgent = proven_height > self.height
+            || view.find_last_missing(chain, kind).is_some()
             || offers.iter().any(|offer| delivered[offer.peer.index()] > self.height);
         gap.is_due |= is_urgent && view.now >= self.progressed_at + get_stall_timeout(view);
         gap.is_due |= view.now >= gap.opened_at + get_stall_timeout(view) + AGE_TIMEOUT;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::gap::get_stall_timeout;
 use super::source::Sources;
-use super::{Offer, View};
+use super::{Offer, View, retain_usable_offers};
 use crate::counters::Counter;
 use crate::feed::LaneSet;
 use crate::ids::{Height, NodeId};
@@ -130,9 +130,8 @@ impl LatenessDetector {
         if view.now >= std::mem::replace(last_time, view.now) + LEASE_DURATION {
             *first_time = view.now;
         }
-        late_claims
-            .retain(|claim| *first_time < view.now && claim.is_due(*first_time, router, view));
-        late_claims
+        retain_usable_offers(&mut late_claims, *first_time, router, view);
+        if *first_time < view.now { late_claims } else { Vec::new() }
     }
 
     /// Chooses a relay for the batches of `chain`, or for acks, and fetches what that peer will not

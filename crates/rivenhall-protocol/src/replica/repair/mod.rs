@@ -18,6 +18,7 @@ pub(super) use self::gap::get_stall_timeout;
 use self::lateness::LatenessDetector;
 pub(super) use self::response::build_response;
 use self::source::Sources;
+use super::intake::Intake;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::relay::Router;
@@ -32,11 +33,17 @@ pub(crate) struct View<'a> {
     pub(super) now: Duration,
     pub(super) ack_interval: Duration,
     pub(super) state: &'a DurableState,
+    pub(super) intake: &'a Intake,
     pub(super) tally: &'a Tally,
     pub(super) peers: &'a Peers,
 }
 
 impl View<'_> {
+    /// The highest batch that is missing below one that has arrived.
+    fn find_last_missing(&self, chain: NodeId, kind: FetchKind) -> Option<Height> {
+        (kind == FetchKind::Batches).then(|| self.intake.find_last_missing(chain, self.state))?
+    }
+
     /// The height up to which this node has that `kind` of data.
     fn get_height(&self, chain: NodeId, kind: FetchKind) -> Height {
         let chain = self.state.get_chain(chain);
@@ -65,11 +72,15 @@ struct Offer {
     fetch: Fetch,
 }
 
-impl Offer {
-    /// Whether the offer may be used for a gap that opened at `opened_at`.
-    fn is_due(&self, opened_at: Duration, router: &Router, view: View) -> bool {
-        self.fetch.kind == FetchKind::Certificate
-            || view.now >= opened_at + router.get_repair_delay(self.fetch.chain, self.peer, view)
+/// R6: keeps the offers that may be used for a gap that opened at `opened_at`. Those of silent peers
+/// remain only if there is no other.
+fn retain_usable_offers(offers: &mut Vec<Offer>, opened_at: Duration, router: &Router, view: View) {
+    offers.retain(|&Offer { peer, fetch }| {
+        fetch.kind == FetchKind::Certificate
+            || view.now >= opened_at + router.get_repair_delay(fetch.chain, peer, view)
+    });
+    if offers.iter().any(|offer| !router.is_silent(offer.peer)) {
+        offers.retain(|offer| !router.is_silent(offer.peer));
     }
 }
 

@@ -15,7 +15,12 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn new(fixture: &Fixture) -> Self {
-        let nodes = fixture.committee.node_ids().map(|id| Node::new(fixture, id.0)).collect();
+        Self::with_settings(fixture, &Settings::default())
+    }
+
+    pub(crate) fn with_settings(fixture: &Fixture, settings: &Settings) -> Self {
+        let create_node = |id: NodeId| Node::with_settings(fixture, id.0, settings.clone());
+        let nodes = fixture.committee.node_ids().map(create_node).collect();
         Self { nodes, frames: BTreeMap::new(), now: Duration::ZERO }
     }
 

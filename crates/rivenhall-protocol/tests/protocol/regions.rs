@@ -1,0 +1,188 @@
+//! R6: regional relays. Nodes 0 to 2 are in one region, and nodes 3 to 5 in another.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::harness::*;
+
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
+const STRIPED_BYTES: usize = 20_000;
+
+/// A source and a destination.
+type Link = (usize, usize);
+
+#[derive(Debug, Default)]
+struct Observations {
+    /// One entry for each batch frame.
+    batch_links: Vec<Link>,
+    fetch_links: Vec<Link>,
+}
+
+impl Observations {
+    fn list_cross_region_links(&self) -> BTreeSet<Link> {
+        self.batch_links.iter().copied().filter(is_cross_region).collect()
+    }
+}
+
+fn is_cross_region(&(source, destination): &Link) -> bool {
+    source / 3 != destination / 3
+}
+
+fn create_settings() -> Settings {
+    Settings { regions: (0..6).map(|node| (node / 3).to_string()).collect(), ..Settings::default() }
+}
+
+struct Load {
+    cluster: Cluster,
+    payload: String,
+    message_count: u64,
+}
+
+impl Load {
+    fn new(payload_bytes: usize) -> Self {
+        let mut cluster = Cluster::with_settings(&Fixture::with_firms(6, 1), &create_settings());
+        cluster.run_for(7 * SECOND);
+        Self { cluster, payload: "x".repeat(payload_bytes), message_count: 0 }
+    }
+
+    /// Node 0 sends `count` batches.
+    fn publish_batches(
+        &mut self,
+        count: u64,
+        is_dropped: impl Fn(Link, &PeerMessage) -> bool,
+    ) -> Observations {
+        let mut observations = Observations::default();
+        for _ in 0..count {
+            self.message_count += 1;
+            let message = create_message("p", self.message_count, &self.payload);
+            self.cluster.nodes[0].queue_messages(1, &[message], Cursor::default());
+            self.cluster.nodes[0].advance_replica();
+            self.cluster.run_with_network(PUBLISH_INTERVAL, |source, destination, message| {
+                let link = (source, destination);
+                match message {
+                    _ if is_dropped(link, message) => return None,
+                    PeerMessage::Batch(_) => observations.batch_links.push(link),
+                    PeerMessage::Fetch(Fetch { kind: FetchKind::Batches, .. }) => {
+                        observations.fetch_links.push(link)
+                    }
+                    _ => {}
+                }
+                Some(if is_cross_region(&link) { 10 * MILLISECOND } else { MILLISECOND })
+            });
+        }
+        observations
+    }
+
+    fn assert_delivered_without_fetches(&self, observations: &Observations, nodes: &[usize]) {
+        let sequences = self.cluster.list_sequences(0);
+        assert!(nodes.iter().all(|&node| sequences[node] == self.message_count), "{sequences:?}");
+        assert_eq!(observations.fetch_links, []);
+    }
+}
+
+#[test]
+fn r6_small_batches_enter_a_region_once_at_the_rank_of_their_sender() {
+    let mut load = Load::new(1);
+    let observations = load.publish_batches(8, |_, _| false);
+    load.assert_delivered_without_fetches(&observations, &[0, 1, 2, 3, 4, 5]);
+    assert_eq!(observations.batch_links.len(), 8 * 5);
+    assert_eq!(observations.list_cross_region_links(), [(0, 3)].into());
+}
+
+#[test]
+fn r6_large_batches_are_striped_over_all_ranks() {
+    let mut load = Load::new(STRIPED_BYTES);
+    let observations = load.publish_batches(8, |_, _| false);
+    load.assert_delivered_without_fetches(&observations, &[0, 1, 2, 3, 4, 5]);
+    assert_eq!(observations.batch_links.len(), 8 * 5);
+    assert_eq!(observations.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
+}
+
+#[test]
+fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
+    for (silent_node, other_nodes) in [(1, [0, 2, 3, 4, 5]), (4, [0, 1, 2, 3, 5])] {
+        let mut load = Load::new(STRIPED_BYTES);
+        let is_dropped =
+            |link: Link, _: &PeerMessage| link.0 == silent_node || link.1 == silent_node;
+        load.publish_batches(20, is_dropped);
+        let during_outage = load.publish_batches(8, is_dropped);
+        load.assert_delivered_without_fetches(&during_outage, &other_nodes);
+        assert_eq!(during_outage.batch_links.len(), 8 * 4);
+
+        load.publish_batches(100, |_, _| false);
+        let after_outage = load.publish_batches(8, |_, _| false);
+        assert_eq!(after_outage.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
+    }
+}
+
+#[test]
+fn r6_relay_that_omits_batches_is_replaced_and_its_retry_delays_nothing() {
+    let mut load = Load::new(1);
+    let is_dropped = |(source, _): Link, message: &PeerMessage| {
+        source == 3 && matches!(message, PeerMessage::Batch(it) if it.header().height.0 % 2 == 0)
+    };
+    load.publish_batches(60, is_dropped);
+    // This period includes the end of the first suspension.
+    let mut is_retried = false;
+    for _ in 0..80 {
+        let observations = load.publish_batches(1, is_dropped);
+        load.assert_delivered_without_fetches(&observations, &[4, 5]);
+        is_retried |= observations.batch_links.contains(&(3, 4));
+    }
+    assert!(is_retried);
+}
+
+#[test]
+fn r6_only_the_relay_fetches_a_gap_of_its_region_from_another_region() {
+    let mut load = Load::new(1);
+    load.publish_batches(1, |link, message| {
+        link == (0, 3) && matches!(message, PeerMessage::Batch(_))
+    });
+    let observations = load.publish_batches(8, |_, _| false);
+    let requesters =
+        observations.fetch_links.iter().filter(|link| is_cross_region(link)).map(|link| link.0);
+    assert_eq!(BTreeSet::from_iter(requesters), [3].into());
+    assert_eq!(load.cluster.list_sequences(0), [9; 6]);
+}
+
+fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
+    let describe_batch = |(_, message)| match message {
+        PeerMessage::Batch(batch) => Some((batch.header().height, batch.header().message_count)),
+        _ => None,
+    };
+    node.sent.drain(..).filter_map(describe_batch).collect()
+}
+
+#[test]
+fn r6_relay_replays_and_forwards_each_batch_once_without_waiting_for_parent_or_disk() {
+    let fixture = Fixture::new();
+    let (node, batches) = (&mut Node::new(&fixture, 0), fixture.create_chain(1, 5, "a"));
+    for index in [0, 1, 3] {
+        node.handle_frame(1, &batches[index]);
+    }
+    let selection =
+        FeedSelection { signer: NodeId(1), lanes: LaneSet::BATCHES, stored_height: Height(1) };
+    for selections in [vec![selection], vec![], vec![selection]] {
+        node.handle_frame(2, &PeerMessage::RelayRequest(RelayRequest(selections)));
+    }
+    assert_eq!(take_sent_batches(node), [(Height(2), 1), (Height(4), 1)]);
+
+    node.is_disk_stalled = true;
+    for index in [4, 4, 2, 2] {
+        node.handle_frame(1, &batches[index]);
+    }
+    assert_eq!(take_sent_batches(node), [(Height(5), 1), (Height(3), 1)]);
+}
+
+#[test]
+fn r6_hot_sender_splits_its_messages_only_if_there_are_relays() {
+    let payload = "x".repeat(2048);
+    let messages = Vec::from_iter((1..=100).map(|number| create_message("p", number, &payload)));
+    for (settings, expected_count) in [(create_settings(), 4), (Settings::default(), 1)] {
+        let node = &mut Node::with_settings(&Fixture::with_firms(6, 1), 0, settings);
+        node.run_for(SECOND);
+        node.queue_messages(1, &messages, Cursor::default());
+        node.advance_replica();
+        assert_eq!(take_sent_batches(node).len(), expected_count);
+    }
+}
