@@ -145,6 +145,23 @@ fn r6_only_the_relay_fetches_a_gap_of_its_region_from_another_region() {
     assert_eq!(load.cluster.list_sequences(0), [9; 6]);
 }
 
+#[test]
+fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
+    let fixture = Fixture::with_window(2);
+    let mut load = Load { cluster: Cluster::new(&fixture), payload: "a".into(), message_count: 0 };
+    let is_request = |_, message: &PeerMessage| {
+        matches!(message, PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_))
+    };
+    load.publish_batches(10, |link, message| {
+        is_request(link, message) || (link.1 == 3 && matches!(message, PeerMessage::Batch(_)))
+    });
+    assert_eq!(load.publish_batches(4, is_request).list_cross_region_links(), [].into());
+
+    load.cluster.run_for(20 * SECOND);
+    let observations = load.publish_batches(4, |_, _| false);
+    load.assert_delivered_without_fetches(&observations, &[3]);
+}
+
 fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
     let describe_batch = |(_, message)| match message {
         PeerMessage::Batch(batch) => Some((batch.header().height, batch.header().message_count)),

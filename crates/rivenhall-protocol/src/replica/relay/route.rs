@@ -73,12 +73,16 @@ impl Route {
         self.sample = None;
     }
 
-    /// The previous source keeps sending until the new one can be judged.
-    pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
-        let previous = std::mem::replace(&mut self.source, source);
+    pub(super) fn restart_source(&mut self, signer: NodeId, view: View) {
         self.established_at =
             view.now + view.peers.get_bounded_round_trip(signer) + get_stall_timeout(view);
         (self.has_source_sent, self.sample) = (false, None);
+    }
+
+    /// The previous source keeps sending until the new one can be judged.
+    pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
+        let previous = std::mem::replace(&mut self.source, source);
+        self.restart_source(signer, view);
         self.lease_ends.remove(&source);
         self.extend_lease(previous, self.established_at + get_failure_timeout(view));
     }

@@ -62,6 +62,27 @@ struct SignerRoutes {
     suspensions: BTreeMap<NodeId, Suspension>,
     /// The highest batch that this node had no room for. Its source will not send it again.
     dropped_position: Position,
+    /// While this node is too far behind to keep new batches, it requests none.
+    is_catching_up: bool,
+}
+
+impl SignerRoutes {
+    /// Returns whether `is_catching_up` has changed.
+    fn update_catch_up(&mut self, view: View) -> bool {
+        let committee = view.state.committee();
+        let mut max_distance = committee.max_pending_batches();
+        if self.is_catching_up {
+            max_distance = committee.limits().window_batches;
+            let routes = Lane::list_all().zip(&mut self.routes).filter(|it| it.0 != Lane::Acks);
+            routes.for_each(|(_, route)| route.restart_source(self.signer, view));
+        }
+        let max_height = view.state.get_chain(self.signer).stored_height() + max_distance;
+        let claims = view.tally.get_claims(self.signer).delivered.iter();
+        // R3
+        let is_behind =
+            claims.filter(|&&claim| claim > max_height).count() > committee.max_faulty();
+        std::mem::replace(&mut self.is_catching_up, is_behind) != is_behind
+    }
 }
 
 /// The lanes of each signer that one peer is to send.
@@ -94,6 +115,7 @@ impl Router {
             ],
             suspensions: BTreeMap::new(),
             dropped_position: Position::default(),
+            is_catching_up: false,
         };
         Self {
             health: HealthMonitor::new(topology.node_count()),
@@ -229,6 +251,9 @@ impl Router {
     }
 
     fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
+        for routes in &mut self.signers {
+            self.has_changed |= routes.update_catch_up(view);
+        }
         let has_budget = self.has_budget(view.now);
         for &mut SignerRoutes { signer, ref mut routes, ref mut suspensions, .. } in
             &mut self.signers
@@ -259,8 +284,9 @@ impl Router {
 
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
         let mut requests = vec![Selections::new(); self.signers.len()];
-        for SignerRoutes { signer, routes, .. } in &self.signers {
-            for (lane, route) in Lane::list_all().zip(routes) {
+        for SignerRoutes { signer, routes, is_catching_up, .. } in &self.signers {
+            let lanes = if *is_catching_up { LaneSet::ACKS } else { LaneSet::ALL };
+            for (lane, route) in Lane::list_all().zip(routes).filter(|it| lanes.contains(it.0)) {
                 for peer in route.list_peers() {
                     requests[peer.index()].entry(*signer).or_default().insert(lane);
                 }
