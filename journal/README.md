@@ -13,6 +13,9 @@ One file per design decision: the problem, the options with their numbers, and w
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
+| [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |
+| [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
+| [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |

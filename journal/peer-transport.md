@@ -32,3 +32,25 @@ Both rows include the test's gRPC traffic, which the buffer does not affect. The
 18 MiB that peers must exchange, where the guess predicted 240: in a continuous stream rustls keeps its buffer at the size
 of a whole record, so it already reads about 16 KiB at a time. The buffer stays, since it is one line. Its effect on CPU
 time was not measured.
+
+## Measured: one write per bundle
+
+The writer copied small frames into a 64 KiB buffer, and rustls accepted 64 KiB per call. It now passes all waiting frames as
+one vectored write of up to 512 KiB, and the read buffer has 256 KiB. `strace` of the peer sockets of 4 nodes on a shared
+machine, for 30,000 messages of 2 KiB on one chain, in three alternating runs:
+
+| Calls per MiB | Before | After |
+|---|---|---|
+| `writev` | 19.9, 20.4, 20.0 | 3.9, 4.6, 4.4 |
+| `recvfrom` | 18.2, 18.4, 18.3 | 5.4, 6.0, 5.7 |
+
+CPU time per message varied more between runs (17 to 22 µs) than between the versions; first touches of memory pages were
+its largest part. The peers exchanged 180, 236 and 226 MiB before and 314, 237 and 259 MiB after, where 180 are needed. In
+the one run that was split by link, the sender sent each batch once and receivers fetched the rest from each other.
+
+## Heartbeats
+
+A ping and a pong per second and direction were 126 writes a second for an idle node of 64, and 63 wake-ups of its engine.
+Failure detection needs only input, so an end now sends a keepalive after 2 s without output, which nothing answers. Pings
+back off to 16 s while the round trip is steady. By count, that leaves 35 writes and 4 wake-ups a second, and all
+connections share one timer tick.
