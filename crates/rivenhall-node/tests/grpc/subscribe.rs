@@ -1,7 +1,10 @@
 //! Filters, cursors and failover of subscriptions.
 
 use futures::stream;
-use rivenhall_api::proto::{DeliveredBatch, DeliveredMessage, PublishRequest, SubscribeResponse};
+use rivenhall_api::proto::{
+    DeliveredBatch, DeliveredMessage, PublishRequest, Requirement, SubscribeRequest,
+    SubscribeResponse,
+};
 use rivenhall_node::testing::Cluster;
 use rivenhall_protocol::Limits;
 
@@ -35,6 +38,34 @@ async fn subscriber_of_another_firm_receives_every_field() {
         last_sequence: 2,
     };
     assert_eq!(subscription.read_response().await.unwrap().batches, [expected]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replay_from_disk_equals_the_live_stream_and_can_omit_fingerprints() {
+    let (mut cluster, client) = start_quorum().await;
+    let mut request = create_request("orders", 1..=3);
+    let requires = vec![Requirement {
+        firm: "firm-0".into(),
+        producer: "orders".into(),
+        producer_sequence: 1,
+    }];
+    request.messages[2].requires = requires.clone();
+    request.messages[1].payload.clear();
+    publish_all(&client, [request]).await.assert_certified(1..=3);
+    let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
+    let mut expected = subscription.read_until(&[create_id(0, 3)]).await;
+    assert_eq!(expected[2].requires, requires);
+
+    cluster.stop_node(0).await;
+    cluster.start_node(0).await;
+    let mut client = cluster.connect_client(0).await;
+    let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
+    assert_eq!(subscription.read_until(&[create_id(0, 3)]).await, expected);
+
+    let request = SubscribeRequest { omit_fingerprints: true, ..Default::default() };
+    let response = client.subscribe(request).await.unwrap().into_inner().message().await;
+    expected.iter_mut().for_each(|message| message.fingerprint.clear());
+    assert_eq!(response.unwrap().unwrap().batches[0].messages, expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,10 +1,11 @@
 //! Subscriptions: order, cursors, duplicates (D3) and concurrency with the writer.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::thread;
 
 use rivenhall_protocol::{Cursor, NodeId};
-use rivenhall_storage::StoreOptions;
+use rivenhall_storage::{DeliveredBatch, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, create_payload};
 use crate::fixture::{
@@ -92,6 +93,36 @@ fn recent_batches_are_served_without_disk_reads_up_to_the_byte_limit() {
     assert_eq!(subscription.read_next(first[0].batch.body().len() + 1).unwrap().len(), 2);
     assert_eq!(subscription.read_next(usize::MAX).unwrap().len(), 4 * 70 - 3);
     assert_eq!(node.file_system.get_read_bytes(), read_bytes);
+}
+
+#[test]
+fn cached_visits_never_read_the_disk_and_leave_the_rest_to_blocking_ones() {
+    let expected = list_delivered_ids(HISTORY.iter().flatten());
+    for batch_cache_bytes in [0, 1 << 20] {
+        let (file_system, options) =
+            (format_node(NODE), StoreOptions { batch_cache_bytes, ..SMALL_OPTIONS });
+        let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
+        let mut subscription = store.reader.subscribe(Cursor::default()).unwrap().unwrap();
+        let (mut ids, mut blocking_count) = (Vec::new(), 0);
+        while store.get_next_group().is_some() {
+            store.commit_groups(1).unwrap();
+            let read_bytes = file_system.get_read_bytes();
+            // Takes one message, so that the next read starts inside its batch.
+            subscription.visit_cached_batches(&mut |delivered: DeliveredBatch| {
+                let header = delivered.batch.header();
+                let sequence = header.first_sequence.0 + delivered.visible[0].start as u64;
+                let id = create_id(header.sender.0, sequence);
+                ids.push(id);
+                ControlFlow::Break(id.sequence)
+            });
+            assert_eq!(file_system.get_read_bytes(), read_bytes);
+            let remaining_ids = read_visible_ids(&mut subscription).unwrap();
+            blocking_count += remaining_ids.len();
+            ids.extend(remaining_ids);
+        }
+        assert_eq!(ids, expected);
+        assert!(batch_cache_bytes == 0 || blocking_count < expected.len());
+    }
 }
 
 #[test]
