@@ -105,14 +105,11 @@ impl Client {
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
-    /// Without a `preferred_node`, it selects the node that last answered this client, so that an
-    /// unresponsive one is not waited for again.
     pub(crate) fn create_selector(
         &self,
         preferred_node: Option<NodeId>,
     ) -> Result<NodeSelector, Error> {
-        let node = preferred_node.unwrap_or_else(|| self.selector.lock().endpoint().node);
-        Ok(NodeSelector::new(self.connector.clone(), Some(node))?)
+        Ok(self.selector.lock().split_off(preferred_node)?)
     }
 
     /// One selector per node of the profile, each with that node selected.

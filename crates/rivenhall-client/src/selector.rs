@@ -55,6 +55,19 @@ impl NodeSelector {
         Ok(Self { nodes: vec![state; endpoints.len()], selected_index, connector })
     }
 
+    /// Returns a selector for a new producer or subscriber. It starts at `preferred_node`, or else at
+    /// the node that responded last, and takes over the connection to it, which saves a handshake.
+    pub(crate) fn split_off(
+        &mut self,
+        preferred_node: Option<NodeId>,
+    ) -> Result<Self, InvalidInput> {
+        let node = preferred_node.unwrap_or(self.endpoint().node);
+        let mut selector = Self::new(self.connector.clone(), Some(node))?;
+        let index = selector.selected_index;
+        selector.nodes[index].connection = self.nodes[index].connection.take();
+        Ok(selector)
+    }
+
     /// The selected node: after a successful call, the one that responded.
     pub(crate) fn endpoint(&self) -> &NodeEndpoint {
         &self.connector.endpoints()[self.selected_index]
