@@ -3,7 +3,7 @@
 use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, Error, IsCa, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rivenhall_api::tls::{get_client_tls_name, get_node_tls_name};
 use rivenhall_protocol::NodeId;
@@ -20,7 +20,7 @@ pub(super) struct FirmAuthority {
 
 impl FirmAuthority {
     pub(super) fn generate(firm: &str) -> Result<Self, Error> {
-        Self::from_key(firm, KeyPair::generate()?)
+        Self::from_key(firm, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
     }
 
     pub(super) fn from_key(firm: &str, key: KeyPair) -> Result<Self, Error> {
@@ -57,7 +57,7 @@ impl FirmAuthority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = purposes;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate_pem = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Credentials { certificate_pem, key_pem: key.serialize_pem() })
     }
