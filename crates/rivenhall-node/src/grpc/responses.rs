@@ -30,6 +30,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a response may stay in the connection's write buffer after its call is reset.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long a response waits for a window that is open, but nearly full, to grow.
+const SMALL_WINDOW_TIMEOUT: Duration = Duration::from_millis(2);
+
 /// A call that has no response yet.
 pub(super) struct Responder {
     pub(super) response: SendResponse<Bytes>,
@@ -54,8 +57,13 @@ impl Responder {
         let (stream, client) = (Arc::new(Mutex::new(stream)), self.client.clone());
         let slots = Arc::new(Semaphore::new(MAX_UNSENT_RESPONSES));
         let (writes, write_receiver) = mpsc::unbounded_channel();
-        let sender =
-            ResponseSender { stream: stream.clone(), client, slots: slots.clone(), writes };
+        let sender = ResponseSender {
+            stream: stream.clone(),
+            client,
+            slots: slots.clone(),
+            writes,
+            max_window_bytes: 0,
+        };
         let handle_call = async {
             let status = create_handler(sender).await.err().unwrap_or_else(|| Status::ok(""));
             let mut trailers = HeaderMap::new();
@@ -93,6 +101,8 @@ pub(super) struct ResponseSender {
     slots: Arc<Semaphore>,
     /// Bounded by `slots`.
     writes: mpsc::UnboundedSender<Write>,
+    /// The largest result of [`Self::wait_for_window`].
+    max_window_bytes: usize,
 }
 
 /// The right to build and send one response.
@@ -104,15 +114,27 @@ pub(super) struct Reservation {
 impl ResponseSender {
     /// Waits until the client's flow-control window is open, and returns how much of `max_bytes`
     /// it has room for.
-    pub(super) async fn wait_for_window(&self, max_bytes: usize) -> usize {
+    ///
+    /// A client that is behind returns the credit of one response at a time. Using each at once
+    /// would make responses ever smaller: TCP's silly window syndrome, avoided in the same way.
+    pub(super) async fn wait_for_window(&mut self, max_bytes: usize) -> usize {
         self.stream.lock().reserve_capacity(max_bytes);
+        self.wait_for_capacity(1).await;
+        let _ =
+            timeout(SMALL_WINDOW_TIMEOUT, self.wait_for_capacity(self.max_window_bytes / 4)).await;
+        let window_bytes = self.wait_for_capacity(1).await;
+        self.stream.lock().reserve_capacity(0);
+        self.max_window_bytes = self.max_window_bytes.max(window_bytes);
+        window_bytes
+    }
+
+    async fn wait_for_capacity(&self, min_bytes: usize) -> usize {
         let mut window_bytes = self.stream.lock().capacity();
-        while window_bytes == 0 {
+        while window_bytes < min_bytes {
             let capacity = poll_fn(|context| self.stream.lock().poll_capacity(context)).await;
             let Some(Ok(capacity)) = capacity else { return pending().await };
             window_bytes = capacity;
         }
-        self.stream.lock().reserve_capacity(0);
         window_bytes
     }
 

@@ -71,7 +71,7 @@ impl SubscribeStream {
         })
     }
 
-    pub(super) async fn run(mut self, responses: ResponseSender) -> Result<(), Status> {
+    pub(super) async fn run(mut self, mut responses: ResponseSender) -> Result<(), Status> {
         loop {
             // Before the store is examined, so that a later commit ends the wait below.
             self.deliveries.mark_unchanged();
