@@ -113,9 +113,10 @@ impl PublishStream {
 
     /// Returns the session's next event, or `None` after a step in reading the requests.
     async fn wait_for_event(&mut self) -> Result<Option<SessionEvent>, EngineStopped> {
-        let has_room = (self.next_request.as_ref()).map(|request| {
-            self.unresolved_bytes.has_room(request.frame.len().max(MIN_REQUEST_BYTES))
+        let charge = (self.next_request.as_ref()).map(|request| {
+            self.unresolved_bytes.try_charge(request.frame.len().max(MIN_REQUEST_BYTES))
         });
+        let has_room = charge.as_ref().map(Option::is_some);
         // A paused stream resumes at its own receipts. Without any, or in an outage, it is refused.
         if has_room == Some(false) && self.unresolved.is_empty() {
             return self.refuse_overflow().await.map(|()| None);
@@ -130,12 +131,13 @@ impl PublishStream {
                 .await
                 .map(drop)
         };
+        let admit = async { self.next_request.take().zip(charge.flatten()) };
         tokio::select! {
             biased;
             event = self.session.next_event() => return event.ok_or(EngineStopped).map(Some),
-            Some(request) = async { self.next_request.take() }, if has_room == Some(true) => {
+            Some((request, charge)) = admit, if has_room == Some(true) => {
                 match request.decode() {
-                    Ok(request) => self.submit_request(request).await?,
+                    Ok(request) => self.submit_request(request, charge).await?,
                     Err(status) => self.handle_request_error(status).await?,
                 }
             }
@@ -180,17 +182,24 @@ impl PublishStream {
         Ok(())
     }
 
-    async fn submit_request(&mut self, request: PublishRequest) -> Result<(), EngineStopped> {
+    async fn submit_request(
+        &mut self,
+        request: PublishRequest,
+        mut charge: Charge,
+    ) -> Result<(), EngineStopped> {
         let include_certificates = request.include_certificates;
         let DecodedRequest { first_number, submission, error } =
             self.decoder.decode_request(request, &self.service.committee, self.service.node);
         let mut end_number = first_number;
         if let Some(submission) = submission {
             end_number += submission.message_count() as u64;
-            let _charge =
-                self.unresolved_bytes.add_charge(submission.size_bytes().max(MIN_REQUEST_BYTES));
+            charge.set_amount(submission.size_bytes().max(MIN_REQUEST_BYTES));
             let numbers = first_number..end_number;
-            self.unresolved.push_back(UnresolvedRequest { numbers, include_certificates, _charge });
+            self.unresolved.push_back(UnresolvedRequest {
+                numbers,
+                include_certificates,
+                _charge: charge,
+            });
             self.session.submit(submission.with_client(self.client)).await?;
         }
         if let Some(error) = error {

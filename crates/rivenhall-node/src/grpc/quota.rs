@@ -48,20 +48,12 @@ impl Account {
         Self { capacity: self.capacity, usages }
     }
 
-    /// Concurrent callers can exceed the quota by one `amount` per thread.
-    pub(super) fn has_room(&self, amount: usize) -> bool {
-        self.usages.iter().map(|usage| usage.load(Relaxed) + amount).sum::<usize>() <= self.capacity
-    }
-
-    pub(super) fn add_charge(&self, amount: usize) -> Charge {
-        for usage in &*self.usages {
-            usage.fetch_add(amount, Relaxed);
-        }
-        Charge { account: self.clone(), amount }
-    }
-
+    /// Adds before it checks, so that concurrent callers cannot both take the last room.
     pub(super) fn try_charge(&self, amount: usize) -> Option<Charge> {
-        self.has_room(amount).then(|| self.add_charge(amount))
+        let usages = self.usages.iter().map(|usage| usage.fetch_add(amount, Relaxed) + amount);
+        let has_room = usages.sum::<usize>() <= self.capacity;
+        let charge = Charge { account: self.clone(), amount };
+        has_room.then_some(charge)
     }
 }
 
@@ -71,11 +63,19 @@ pub(super) struct Charge {
     amount: usize,
 }
 
+impl Charge {
+    /// Corrects an estimate, even beyond the quota.
+    pub(super) fn set_amount(&mut self, amount: usize) {
+        let change = amount.wrapping_sub(std::mem::replace(&mut self.amount, amount));
+        for usage in &*self.account.usages {
+            usage.fetch_add(change, Relaxed);
+        }
+    }
+}
+
 impl Drop for Charge {
     fn drop(&mut self) {
-        for usage in &*self.account.usages {
-            usage.fetch_sub(self.amount, Relaxed);
-        }
+        self.set_amount(0);
     }
 }
 
