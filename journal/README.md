@@ -34,3 +34,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | [late-chains](late-chains.md) | Relays instead of earlier fetches |
 | [verification](verification.md) | The real replica in the model; signing after the mutation |
 | [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
+| [allocator](allocator.md) | mimalloc without huge pages |
+| [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |

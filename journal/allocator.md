@@ -1,0 +1,32 @@
+# Allocator
+
+## Problem
+
+A fifth of the baseline's CPU was the kernel zeroing pages. The guess was that glibc returns each large buffer to the kernel,
+so that every batch and response faults its pages in again.
+
+The guess was mostly wrong. By thread, 12% of all cycles zeroed page cache for buffered writes of the log, and about 3% were
+faults of the heap. `malloc` and `free` themselves took 4%.
+
+## Options
+
+All runs were on a machine shared with compilers (load average 25 to 55), with optimized builds that kept debug assertions.
+There, CPU per message varied more between runs than between allocators, so page faults decided.
+
+| Allocator | Node CPU per 2 KiB message, µs | Peak RSS, MiB | Page faults in a replay of 40,000 messages |
+|---|---|---|---|
+| glibc | 16.9, 18.8 | 214, 215 | 11,486, 15,067, 7,991 |
+| mimalloc 3 | 20.7, 19.7, 17.3 | 241, 240, 240 | not counted |
+| mimalloc 3 without huge pages | 15.7, 21.9 | 214, 229 | 5,597, 5,476, 6,215 |
+| jemalloc 5.3, preloaded into older code (19.0 µs and 240 MiB with glibc) | 17.6 | 237 | not counted |
+
+The first two columns are from 150,000 messages on 4 nodes. The replay took 7.2, 6.7 and 7.2 µs of the node's CPU per message
+with glibc, and 6.3, 6.0 and 6.5 with mimalloc.
+
+mimalloc's default of transparent huge pages was a mistake here: zeroing them took 20% of all cycles of one profiled run.
+Such a fault also stalls its task for the whole 2 MiB.
+
+## Decision
+
+mimalloc without huge pages. It keeps freed memory for a few seconds and then returns it, so the node's quotas still bound
+its resident size. Buffer pools would not reach the buffers of rustls and h2, and tuning glibc needs `unsafe`.

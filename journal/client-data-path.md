@@ -1,0 +1,59 @@
+# Client data path
+
+## Problem
+
+At saturation a subscriber was slower than the publishers, and fell behind until its messages were deleted. Being behind made
+it slower still. Outside the batch cache the node verified each batch again, and a nearly full flow-control window made
+responses small, each with a trip through the blocking pool.
+
+## Changes
+
+The figures are microseconds of CPU per 2 KiB message in three alternating runs, on a machine shared with compilers (load
+average about 50), with optimized builds that kept debug assertions. Differences under 1 µs are noise. **Live** is `publish
+--lines` of 40,000 messages through a new node with one `subscribe`; it counts that node's network and engine threads, so it
+includes hashing, sending to 3 peers and filling the cache. **Replay** reads the same messages after a restart.
+
+| Build | Live: node | Live: subscriber | Replay: node | Replay: subscriber |
+|---|---|---|---|---|
+| Before | 15.6, 16.8, 17.6 | 7.9, 9.5, 9.3 | 7.9, 6.7, 8.7 | 10.7, 6.9, 9.9 |
+| After | 15.5, 15.4, 16.5 | 6.1, 6.6, 7.3 | 6.3, 6.0, 6.5 | 6.5, 6.3, 6.8 |
+| After, without read-ahead | 16.6, 16.6, 19.9 | 8.6, 7.1, 8.5 | 7.2, 6.7, 7.3 | 7.7, 7.2, 7.7 |
+| After, with 16 KiB request frames | 17.5, 16.0, 16.6 | | | |
+| After, with every read on the blocking pool | 19.3, 17.2, 19.6 | | | |
+| After, with `omit_fingerprints` | | | 4.5, 5.2, 4.4 | |
+
+- **Read-ahead.** rustls reads 4 KiB per system call. A `BufReader` per connection would hold 256 MiB at 4,096 connections, so
+  the buffer exists only while it has unread data.
+- **Large frames.** h2 keeps a buffer as large as a connection's largest frame, so only 64 connections at a time get 256 KiB.
+- **Cached reads.** A subscriber that keeps up is served in its own task. The response is encoded from the batch's body into
+  one buffer of the exact size. Only `requires` entries still allocate.
+- **No hashing in a replay.** A record's CRC32C and keyed header protect what is read back. Fingerprints were the other reason
+  to hash. Storing them would add 32 bytes to each 100-byte message, so the Rust client computes one when asked instead.
+  `subscribe` prints them all, and computing them cost it 2.5 µs per message, so it sets `request_fingerprints`.
+
+These came from profiles, and have no measurement of their own:
+
+| Change | Evidence |
+|---|---|
+| A response waits up to 2 ms for a quarter of the largest window | In a replay to a slower client, the node spent 18% of its cycles switching threads and made 1,800 writes where 1,300 suffice |
+| P-256 instead of rcgen's default P-384 | P-384 led the profile of 1,000 connections. `openssl speed` signs 42 and verifies 11 times faster with P-256 |
+| The first producer or subscriber takes over the client's connection | Each publisher made two handshakes |
+| One lock per publish; no timers per line in `subscribe`; no entry count for small requests | Reading the code |
+| XXH3 with run-time SIMD selection in the testbed | The largest function of the testbed, but its share of cycles did not change |
+
+## Not built
+
+- **One encoding for all subscribers.** Encoding is one copy, while each subscriber also needs its own encryption and two more
+  copies. Cursors, filters and windows differ, so a shared buffer would need its own cache and quota.
+- **Outcomes without a channel each.** `oneshot::Sender::send` was 0.1% of all cycles.
+
+## Failover
+
+A new producer waited 3 s for a paused node after its client had just waited 3 s for it. It now starts at the node that
+responded last. A running producer waited for its whole failover timeout. Shortening that would resend every window whenever
+the cluster is slow, so after 500 ms without a receipt it probes the node instead, and leaves if that takes another 500 ms.
+
+## A race that the speed exposed
+
+A stream checked its quota, hashed the request and only then charged it, so two streams could both take the last room. With
+faster handshakes, the flooding test hung in about one run of ten. The check and the charge are now one step.
