@@ -16,6 +16,10 @@ const STALL_TIMEOUT_INTERVALS: u32 = 3;
 /// Any gap is repaired once it is this much older still: three of the longest round trips.
 const AGE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Only whole batches count as progress, so a gap in large batches gets the time to transfer one at
+/// this rate. A saturated node would otherwise fetch what is already queued for it.
+const MIN_BYTES_PER_SECOND: u32 = 12 << 20;
+
 pub(crate) fn get_stall_timeout(view: View) -> Duration {
     STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
 }
@@ -77,7 +81,12 @@ impl GapDetector {
         let is_urgent = proven_height > self.height
             || view.find_last_missing(chain, kind).is_some()
             || offers.iter().any(|offer| delivered[offer.peer.index()] > self.height);
-        gap.is_due |= is_urgent && view.now >= self.progressed_at + get_stall_timeout(view);
+        let header =
+            view.state.get_chain(chain).stored_header().filter(|_| kind == FetchKind::Batches);
+        let body_bytes = header.map_or(0, |header| header.body_bytes);
+        let transfer_time = Duration::from_secs(body_bytes.into()) / MIN_BYTES_PER_SECOND;
+        gap.is_due |=
+            is_urgent && view.now >= self.progressed_at + get_stall_timeout(view) + transfer_time;
         gap.is_due |= view.now >= gap.opened_at + get_stall_timeout(view) + AGE_TIMEOUT;
         gap.is_due.then_some(gap.opened_at)
     }
