@@ -7,7 +7,9 @@ One file per design decision: the problem, the options with their numbers, and w
 | [ack-scheme](ack-scheme.md) | Cumulative signed acks to every node; linear certificates |
 | [dependency-representation](dependency-representation.md) | A varint vector clock in each header |
 | [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
-| [pacing](pacing.md) | Intervals follow the lateness of timeouts |
+| [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
+| [replica-cost](replica-cost.md) | A work list of chains, and running counts of votes |
+| [log-writes](log-writes.md) | Coalesced commits, and direct I/O behind a switch |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |

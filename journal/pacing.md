@@ -36,7 +36,7 @@ I had suspected spurious repair of feeding the overload. With 8 requests in a ru
 ## Deferring the sync of a peer's batch: not kept
 
 The log thread took 13% of all CPU, because each batch from a peer causes a sync although only the
-next ack needs one. `experiments/deferred-sync.patch` (base commit `cd94349`) holds such records
+next ack needs one. I tried holding such records
 until another record or an output is due, or 256 KiB have collected. Three alternating runs of
 `local-64.toml`, pinned to 8 cores of an idle 32-core machine:
 
@@ -48,7 +48,27 @@ until another record or an output is due, or 256 KiB have collected. Three alter
 The whole-run median is inside the other version's range, and the one clear gain is 7%. My first
 version also released only a prefix of the records, so that a checkpoint could have covered records
 that were not yet written; no test noticed. That is too little gain for another invariant. The engine
-now asserts that a checkpoint follows the last record. Try the patch again on a disk with slow syncs.
+now asserts that a checkpoint follows the last record. [Coalescing in the driver](log-writes.md) replaced it.
+
+## A token bucket for small committees
+
+At 150 µs per node, 4 nodes at 2,000 messages/s used 1.05 cores each, and most batches held one
+message. I had sized the interval for signatures alone, but each round also costs syncs, frames and
+wake-ups on every node.
+
+| Option | Result, on paper |
+|---|---|
+| A fixed minimum of 4 ms | An order and its cancellation on an idle cluster wait for each other. |
+| A fraction of the round trip | Does nothing on a LAN, and liars influence it. |
+| **The short interval for 4 acks, then 1 ms per node up to 10 ms** | 4 nodes sign at most 250 acks a second instead of 1,667. 64 nodes go from 9.6 to 10 ms. |
+
+A token returns after two sustained intervals. With one, the timer's lateness would refill the bucket
+under constant load.
+
+The stretch also reacted to every late timeout: one that was 10 ms late added 7 ms to both intervals,
+out of the 50 ms that the reference load has above propagation. The first 40 ms of accumulated lateness
+now have no effect, and one timeout adds at most a quarter of that until the intervals have stretched.
+That threshold is a judgement, not a measurement.
 
 ## What remains
 
@@ -56,5 +76,4 @@ The controller settles where the machine is just saturated, since only then are 
 profile there is flat: about 35% kernel, 15% Ed25519, 8% libc (allocation and copies). Without relays
 each node handles a frame per batch, whatever the intervals are. A
 signal that sees socket backlog directly, such as the median rise of the peers' round trips, was not
-tried. Nor was a lower bound from the round trip: 8 nodes in 8 regions ack every 1.2 ms, which costs
-4 cores at 200 messages/s and gains nothing against a 259 ms floor.
+tried.

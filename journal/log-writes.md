@@ -1,0 +1,49 @@
+# Commits and direct I/O
+
+## Problem
+
+Under load, the log thread started a commit as soon as the previous one ended. Each costs a write, a sync and two thread
+wake-ups, and makes every subscription send a response. Only one commit per interval has an ack waiting for it. In a profile of 4
+saturated nodes, clearing new page-cache pages for the log also took 11% of all cycles.
+
+## Options
+
+```sh
+cargo run --release -p rivenhall-simulation --example replica_cost -- --seconds 1 --data-directory DIR --direct-io
+```
+
+This writes one second of the reference load, 121 MB, to growing segments on ext4. It has no spares, so it is the worst case. The
+figures are the writer's own CPU time in three alternating runs of the `simulation` profile, on a shared machine with a busy disk.
+
+| Commits | CPU seconds | Elapsed seconds |
+|---|---|---|
+| Every 0.6 ms, buffered (`--commit-steps 3`) | 0.79, 0.78, 0.89 | 6.5, 7.1, 6.6 |
+| **Every 2.4 ms, buffered** | 0.34, 0.38, 0.35 | 1.8, 2.9, 1.9 |
+| Every 2.4 ms, direct | 0.26, 0.29, 0.27 | 1.9, 1.5, 1.6 |
+
+The first row is the rate that a disk with 0.6 ms syncs would get. A slower disk coalesces by itself.
+
+## Coalescing
+
+Records that no output waits for stay in the replica for up to a quarter of the ack interval, under sustained load only. That adds
+up to 2.4 ms and the timer's rounding to a delivery at 64 nodes. The replica only states the interval, and the driver may ignore
+it: to the protocol, a deferred commit is a slow disk. An [earlier attempt](pacing.md) hid the records from `poll_record`, and
+deferred only batches, although at 64 nodes a delivery follows within a fraction of a millisecond.
+
+One record is urgent although no output waits for it: the mark of a disk loss in a node that halts, whose engine stops at once.
+
+## Direct I/O
+
+| Choice | Reason |
+|---|---|
+| Write the last partial block again, rather than pad each commit | One format for both modes. The page cache rewrites that block too. |
+| Keep `fdatasync` | `O_DIRECT` flushes neither the device's cache nor the file size. |
+| Read the active segment directly too | A buffered read during a direct write can leave a stale page, which would look like damage. |
+| Fill spares directly | Otherwise the first pass allocates the same pages. |
+
+It is off by default, because it has not been compared on whole clusters, where the scrub, compaction and lagging subscribers
+then read from the disk.
+
+## Not tried
+
+Spares are still filled with zeros, so the first pass writes every byte twice; `fallocate` was not measured.
