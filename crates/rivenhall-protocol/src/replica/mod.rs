@@ -25,6 +25,7 @@ mod retention;
 mod session;
 mod snapshots;
 mod space;
+mod status;
 mod tally;
 mod usage;
 mod wait_list;
@@ -51,7 +52,7 @@ use crate::counters::{Counter, Counters};
 use crate::crypto::SigningKey;
 use crate::ids::{LogIndex, NodeId};
 use crate::names::ProducerName;
-use crate::output::{MemberStatus, Outgoing, Output, Phase, RefusalReason, SessionId, Status};
+use crate::output::{Outgoing, Output, SessionId};
 use crate::query::Answer;
 use crate::record::Record;
 use crate::state::DurableState;
@@ -346,60 +347,6 @@ impl Replica {
     /// The state after every record so far, including those that are not yet durable.
     pub fn durable_state(&self) -> &DurableState {
         &self.state
-    }
-
-    pub fn has_quorum(&self) -> bool {
-        self.peers.count_reachable() >= self.state.committee().quorum()
-    }
-
-    /// Why the node refuses every new message now, if it does.
-    pub fn find_outage(&self) -> Option<RefusalReason> {
-        if !self.has_quorum() {
-            let quorum = self.state.committee().quorum();
-            Some(RefusalReason::NoQuorum { reachable_count: self.peers.count_reachable(), quorum })
-        } else if self.phase() != Phase::Active {
-            Some(RefusalReason::Recovering(self.phase()))
-        } else if self.state.own_chain().evidence.is_some() {
-            Some(RefusalReason::Equivocated)
-        } else if self.is_disk_full() {
-            Some(RefusalReason::DiskFull { holders: self.list_holders() })
-        } else {
-            self.find_digest_limit().map(RefusalReason::LimitReached)
-        }
-    }
-
-    pub fn phase(&self) -> Phase {
-        self.recovery.get_phase(&self.state)
-    }
-
-    pub fn get_status(&self) -> Status {
-        let get_member_status = |node| {
-            let (peer, chain) = (&self.peers[node], self.state.get_chain(node));
-            MemberStatus {
-                node,
-                is_connected: peer.is_connected || node == self.state.node(),
-                round_trip: peer.round_trip,
-                incarnation: self.state.get_incarnation(node),
-                stored_height: chain.stored_height(),
-                acked_height: chain.acked_tip().height,
-                delivered_height: chain.delivered_height(),
-                delivered_sequence: chain.delivered_sequence(),
-                has_equivocated: chain.evidence.is_some(),
-                fault_count: peer.fault_count,
-                conflict_count: chain.conflict_count,
-            }
-        };
-        Status {
-            node: self.state.node(),
-            phase: self.phase(),
-            reachable_count: self.peers.count_reachable(),
-            has_quorum: self.has_quorum(),
-            is_disk_full: self.is_disk_full(),
-            retention: self.get_retention_status(),
-            queued_bytes: self.batcher.queued_bytes(),
-            warnings: self.list_warnings(),
-            members: self.state.committee().node_ids().map(get_member_status).collect(),
-        }
     }
 
     fn store_batches(&mut self, sender: NodeId) {
