@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use tokio::net::TcpSocket;
 
-/// Below the ephemeral ports (32768 and above on Linux), so that no outgoing connection takes the
-/// port of a node while it restarts.
-const CANDIDATE_PORTS: Range<usize> = 10_240..32_768;
+/// Below the ephemeral ports (from 32768 by default on Linux, from 16384 on some machines), so that
+/// no outgoing connection takes the port of a node while it restarts.
+const CANDIDATE_PORTS: Range<usize> = 10_240..16_384;
 
 /// Ports are reserved in aligned blocks; each block costs one file descriptor.
 const BLOCK_PORT_COUNT: usize = 16;
