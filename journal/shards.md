@@ -70,11 +70,21 @@ that cut one member off under a small budget, 400 seeds rebuilt in 64 and expose
 ## The capacity of `absent-member.toml`
 
 The scenario is to carry twice the budget, but first offered 156,000 messages, or 2.38 times, all of which its liar holds for good.
-On 8 quiet cores the nodes were full at 141,765. G4 stops publishes at 97 MB of data out of 134 MB; the rest of the 118 MB on disk
+On 8 quiet cores the nodes were full at 141,765. G4 stopped publishes at 97 MB of data out of 134 MB; the rest of the 118 MB on disk
 is mostly spare segments and what is still in flight. Open ranges and the active segment take about 8 MB, which leaves about 630
 bytes per message. By calculation, 525 of those are the shard, 37 are certificates and fingerprints, and each batch adds about 330
 for its header, signature and outline. Outlines stay after the absent node returns, since their batches are still unstable.
 
-The scenario now offers 132,000 messages, or 2.01 times the budget, at three times the rate, and the absent node misses 126,000.
-The calculated margin is only 3%. With one message per batch, the same budget covers 1.5 times its size. The largest avoidable part
-is the signed header in each outline, at 182 bytes.
+Reducing the load to 132,000 messages made it pass, and was wrong: only 1.92 times the budget passed during the absence. The
+scenario again offers 156,000, of which the absent node misses 132,000 (2.01 times the budget), now at 6,000/s. At the 410 batches
+a second that the figures above imply, they need 92.3 MB. All of the following is calculated from that one run.
+
+| Change | Gain alone | Result |
+|---|---|---|
+| None | | 88.7 MB for shards and outlines |
+| **64 segments instead of 32** | 7.1 MB | Three reserved segments and the active one halve. |
+| **Publishes stop at 5/32 free instead of 6/32** | 4.0 MB | Accepted messages have 1/32 to complete in. The reserves against deadlock are unchanged: a liar could always fill a node to 4/32. |
+| 128 segments | 3.6 MB more | Not done: twelve segments a second, at over ten syncs each |
+| No signed header in outlines | 2.5 MB | Not done: a snapshot may end at any unstable height and needs that header, which one shard cannot supply. |
+
+That gives 99.8 MB, a margin of 8%. Faster machines form smaller batches, and the margin ends at about 1,080 batches a second.

@@ -17,7 +17,7 @@ use crate::warning::{LimitKind, LimitUsage};
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// While space is short, the delay from a holder's release to the deletion.
 const PRESSURE_INTERVAL: Duration = Duration::from_millis(50);
-/// A step is also due once the log has grown by half a segment of a small budget, or by this much.
+/// A step is also due once the log has grown by about a segment, or by this much.
 const MAX_INTERVAL_BYTES: u64 = 8 << 20;
 const INTERVALS_PER_CAPACITY: u64 = 64;
 

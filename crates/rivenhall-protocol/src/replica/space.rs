@@ -1,7 +1,7 @@
 //! G4: which records the disk has room for.
 //!
 //! As free space shrinks, the node gives up work in the order of the limits below, which are in
-//! sixteenths of the capacity. The last sixteenth is for acks, deliveries and other control
+//! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
 //! records, so that a full node still finishes what it has acked.
 
 use crate::batch::VerifiedBatch;
@@ -10,23 +10,26 @@ use crate::ids::NodeId;
 use crate::maintenance::DiskUsage;
 use crate::state::DurableState;
 
+const UNITS_PER_CAPACITY: u64 = 32;
+
 /// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
-/// 7 s at 100 MB/s with a budget of 6 GiB.
-const PRESSURE_LIMIT: u64 = 5;
+/// 10 s at 100 MB/s with a budget of 6 GiB.
+const PRESSURE_LIMIT: u64 = 10;
 /// Certificates for heights above the next one to deliver.
-const CERTIFICATE_LIMIT: u64 = 4;
-const PUBLISH_LIMIT: u64 = 3;
+const CERTIFICATE_LIMIT: u64 = 8;
+const PUBLISH_LIMIT: u64 = 5;
 /// Peers' non-empty batches. It is lower, so that what all nodes have accepted still completes.
-const ACK_LIMIT: u64 = 2;
+const ACK_LIMIT: u64 = 4;
 /// Empty batches, and batches that are delivered as soon as they are stored.
-const DRAIN_LIMIT: u64 = 1;
+const DRAIN_LIMIT: u64 = 2;
 
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
-const PENDING_QUOTA: u64 = 4;
-/// D4: the digests of deleted batches, for all chains together. One more sixteenth is split into
-/// equal shares, so that one firm's silent node does not stop another firm.
-const DIGEST_QUOTA: u64 = 3;
+const PENDING_QUOTA: u64 = 8;
+/// D4: the digests of deleted batches, for all chains together.
+const DIGEST_QUOTA: u64 = 6;
+/// This much more is split into equal shares, so that one firm's silent node does not stop another.
+const DIGEST_RESERVE: u64 = 2;
 
 impl Limits {
     /// Every chain may exceed its share of the quota by one batch. With a smaller budget, those
@@ -44,12 +47,17 @@ impl DiskUsage {
 
     /// D4: what one chain's digests may take while the other chains' take `other_bytes`.
     pub(super) fn get_max_digest_bytes(&self, other_bytes: u64, chain_count: usize) -> u64 {
-        let unit_bytes = self.capacity_bytes / 16;
-        (unit_bytes * DIGEST_QUOTA).saturating_sub(other_bytes).max(unit_bytes / chain_count as u64)
+        let unit_bytes = self.get_unit_bytes();
+        let share_bytes = unit_bytes * DIGEST_RESERVE / chain_count as u64;
+        (unit_bytes * DIGEST_QUOTA).saturating_sub(other_bytes).max(share_bytes)
+    }
+
+    fn get_unit_bytes(&self) -> u64 {
+        self.capacity_bytes / UNITS_PER_CAPACITY
     }
 
     fn get_bytes_above(&self, limit: u64) -> u64 {
-        self.free_bytes.saturating_sub(self.capacity_bytes / 16 * limit)
+        self.free_bytes.saturating_sub(self.get_unit_bytes() * limit)
     }
 }
 
@@ -110,7 +118,7 @@ impl DiskSpace {
     pub(super) fn can_store_ahead(&self, sender: NodeId, state: &DurableState) -> bool {
         let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
         state.get_chain(sender).pending_count() == 0
-            || (pending_bytes as u64) < self.usage.capacity_bytes / 16 * DRAIN_LIMIT
+            || (pending_bytes as u64) < self.usage.get_unit_bytes() * DRAIN_LIMIT
     }
 
     /// The largest body of this node's next batch.
@@ -141,7 +149,7 @@ impl DiskSpace {
     /// It cannot be compacted meanwhile, so such batches get a quarter of the quota.
     fn can_store_early(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
         let (chains, size_bytes) = (state.chains(), batch.weight_bytes());
-        let quota_bytes = (self.usage.capacity_bytes / 16 * PENDING_QUOTA / 4) as usize;
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA / 4) as usize;
         chains[batch.header().sender.index()].pending_bytes() + size_bytes
             <= quota_bytes / chains.len()
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() + size_bytes
@@ -163,7 +171,7 @@ impl DiskSpace {
     }
 
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
-        let quota_bytes = (self.usage.capacity_bytes / 16 * PENDING_QUOTA) as usize;
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
         state.get_chain(sender).pending_bytes() <= quota_bytes / chains.len()
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes

@@ -75,11 +75,11 @@ fn publish_waits_while_maintenance_frees_space_and_is_refused_once_it_cannot() {
     for (signer, height) in [(1, 2), (2, 1), (3, 2)] {
         receive_release(&mut node, &fixture, signer, 1, height);
     }
-    report_disk(&mut node, CAPACITY_BYTES, 3 << 30, None);
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 32 * 5, None);
     node.submit_messages(1, &[create_message("payments", 1, "order")], Cursor::default());
     assert_eq!((node.take_events(1), node.get_member(0).stored_height), (Vec::new(), Height(0)));
 
-    report_disk(&mut node, CAPACITY_BYTES, 3 << 30, Some([0, 2, 0, 0]));
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 32 * 5, Some([0, 2, 0, 0]));
     node.run_for(100 * MILLISECOND);
     let reason = RefusalReason::DiskFull { holders: vec![Holder::Node(NodeId(2))] };
     let refusal = Refusal { first_number: 1, next_number: 1, reason };

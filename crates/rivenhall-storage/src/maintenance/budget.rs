@@ -10,6 +10,10 @@ use crate::store::StoreOptions;
 
 /// Space is freed a segment at a time, so a segment is a small part of the budget.
 const MIN_SEGMENT_COUNT: u64 = 32;
+/// The reserves and the active segment hold no shards. With this count they take a sixteenth.
+const PREFERRED_SEGMENT_COUNT: u64 = 64;
+/// Below this size, the syncs of more segments cost more than the space that they save.
+const SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 /// Finishing and deleting a segment take about ten syncs: 15 a second at 100 MB/s.
 const PREFERRED_SEGMENT_BYTES: u64 = 64 << 20;
 /// Each segment has a resident summary, which a restart reads. Larger budgets get larger segments.
@@ -25,7 +29,8 @@ const RESERVED_CHECKPOINT_COUNT: u64 = 2;
 
 /// A power of two, so that the size is steady while the file system's free space fluctuates.
 pub(crate) fn derive_segment_bytes(budget_bytes: u64, options: &StoreOptions) -> u64 {
-    let size_bytes = PREFERRED_SEGMENT_BYTES
+    let size_bytes = (budget_bytes / PREFERRED_SEGMENT_COUNT)
+        .clamp(SMALL_SEGMENT_BYTES, PREFERRED_SEGMENT_BYTES)
         .clamp(budget_bytes / MAX_SEGMENT_COUNT, budget_bytes / MIN_SEGMENT_COUNT)
         .max(MIN_SEGMENT_BYTES);
     options.segment_bytes.min(1 << size_bytes.ilog2())
@@ -71,11 +76,11 @@ mod tests {
 
     #[test]
     fn segment_size_follows_the_budget() {
-        let budgets = [0, 64 << 10, 64 << 20, 6 << 30, 1 << 40, u64::MAX];
+        let budgets = [0, 64 << 10, 64 << 20, 128 << 20, 1 << 30, 6 << 30, 1 << 40, u64::MAX];
         assert_eq!(
             budgets
                 .map(|budget_bytes| derive_segment_bytes(budget_bytes, &StoreOptions::default())),
-            [1 << 10, 2 << 10, 2 << 20, 64 << 20, 256 << 20, 1 << 30]
+            [1 << 10, 2 << 10, 2 << 20, 2 << 20, 16 << 20, 64 << 20, 256 << 20, 1 << 30]
         );
     }
 }
