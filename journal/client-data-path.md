@@ -55,5 +55,7 @@ the cluster is slow, so after 500 ms without a receipt it probes the node instea
 
 ## A race that the speed exposed
 
-A stream checked its quota, hashed the request and only then charged it, so two streams could both take the last room. With
-faster handshakes, the flooding test hung in about one run of ten. The check and the charge are now one step.
+A stream checked its quota, hashed the request and only then charged it, so two streams could both take the last room. That
+would explain a timeout of the flooding test, which counts refusals. The check and the charge are now one step. Alternating
+runs on a busy machine gave only weak evidence: 2 of 60 exceeded a limit of 6 or 7 s before and none of 62 after, apart from 4
+and 5 that did so in bursts of load.
