@@ -16,7 +16,7 @@ def list_identities(record: Record) -> set[tuple[MessageId, str, Message]]:
 
 
 def find_missing(record: Record, expected: set[Message]) -> Iterator[str]:
-    for history in record.histories:
+    for history in (history for history in record.histories if not history.deletion_error):
         for message in expected - {row.message for row in history.deliveries}:
             if message.subject.startswith(history.subject_prefix):
                 yield f"{history.name} lacks {message}"
@@ -107,6 +107,22 @@ def check_p6_exactly_once(record: Record) -> Iterator[str]:
             if message.number <= previous or has_gap:
                 yield f"{history.name} has {message} directly after number {previous}"
             numbers[message.firm, message.producer] = message.number
+
+
+def check_p6_deleted_retries(record: Record) -> Iterator[str]:
+    return find_missing(record, set(record.deleted_retries))
+
+
+def check_p7_disk_budget(record: Record) -> Iterator[str]:
+    if record.max_store_bytes > record.disk_budget_bytes:
+        yield f"a store has {record.max_store_bytes} bytes, above {record.disk_budget_bytes}"
+
+
+def check_retention(record: Record) -> Iterator[str]:
+    has_disk_pressure = record.max_store_bytes > record.disk_budget_bytes // 2
+    for history in record.histories:
+        if history.deletion_error and (history.is_named_consumer or not has_disk_pressure):
+            yield f"{history.name} lost retained messages: {history.deletion_error}"
 
 
 def check_integrity(record: Record) -> Iterator[str]:

@@ -27,6 +27,8 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
     early_cause = last._replace(node=first.id.sender, received_s=attempt.started_s - 1)
     wrong_receipts = [attempt.receipts[0]._replace(number=2)]
     certificate = record.certificates[0]._replace(accepts_other_payload=True)
+    overtaken = History("corrupted", deletion_error="deleted")
+    overtaken_consumer = replace(overtaken, is_named_consumer=True)
 
     yield checks.check_p1_certified_delivery, add_history(*rows[:-1])
     yield checks.check_p2_consistency, add_history(altered)
@@ -39,6 +41,10 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
     yield checks.check_p5_totality, replace(add_history(*rows[:-1]), attempts=[])
     yield checks.check_p6_exactly_once, add_history(*rows, second_copy)
     yield checks.check_p6_exactly_once, add_history(renumbered)
+    yield checks.check_p6_deleted_retries, replace(record, deleted_retries=[altered.message])
+    yield checks.check_p7_disk_budget, replace(record, max_store_bytes=record.disk_budget_bytes + 1)
+    yield checks.check_retention, replace(record, histories=[overtaken_consumer])
+    yield checks.check_retention, replace(record, histories=[overtaken], max_store_bytes=0)
     yield checks.check_integrity, add_history(altered)
     yield checks.check_refusals, replace_attempt(attempt._replace(receipts=[], exit_status=REFUSED))
     yield checks.check_outcomes, replace_attempt(attempt._replace(receipts=[]))

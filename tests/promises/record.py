@@ -62,6 +62,9 @@ class History:
     name: str
     subject_prefix: str = ""
     deliveries: list[Delivery] = field(default_factory=list)
+    is_named_consumer: bool = False
+    # The error with which the history ended early, because its next message was deleted.
+    deletion_error: str = ""
 
 
 class CertificateResult(NamedTuple):
@@ -73,9 +76,13 @@ class CertificateResult(NamedTuple):
 
 @dataclass
 class Record:
+    disk_budget_bytes: int
+    max_store_bytes: int = 0
     attempts: list[Attempt] = field(default_factory=list)
     histories: list[History] = field(default_factory=list)
     certificates: list[CertificateResult] = field(default_factory=list)
+    # Retries that a node reported as delivered and deleted, instead of giving a receipt.
+    deleted_retries: list[Message] = field(default_factory=list)
     # Per sender, the sequence of the marker that was published after the last fault.
     marker_sequences: dict[int, int] = field(default_factory=dict)
 

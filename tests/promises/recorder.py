@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import subprocess
 import threading
 import time
@@ -11,7 +12,7 @@ from random import Random
 from tempfile import TemporaryFile
 from typing import NamedTuple
 
-from cluster import HANG_TIMEOUT_S, NODE_COUNT, NODES_PER_FIRM, Cluster
+from cluster import CONSUMER, HANG_TIMEOUT_S, NODE_COUNT, NODES_PER_FIRM, Cluster
 from record import (
     CERTIFIED,
     Attempt,
@@ -25,7 +26,7 @@ from record import (
 )
 
 MARKER_SUBJECT = "order.marker"
-# The mean is about 12 KB, so that a minute of load seals a 128 MiB segment.
+# The mean is about 12 KB, so that a minute of load is about 128 MiB.
 PAYLOAD_BYTES, PAYLOAD_WEIGHTS = (32, 2048, 65536, 1048576), (300, 620, 75, 5)
 
 
@@ -50,9 +51,9 @@ def get_firm(node: int) -> str:
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, disk_budget_bytes: int) -> None:
         self.cluster = cluster
-        self.record = Record()
+        self.record = Record(disk_budget_bytes)
         self.load_ended = threading.Event()
         self.payload_seeds: dict[Message, int] = {}
         self.latest_cause: Cause | None = None
@@ -132,6 +133,19 @@ class Recorder:
                 # Either continue after the last receipt, or repeat the whole command.
                 if receipt_count == len(messages) or rng.random() < 0.5:
                     messages = messages[receipt_count:]
+                for future in futures:
+                    messages = self.skip_deleted_retries(messages, future.result().error)
+
+    def skip_deleted_retries(self, messages: list[Message], error: str) -> list[Message]:
+        match = re.search(r"TOO_OLD_TO_COMPARE.*next free number is (\d+)", error, re.DOTALL)
+        next_number = int(match[1]) if match else 0
+        self.record.deleted_retries += [row for row in messages if row.number < next_number]
+        return [row for row in messages if row.number >= next_number]
+
+    def sample_store_sizes(self) -> None:
+        while not self.load_ended.wait(0.1):
+            sizes = map(self.cluster.measure_store_bytes, range(NODE_COUNT))
+            self.record.max_store_bytes = max(self.record.max_store_bytes, *sizes)
 
     def provoke_refusals(self, rng: Random) -> None:
         """Publishes content only once and with a short timeout, so that a refusal is final."""
@@ -169,6 +183,8 @@ class Recorder:
             arguments = ["subscribe", f"--profile={profile}/client.toml", *cursor_arguments]
             if fixed_node is None:
                 arguments += [f"--count={rng.randint(1, 600)}", "--idle-timeout=2s"]
+            if history.is_named_consumer:
+                arguments.append(f"--consumer={CONSUMER}")
             if history.subject_prefix:
                 arguments.append(f"--subject={history.subject_prefix}>")
             with self.cluster.spawn_process(arguments, subprocess.PIPE, subprocess.PIPE) as process:
@@ -191,8 +207,12 @@ class Recorder:
                     process.kill()
                     return
                 error, status = process.stderr.read().decode(), process.wait()
+            if status == 1 and "--from earliest" in error:
+                history.deletion_error = error
+                return
+            can_resume = fixed_node is None or history.is_named_consumer
             is_unreachable = status == 1 and "no node is reachable" in error
-            if fixed_node is not None or (status and not is_unreachable):
+            if not can_resume or (status and not is_unreachable):
                 raise RuntimeError(f"{arguments}: exit status {status}: {error}")
 
     def verify_certificate(self, node: int, message: Message, receipt: Receipt) -> None:

@@ -12,7 +12,7 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from checks import CHECKS, list_identities
-from cluster import HANG_TIMEOUT_S, MAX_FAULTY, NODE_COUNT, Cluster
+from cluster import CONSUMER, HANG_TIMEOUT_S, MAX_FAULTY, NODE_COUNT, Cluster, DiskLoss
 from corruptions import find_ineffective_checks
 from record import CERTIFIED, KILLED, REFUSED, UNKNOWN, History, Record
 from recorder import Recorder
@@ -21,6 +21,8 @@ from recorder import Recorder
 PRODUCERS = [("firm-0", "a", 300), ("firm-0", "b", 60), ("firm-1", "a", 30), ("firm-2", "a", 5)]
 # A run at least this long continues until a node has restarted from a checkpoint.
 LONG_RUN_S = 60
+# The smallest budget that 7 nodes accept is 28 MiB.
+SMALL_BUDGET_BYTES, LARGE_BUDGET_BYTES = 32 << 20, 20 << 30
 
 
 def inject_faults(cluster: Cluster, rng: Random, duration_s: float) -> None:
@@ -37,13 +39,27 @@ def inject_faults(cluster: Cluster, rng: Random, duration_s: float) -> None:
         cluster.inject_fault(rng, faulty_counts.pop())
 
 
+def wait_until_consumer_blocks(cluster: Cluster, node: int) -> None:
+    deadline_s = time.monotonic() + 5 * HANG_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        status = cluster.get_status(node)
+        if f"consumer {CONSUMER}" in status.get("retention_holders", []) and not status["ready"]:
+            return
+        time.sleep(0.5)
+    raise TimeoutError(f"node {node} does not report a full disk with {CONSUMER} as its holder")
+
+
 def wait_for_tasks(tasks: list[Future[None]], timeout_s: float) -> None:
     for task in as_completed(tasks, timeout_s):
         task.result()
 
 
-def record_run(cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s: float) -> Record:
-    rng, recorder = Random(seed), Recorder(cluster)
+def record_run(
+    cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s: float, has_small_disks: bool
+) -> Record:
+    disk_budget_bytes = SMALL_BUDGET_BYTES if has_small_disks else LARGE_BUDGET_BYTES
+    cluster.configure_retention(disk_budget_bytes, [CONSUMER] if has_small_disks else [])
+    rng, recorder = Random(seed), Recorder(cluster, disk_budget_bytes)
     timeout_s = HANG_TIMEOUT_S + duration_s
     nodes = list(range(NODE_COUNT))
     started_s = time.monotonic()
@@ -54,16 +70,31 @@ def record_run(cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s
     def fork_rng() -> Random:
         return Random(rng.getrandbits(64))
 
+    def start_consumer(node: int) -> Future[None]:
+        history = History(f"{CONSUMER}-{node}", is_named_consumer=True)
+        return pool.submit(recorder.run_subscriber, fork_rng(), history, node)
+
     for node in nodes:
         cluster.restore_node(node)
+    sampler = pool.submit(recorder.sample_store_sizes)
     publishers = [pool.submit(recorder.run_producer, fork_rng(), *row) for row in PRODUCERS]
     publishers += [pool.submit(recorder.provoke_refusals, fork_rng()) for _ in range(2)]
     histories = [History("moving-0"), History("moving-1"), History("filtered", "order.")]
     subscribers = [pool.submit(recorder.run_subscriber, fork_rng(), row) for row in histories]
+    if has_small_disks:
+        full_node = rng.choice(nodes)
+        subscribers += [start_consumer(node) for node in nodes if node != full_node]
+        wait_until_consumer_blocks(cluster, full_node)
+        log_phase(f"node {full_node} is full")
+        cluster.inject_fault(rng, NODE_COUNT)
+        subscribers.append(start_consumer(full_node))
     inject_faults(cluster, fork_rng(), duration_s)
+    for kind in rng.sample(list(DiskLoss), len(DiskLoss)):
+        log_phase(kind.value)
+        cluster.inject_disk_loss(rng, kind)
     recorder.load_ended.set()
     log_phase("faults ended")
-    wait_for_tasks(publishers, timeout_s)
+    wait_for_tasks([*publishers, sampler], timeout_s)
     log_phase("publishers finished")
 
     for node in nodes:
@@ -73,6 +104,9 @@ def record_run(cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s
     wait_for_tasks(subscribers, timeout_s)
     log_phase("subscribers finished")
     certified = recorder.record.list_certified()
+    if has_small_disks:
+        # Only the markers are certain to be retained.
+        certified = certified[-NODE_COUNT:]
     for node in nodes * 3:
         recorder.verify_certificate(node, *rng.choice(certified))
     cluster.kill_nodes(nodes)
@@ -89,7 +123,10 @@ def print_coverage(record: Record, fault_counts: Counter[str]) -> None:
         f"messages: {len(copies)}, {sum(count > 1 for count in copies.values())} with several IDs, "
         f"{sum(receipt.duplicate for _, receipt in record.list_certified())} duplicate receipts\n"
         f"dependent commands: {sum(bool(row.after) for row in record.attempts)} with --after, "
-        f"{sum(bool(row.messages[0].requires) for row in record.attempts)} with --requires"
+        f"{sum(bool(row.messages[0].requires) for row in record.attempts)} with --requires\n"
+        f"retention: stores of up to {record.max_store_bytes >> 20} MiB, "
+        f"{len(record.deleted_retries)} retries of deleted messages, "
+        f"{sum(bool(row.deletion_error) for row in record.histories)} subscribers overtaken"
     )
 
 
@@ -98,6 +135,7 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, required=True, help="the rivenhall executable")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, default=20)
+    parser.add_argument("--small-disks", action="store_true", help="exceed the disk budget")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # The cluster closes first: killing its processes ends the tasks that the pool waits for.
@@ -106,7 +144,7 @@ def main() -> int:
         ThreadPoolExecutor(max_workers=32) as pool,
         closing(Cluster(options.binary.resolve(), Path(directory, "cluster"))) as cluster,
     ):
-        record = record_run(cluster, pool, options.seed, options.duration_s)
+        record = record_run(cluster, pool, options.seed, options.duration_s, options.small_disks)
     print_coverage(record, cluster.fault_counts)
 
     failures = []
