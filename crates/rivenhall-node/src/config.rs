@@ -247,10 +247,12 @@ pub(crate) mod duration_text {
     pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: From<Duration>>(
         deserializer: D,
     ) -> Result<T, D::Error> {
-        let text = String::deserialize(deserializer).ok();
-        let duration = text.and_then(|text| humantime::parse_duration(&text.to_lowercase()).ok());
-        duration
-            .map(T::from)
-            .ok_or_else(|| D::Error::custom("expected a duration such as \"10ms\" or \"7days\""))
+        let text = String::deserialize(deserializer).unwrap_or_default();
+        let duration = humantime::parse_duration(&text.to_lowercase())
+            .map_err(|_| D::Error::custom("expected a duration such as \"10ms\" or \"7days\""))?;
+        if humantime::parse_duration(&text).is_ok_and(|case_sensitive| case_sensitive != duration) {
+            return Err(D::Error::custom("the unit \"M\" is ambiguous; use \"min\" or \"months\""));
+        }
+        Ok(duration.into())
     }
 }

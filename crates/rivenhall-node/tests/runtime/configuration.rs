@@ -23,7 +23,7 @@ fn load_edited_config(cluster: &Cluster, old: &str, new: &str) -> Result<NodeCon
 #[test]
 fn invalid_setting_is_named_with_its_file_and_value() {
     let cluster = generate_four_firms();
-    let cases: [(&str, &str, &[&str]); 11] = [
+    let cases: [(&str, &str, &[&str]); 12] = [
         ("node_id = 3", "", &["missing field `node_id`"]),
         ("node_id = 3", "node_id = 3\ncolor = 1", &["unknown field `color`"]),
         ("[listen]", "[listen]\nadmin = 1", &["unknown field `admin`"]),
@@ -38,6 +38,7 @@ fn invalid_setting_is_named_with_its_file_and_value() {
             "[protocol]\nbatch_interval = '10m'",
             &["batch_interval", "10m", "at most 1s"],
         ),
+        ("7days", "6M", &["replay_retention", "ambiguous", "months"]),
         ("127.0.0.1", "localhost", &["peer = \"localhost:", "socket address"]),
     ];
     for (old, new, expected_parts) in cases {
