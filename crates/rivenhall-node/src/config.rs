@@ -102,9 +102,13 @@ impl Default for StorageConfig {
 
 impl StorageConfig {
     pub(crate) fn to_options(&self, committee: &Committee) -> Result<StoreOptions> {
-        let minimum = ByteSize(committee.limits().get_min_disk_budget_bytes(committee.size()));
-        if self.disk_budget < minimum {
-            let rule = format!("expected at least {minimum}: twice max_batch_bytes for each node");
+        let (limits, node_count) = (committee.limits(), committee.size());
+        let (min_bytes, reason) = std::cmp::max(
+            (limits.get_min_disk_budget_bytes(node_count), "twice limits.max_batch_bytes"),
+            (limits.get_min_range_budget_bytes(node_count), "eight ranges of limits.range_bytes"),
+        );
+        if self.disk_budget.as_u64() < min_bytes {
+            let rule = format!("expected at least {}: {reason} for each node", ByteSize(min_bytes));
             return Err(InvalidInput::new("storage.disk_budget", self.disk_budget, rule).into());
         }
         Ok(StoreOptions {

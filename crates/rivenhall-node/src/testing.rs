@@ -35,6 +35,11 @@ impl Cluster {
         Self::generate_with(2, Limits::default())
     }
 
+    /// Its limits allow a disk budget of 16 MiB.
+    pub fn generate_with_small_ranges(nodes_per_firm: usize) -> Self {
+        Self::generate_with(nodes_per_firm, Limits { range_bytes: 256 << 10, ..Limits::default() })
+    }
+
     pub fn generate_with(nodes_per_firm: usize, limits: Limits) -> Self {
         let (directory, node_count) = (TempDir::new().unwrap(), usize::from(NODE_COUNT));
         let ports = reserve_ports(node_count * PORTS_PER_NODE).unwrap();

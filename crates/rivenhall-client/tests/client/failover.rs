@@ -149,7 +149,7 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_leaves_a_node_whose_disk_is_full() {
-    let mut cluster = Cluster::generate();
+    let mut cluster = Cluster::generate_with_small_ranges(2);
     cluster.start_nodes(1..NODE_COUNT).await;
     let mut config = cluster.load_config(0);
     config.storage.disk_budget = "16 MiB".parse().unwrap();

@@ -112,8 +112,16 @@ async fn credentials_of_another_identity_are_refused_at_start() {
 
 #[tokio::test]
 async fn disk_budget_that_undelivered_batches_could_fill_is_refused_at_start() {
-    let cluster = generate_four_firms();
+    let cluster = Cluster::generate_with_small_ranges(1);
     let mut config = cluster.load_config(3);
     config.storage.disk_budget = ByteSize::mib(15);
     assert_contains_all(&get_start_error(config).await, &["storage.disk_budget", "16.0 MiB"]);
+}
+
+#[tokio::test]
+async fn disk_budget_without_room_for_the_open_ranges_is_refused_at_start() {
+    let cluster = generate_four_firms();
+    let mut config = cluster.load_config(3);
+    config.storage.disk_budget = ByteSize::mib(67);
+    assert_contains_all(&get_start_error(config).await, &["68.0 MiB", "limits.range_bytes"]);
 }

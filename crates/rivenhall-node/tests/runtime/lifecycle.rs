@@ -1,7 +1,7 @@
 //! Starting, stopping and restarting nodes, and their readiness.
 
 use bytesize::ByteSize;
-use rivenhall_node::testing::{run_with_timeout, wait_until};
+use rivenhall_node::testing::{Cluster, run_with_timeout, wait_until};
 use rivenhall_node::{Node, init_node};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -46,7 +46,7 @@ async fn late_node_catches_up_from_the_disks_of_restarted_peers() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_at_its_disk_budget_refuses_publishes_until_the_budget_is_raised() {
-    let mut cluster = generate_four_firms();
+    let mut cluster = Cluster::generate_with_small_ranges(1);
     cluster.start_nodes(0..3).await;
     let mut config = cluster.load_config(3);
     config.storage.disk_budget = ByteSize::mib(16);

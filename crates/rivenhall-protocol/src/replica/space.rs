@@ -37,6 +37,17 @@ impl Limits {
     pub fn get_min_disk_budget_bytes(&self, node_count: usize) -> u64 {
         2 * (node_count * self.max_batch_bytes) as u64
     }
+
+    /// G2: the budget from which a node keeps the stable start of every open range. Without that
+    /// start, nobody can encode the range for a peer that has lost the rest with its disk.
+    pub fn get_min_range_budget_bytes(&self, node_count: usize) -> u64 {
+        /// The open ranges of all chains may fill an eighth of the budget.
+        const RANGES_PER_CHAIN: usize = 8;
+        /// A batch's header, record header and entries in the manifest.
+        const BATCH_OVERHEAD_BYTES: usize = 512;
+        let range_bytes = self.range_bytes + self.window_batches * BATCH_OVERHEAD_BYTES;
+        (RANGES_PER_CHAIN * node_count * range_bytes) as u64
+    }
 }
 
 impl DiskUsage {

@@ -20,10 +20,6 @@ const MAX_FILE_BYTES: u64 = 24 << 20;
 const MAX_DELETED_FILES: usize = 16;
 /// How many of one chain's missing ranges a report lists, which the replica fetches in parallel.
 const MAX_MISSING_PER_CHAIN: usize = 4;
-/// The open ranges of all chains may fill an eighth of the budget.
-const MIN_BUDGET_RANGES_PER_CHAIN: usize = 8;
-/// A batch's header, record header and entries in the manifest.
-const BATCH_OVERHEAD_BYTES: usize = 512;
 /// The pause after each scrubbed file, and how long downloaded ranges wait to share a file.
 const BACKGROUND_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_BYTES_PER_SECOND: u64 = 4 << 20;
@@ -279,14 +275,11 @@ impl Maintainer {
 
     /// For each chain, the height above which a retired delivery without a shard is kept.
     ///
-    /// A range is encoded whole, so the stable start of an unstable range stays too. A budget that
-    /// is too small for that gives it up, and the rest of that range then stays uncompacted.
+    /// A range is encoded whole, so the stable start of an unstable range stays too. If the file
+    /// system has no room for that, the start is deleted and the rest stays uncompacted.
     pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Vec<Height>> {
         let (committee, mut heights) = (&self.store.committee, step.dispensable.to_vec());
-        let limits = committee.limits();
-        let range_bytes = limits.range_bytes + limits.window_batches * BATCH_OVERHEAD_BYTES;
-        let min_budget_bytes =
-            (MIN_BUDGET_RANGES_PER_CHAIN * committee.size() * range_bytes) as u64;
+        let min_budget_bytes = committee.limits().get_min_range_budget_bytes(committee.size());
         if self.measure_disk()?.budget_bytes < min_budget_bytes {
             return Ok(heights);
         }

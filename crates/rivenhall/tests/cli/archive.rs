@@ -16,7 +16,7 @@ const MESSAGE_COUNT: usize = 120;
 
 /// Every node has a budget of 16 MiB, and node 0 has the `[archive]` table `table`.
 async fn generate_workspace(table: &str) -> Workspace {
-    let workspace = Workspace::generate().await;
+    let workspace = Workspace::generate_with_small_ranges();
     for node in 0..NODE_COUNT {
         let name = format!("node-{node}/node.toml");
         let archive = if node == 0 { format!("\n[archive]\n{table}") } else { String::new() };

@@ -3,7 +3,9 @@
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
-use rivenhall_node::provision::{PORTS_PER_NODE, PortReservation, reserve_ports};
+use rivenhall_node::provision::{
+    ClusterPlan, PORTS_PER_NODE, PortReservation, generate_cluster, reserve_ports,
+};
 use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -30,6 +32,15 @@ impl Workspace {
             .run(&(workspace.format_dev_command() + " --generate-only"))
             .await
             .expect_success();
+        workspace
+    }
+
+    /// Like [`Self::generate`], with limits that allow a disk budget of 16 MiB.
+    pub(crate) fn generate_with_small_ranges() -> Self {
+        let workspace = Self::new();
+        let mut plan = ClusterPlan::new_local(NODE_COUNT, 2, workspace.base_port()).unwrap();
+        plan.limits.range_bytes = 256 << 10;
+        generate_cluster(&plan, workspace.directory.path()).unwrap();
         workspace
     }
 

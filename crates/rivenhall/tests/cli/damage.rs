@@ -13,7 +13,7 @@ const MESSAGE_COUNT: usize = 40;
 
 /// Node 0 is killed, with a checkpoint that covers its first batches. Returns the messages too.
 async fn prepare_cluster() -> (Cluster, Vec<Value>) {
-    let workspace = Workspace::generate().await;
+    let workspace = Workspace::generate_with_small_ranges();
     let config = workspace.read_file("node-0/node.toml").replace("20GiB", "24MiB");
     workspace.write_file("node-0/node.toml", config);
     let cluster = Cluster::start_in(workspace).await;

@@ -9,7 +9,7 @@ const PROFILE: &str = "--profile node-0/client.toml";
 
 #[tokio::test]
 async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
-    let workspace = Workspace::generate().await;
+    let workspace = Workspace::generate_with_small_ranges();
     let config = workspace.read_file("node-0/node.toml").replace("20GiB", "16MiB");
     workspace.write_file(
         "node-0/node.toml",

@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, NODE_COUNT, Workspace};
 use crate::process::{FAILED, UNKNOWN, get_column, wait_until};
 
 async fn start_small_cluster(consumers: &[&str]) -> Cluster {
-    let workspace = Workspace::generate().await;
+    let workspace = Workspace::generate_with_small_ranges();
     let config = workspace.read_file("node-1/node.toml");
     let declaration = format!("consumers = {consumers:?}");
     workspace.write_file("node-1/node.toml", config.replace("consumers = []", &declaration));
