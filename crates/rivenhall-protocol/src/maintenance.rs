@@ -56,6 +56,7 @@ pub struct MaintenanceReport {
     pub retired_index: LogIndex,
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
+    pub is_missing_shards: bool,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
     pub peer_releases: Vec<Vec<Height>>,

@@ -12,6 +12,11 @@ pub enum Warning {
     )]
     RejoinNeeded,
     #[error(
+        "this node lacks its shards of messages that an absent node may need, and counts as a lost \
+         disk until it has rebuilt them or that node has caught up; do not replace another disk"
+    )]
+    MissingShards,
+    #[error(
         "node {0} sends no batch, so duplicate digests of its firm accumulate without their \
          messages; start it, if necessary with an empty disk"
     )]

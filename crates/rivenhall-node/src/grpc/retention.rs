@@ -39,6 +39,7 @@ pub(super) fn encode_status(
             owner: archive.is_owner == Some(true),
             error: archive.error.clone(),
         }),
+        missing_shards: status.is_missing_shards,
         holders: status.holders.iter().map(Holder::to_string).collect(),
         abandoned_nodes: status.abandoned_nodes.iter().map(|node| node.0.into()).collect(),
     }

@@ -184,7 +184,7 @@ impl Replica {
         RetentionStatus {
             disk: self.retention.report.disk,
             holders: self.list_holders(),
-            is_missing_shards: !self.retention.report.missing_ranges.is_empty(),
+            is_missing_shards: self.retention.report.is_missing_shards,
             damage: self.retention.report.damage,
             archive: self.retention.report.archive.clone(),
             abandoned_nodes: nodes.filter(|&node| self.state.is_abandoned(node)).collect(),

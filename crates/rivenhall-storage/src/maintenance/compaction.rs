@@ -41,6 +41,7 @@ pub(super) struct Compaction {
     intact_counts: Vec<u64>,
     /// A range that is damaged in the log and blocks the floor.
     unreadable: Option<RangeId>,
+    is_missing_shards: bool,
     scrubbed_file_number: u64,
     scrub_due_at: Duration,
 }
@@ -225,6 +226,20 @@ impl Maintainer {
             }
         }
         Ok(missing)
+    }
+
+    /// Whether this node counts as a lost disk. Unlike `missing`, that includes rebuilt shards that
+    /// are not durable yet, and skipped batches of a range that cannot be downloaded until it closes.
+    pub(super) fn check_missing_shards(&mut self, step: &Step, missing: &[RangeId]) -> bool {
+        let has_skipped = self.store.committee.node_ids().any(|chain| {
+            let skipped = self.store.catalog.read().progress.get_skipped(chain);
+            skipped.height > skipped.closed_height.max(step.dispensable[chain.index()])
+                && self.find_entry(RangeId { chain, number: skipped.closed_range_count }).is_none()
+        });
+        let Compaction { is_missing_shards, unwritten, .. } = &mut self.compaction;
+        *is_missing_shards =
+            has_skipped || !missing.is_empty() || (*is_missing_shards && !unwritten.is_empty());
+        *is_missing_shards
     }
 
     /// Stability is a height and not a range number, so the search goes down from the floor.

@@ -101,6 +101,7 @@ impl Maintainer {
         };
         report.has_more_work |= is_reclaiming;
         report.missing_ranges = self.list_missing_ranges(&step)?;
+        report.is_missing_shards = self.check_missing_shards(&step, &report.missing_ranges);
         report.disk = self.measure_disk()?;
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);

@@ -92,3 +92,20 @@ async fn named_consumer_continues_from_its_cursor_after_its_node_loses_the_disk(
     let result = cluster.run(&format!("{SUBSCRIBE} --cursor {cursor} --count 20")).await;
     assert_eq!(get_column(&result.expect_json_lines(), "sequence"), Vec::from_iter(101..=120));
 }
+
+#[tokio::test]
+async fn node_that_skips_batches_while_a_member_is_absent_warns_of_missing_shards() {
+    let cluster = start_small_cluster(&[]).await;
+    exceed_budget(&cluster).await;
+    cluster.kill_node(3).await;
+    cluster.kill_node(1).await;
+    std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
+    let _recovering = cluster.spawn_node(1);
+    cluster
+        .wait_until_status(1, |status| {
+            status["missing_shards"] == true && status["warnings"].to_string().contains("lost disk")
+        })
+        .await;
+    let _returning = cluster.spawn_node(3);
+    cluster.wait_for_status(1, "missing_shards", false).await;
+}

@@ -175,7 +175,8 @@ impl Replica {
         let rejoin = self.snapshots.is_rejoin_needed.then_some(Warning::RejoinNeeded);
         let floor = self.retention.report.snapshot_floor.as_deref().unwrap_or_default();
         let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
-        rejoin.into_iter().chain(holders).chain(limits.map(Warning::Limit)).collect()
+        let shards = self.retention.report.is_missing_shards.then_some(Warning::MissingShards);
+        rejoin.into_iter().chain(shards).chain(holders).chain(limits.map(Warning::Limit)).collect()
     }
 
     fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
