@@ -1,7 +1,7 @@
 //! Runs seeds in parallel, and survives those that panic.
 //!
-//! A release build aborts once the panic hook returns. So the hook reports a seed's failure and
-//! then blocks that seed's thread for the rest of the process.
+//! A release build aborts once the panic hook returns. So the hook reports a seed's failure and,
+//! in such a build, blocks that seed's thread for the rest of the process.
 
 use std::cell::OnceCell;
 use std::sync::{Once, mpsc};
@@ -53,6 +53,8 @@ fn install_panic_hook() {
         default_hook(information);
         if let Some((seed, sender)) = RUNNING_SEED.with(|cell| cell.get().cloned()) {
             let _ = sender.send((seed, Err(information.to_string().replace('\n', " "))));
+            // A blocked hook holds the lock that the test harness takes before it exits.
+            #[cfg(panic = "abort")]
             loop {
                 thread::park();
             }
