@@ -22,6 +22,8 @@ pub(crate) struct Config {
     pub(crate) is_deleting: bool,
     /// G2: whether a member misses most of the run, while a small budget makes the others compact.
     pub(crate) has_absent_member: bool,
+    /// Whether the run starts with [the backlog phase](crate::backlog).
+    pub(crate) has_backlog: bool,
     pub(crate) archive_options: ArchiveOptions,
     pub(crate) nodes_per_archive: usize,
     pub(crate) max_latency: Duration,
@@ -48,6 +50,7 @@ impl Config {
         let mut config = Self {
             is_deleting: false,
             has_absent_member: false,
+            has_backlog: false,
             node_count,
             settings: Settings {
                 batch_interval: draw_interval(),
@@ -86,7 +89,7 @@ impl Config {
             max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         };
-        if random.random_bool(0.7) {
+        if random.random_bool(0.88) {
             config.draw_retention(random);
         }
         if random.random_bool(0.3) {
@@ -112,7 +115,9 @@ impl Config {
 
     fn draw_retention(&mut self, random: &mut Random) {
         self.is_deleting = true;
-        self.settings.has_archive = random.random_bool(0.35);
+        self.has_backlog = random.random_bool(0.77);
+        // A node with an archive deletes without compacting.
+        self.settings.has_archive = !self.has_backlog && random.random_bool(0.85);
         self.nodes_per_archive = random.draw_one([1, self.nodes_per_firm]);
         self.store_options.disk_budget_bytes =
             random.draw_logarithmic(96 << 10..=3 * self.get_min_budget_bytes() / 2);
@@ -121,6 +126,13 @@ impl Config {
         }
         if random.random_bool(0.5) {
             self.settings.consumers.insert("ledger".parse().expect("the name is valid"));
+        }
+        if self.has_backlog {
+            // The cost of the backlog phase is proportional to the budget.
+            let min_bytes = self.node_count as u64 * (24 << 10);
+            self.store_options.disk_budget_bytes =
+                random.draw_logarithmic(min_bytes..=2 * min_bytes);
+            self.limits.range_bytes = random.draw_logarithmic(256..=8 << 10) as usize;
         }
         // Below 7 nodes, a shard is a whole range.
         if self.node_count >= 7 && random.random_bool(0.5) {

@@ -3,6 +3,7 @@
 //! A seed determines a run completely. `docs/simulator.md` describes what a run does and checks.
 
 mod archive;
+mod backlog;
 mod checks;
 mod clients;
 mod command;

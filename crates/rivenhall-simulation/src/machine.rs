@@ -49,6 +49,8 @@ pub(crate) struct Machine {
     pub(crate) lost_heights: Option<Vec<Height>>,
     /// Whether a bit of its disk or an object of its archive has ever been damaged.
     pub(crate) is_damaged: bool,
+    /// Whether the next process runs with `--rejoin`.
+    pub(crate) is_rejoin_requested: bool,
     pub(crate) disk_stalled_until: Duration,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
@@ -74,6 +76,7 @@ impl Machine {
             disk_failure: None,
             disk_loss: None,
             is_damaged: false,
+            is_rejoin_requested: false,
             lost_heights: None,
             disk_stalled_until: Duration::ZERO,
             log: LogModel::new(DurableState::new(committee.clone(), node)),
@@ -128,6 +131,7 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     let id = ProcessId { machine: index, start_count: machine.start_count };
     let mut settings = world.config.settings.clone();
     settings.has_archive = archive::start_archiver(world, id, &reader);
+    settings.is_rejoining = std::mem::take(&mut world.machines[index].is_rejoin_requested);
     let mut replica = Replica::new(state, create_key(node), settings, world.random.random());
     replica.handle_maintenance(
         Duration::ZERO,

@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rivenhall_protocol::Committee;
 
 use crate::archive::{Archive, create_archives};
+use crate::backlog::build_backlog;
 use crate::checks::{self, History};
 use crate::clients::{self, Producer, Subscriber};
 use crate::config::Config;
@@ -50,6 +51,11 @@ pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
     let world = &mut World::new(config, random, options.is_tracing);
     trace!(world, "{:#?}", world.config);
     (0..world.machines.len()).for_each(|index| machine::start_process(world, index));
+    clients::start_retention_clients(world);
+    if world.config.has_backlog {
+        build_backlog(world);
+    }
+    world.faults_end_at = world.now + world.config.fault_duration;
     clients::start_clients(world);
     faults::start_faults(world);
     world.schedule(world.config.fault_duration, checks::start_progress_check);
@@ -68,6 +74,7 @@ pub(crate) struct World {
     pub(crate) committee: Arc<Committee>,
     pub(crate) random: Random,
     pub(crate) now: Duration,
+    pub(crate) faults_end_at: Duration,
     /// One per node, in the committee's order, and then the twins.
     pub(crate) machines: Vec<Machine>,
     pub(crate) archives: Vec<Archive>,
@@ -105,6 +112,7 @@ impl World {
             events: BTreeMap::new(),
             scheduled_count: 0,
             now: Duration::ZERO,
+            faults_end_at: config.fault_duration,
             config,
             committee,
             random,
@@ -113,7 +121,7 @@ impl World {
 
     /// Whether the fault phase is over. Faulty nodes remain faulty.
     pub(crate) fn is_healed(&self) -> bool {
-        self.now >= self.config.fault_duration
+        self.now >= self.faults_end_at
     }
 
     pub(crate) fn schedule(&mut self, delay: Duration, event: impl FnOnce(&mut World) + 'static) {

@@ -27,6 +27,11 @@ pub(crate) struct History {
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
     pub(crate) has_disk_loss: bool,
     pub(crate) is_consumer_abandoned: bool,
+    /// The honest node that the operators have abandoned, even if they have reinstated it since.
+    pub(crate) abandoned_node: Option<NodeId>,
+    /// Whether that node has been given `--rejoin`, and whether it has used it.
+    pub(crate) has_requested_rejoin: bool,
+    pub(crate) has_skipped_unreleased: bool,
     /// The digest of every statement that has left its honest signer.
     pub(super) statements: BTreeMap<StatementSlot, Digest>,
     /// By fingerprint, the `after` of every message that a producer has created.
@@ -57,6 +62,9 @@ impl History {
             certifying_votes: BTreeMap::new(),
             has_disk_loss: false,
             is_consumer_abandoned: false,
+            abandoned_node: None,
+            has_requested_rejoin: false,
+            has_skipped_unreleased: false,
             statements: BTreeMap::new(),
             after_cursors: BTreeMap::new(),
             committee,

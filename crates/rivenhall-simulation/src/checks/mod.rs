@@ -153,7 +153,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         }
         Record::Skip(skip) => {
             coverage.count("G5: chain skips to a snapshot");
-            snapshots::check_skip(history, log, &skip.delivery);
+            snapshots::check_skip(history, log, &skip.delivery, coverage);
         }
         Record::ProducerExpiry(_) => coverage.count("D1: expiry time moved"),
         Record::Evidence(evidence) => {

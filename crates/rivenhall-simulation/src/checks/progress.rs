@@ -40,7 +40,7 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
         world.is_finished = true;
         return;
     };
-    if world.now > world.config.fault_duration + PROGRESS_TIMEOUT {
+    if world.now > world.faults_end_at + PROGRESS_TIMEOUT {
         for process in world.machines.iter().filter_map(|machine| machine.process.as_ref()) {
             trace!(world, "machine {}: {:?}", process.id.machine, process.replica.get_status());
         }

@@ -22,7 +22,8 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
     if history.has_disk_loss {
         return;
     }
-    for machine in world.list_honest_machines() {
+    for machine in world.list_honest_machines().filter(|it| Some(it.node) != history.abandoned_node)
+    {
         assert!(
             machine.log.has_delivered(&request.stable),
             "G1: node {index} takes {:?} for stable before node {} has delivered it",
@@ -30,7 +31,10 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
             machine.node
         );
     }
-    let is_held = !config.settings.consumers.is_empty() && !history.is_consumer_abandoned;
+    let has_rejoined =
+        history.has_requested_rejoin && history.abandoned_node == Some(machines[index].node);
+    let is_held =
+        !config.settings.consumers.is_empty() && !history.is_consumer_abandoned && !has_rejoined;
     assert!(
         !is_held || world.subscribers[CONSUMER_INDEX].cursor.includes(&earliest),
         "G1: node {index} retires {earliest:?} before its consumer has read it"

@@ -2,6 +2,7 @@
 
 mod operator;
 mod producer;
+mod rejoin;
 mod subscriber;
 
 use std::time::Duration;
@@ -11,13 +12,23 @@ use rand::seq::IndexedRandom;
 use rivenhall_protocol::{NodeId, ProducerName};
 
 pub(crate) use self::operator::CONSUMER_INDEX;
-pub(crate) use self::producer::{Producer, handle_session_event, start_producer};
+pub(crate) use self::producer::{
+    Producer, handle_session_event, start_bulk_producer, start_producer, stop_bulk_producer,
+};
+pub(crate) use self::rejoin::abandon_honest_node;
 pub(crate) use self::subscriber::Subscriber;
 use crate::random::Draw;
 use crate::world::World;
 
+/// The clients on which retention depends: the named consumer and the operators.
+pub(crate) fn start_retention_clients(world: &mut World) {
+    subscriber::start_subscriber(world);
+    operator::start_operators(world);
+}
+
+/// The clients of the fault phase.
 pub(crate) fn start_clients(world: &mut World) {
-    for _ in 0..world.random.random_range(1..=3) {
+    for _ in 0..world.random.random_range(0..=2) {
         subscriber::start_subscriber(world);
     }
     if world.config.settings.has_archive {
@@ -29,7 +40,7 @@ pub(crate) fn start_clients(world: &mut World) {
             );
         }
     }
-    operator::start_operators(world);
+    world.schedule(world.config.fault_duration, operator::raise_unsupported_budget);
     let producer_count = world.random.random_range(1..=6);
     let message_count = world.random.draw_logarithmic(32..=255) / producer_count;
     for _ in 0..producer_count {

@@ -18,7 +18,6 @@ pub(super) fn start_operators(world: &mut World) {
     }
     if world.config.is_deleting {
         inspect_nodes(world);
-        world.schedule(world.config.fault_duration, raise_unsupported_budget);
     }
 }
 
@@ -63,7 +62,7 @@ fn inspect_nodes(world: &mut World) {
     world.schedule(SECOND / 2, inspect_nodes);
 }
 
-fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is_abandoned: bool) {
+pub(super) fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is_abandoned: bool) {
     world.schedule_task(id, MILLISECOND, move |world| {
         trace!(world, "machine {} sets {holder} abandoned: {is_abandoned}", id.machine);
         // A faulty node refuses to abandon itself.
@@ -74,7 +73,7 @@ fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is_abandoned:
 }
 
 /// A budget that a few batches fill tests safety, but promises no progress.
-fn raise_unsupported_budget(world: &mut World) {
+pub(super) fn raise_unsupported_budget(world: &mut World) {
     let min_budget_bytes = world.config.get_min_budget_bytes();
     if world.config.store_options.disk_budget_bytes < min_budget_bytes {
         world.config.store_options.disk_budget_bytes = min_budget_bytes;
@@ -82,6 +81,6 @@ fn raise_unsupported_budget(world: &mut World) {
     }
 }
 
-fn list_processes(world: &World) -> Vec<ProcessId> {
+pub(super) fn list_processes(world: &World) -> Vec<ProcessId> {
     world.machines.iter().filter_map(|machine| machine.process_id()).collect()
 }

@@ -82,6 +82,48 @@ pub(crate) fn start_producer(
     nodes: Vec<NodeId>,
     message_count: u64,
 ) {
+    let index = add_producer(world, name, nodes, message_count);
+    create_burst(world, index);
+    run_retry_timer(world, index);
+}
+
+/// Publishes as fast as `node` certifies, until [`stop_bulk_producer`]. Returns its index.
+pub(crate) fn start_bulk_producer(world: &mut World, node: NodeId) -> usize {
+    let name = "bulk".parse().expect("the name is valid");
+    let index = add_producer(world, name, vec![node], u64::MAX);
+    let producer = &mut world.producers[index];
+    producer.max_burst_count = 1;
+    // G2: with a threshold of 1, only a segment of mostly control records is compacted.
+    producer.max_payload_bytes = match world.committee.shard_threshold() {
+        1 => 8,
+        _ => world.committee.limits().max_payload_bytes,
+    };
+    fill_window(world, index);
+    run_retry_timer(world, index);
+    index
+}
+
+pub(crate) fn stop_bulk_producer(world: &mut World, index: usize) {
+    world.producers[index].message_count = world.producers[index].created_count();
+}
+
+fn fill_window(world: &mut World, index: usize) {
+    let producer = &world.producers[index];
+    if producer.created_count() < producer.message_count {
+        if producer.created_count() < producer.resolved_number + 2 * producer.max_burst_count {
+            create_instruction(world, index);
+            submit_messages(world, index);
+        }
+        world.schedule(10 * MILLISECOND, move |world| fill_window(world, index));
+    }
+}
+
+fn add_producer(
+    world: &mut World,
+    name: ProducerName,
+    nodes: Vec<NodeId>,
+    message_count: u64,
+) -> usize {
     let max_payload_bytes = world.committee.limits().max_payload_bytes;
     // Deletion needs volume.
     let small_bytes = if world.config.is_deleting { 4 << 10 } else { 8 };
@@ -109,9 +151,7 @@ pub(crate) fn start_producer(
             max_payload_bytes,
         ]),
     });
-    let index = world.producers.len() - 1;
-    create_burst(world, index);
-    run_retry_timer(world, index);
+    world.producers.len() - 1
 }
 
 fn create_burst(world: &mut World, index: usize) {

@@ -16,20 +16,21 @@ use crate::world::{World, trace};
 
 /// A seed that draws no behavior leaves the lying to the twins.
 pub(super) fn start_liars(world: &mut World) {
-    let World { config, random, .. } = world;
+    let World { config, random, now, .. } = world;
     let count = random.draw_one([0, 1, 1, 2, 2, 3, 4, 8]);
     let mut chosen: Vec<_> = Behavior::ALL.sample(random, count).copied().collect();
     // These two together are what can fork a chain.
     chosen.extend(random.random_bool(0.25).then_some(Behavior::Equivocate));
     chosen.extend(random.random_bool(0.5).then_some(Behavior::AckEverything));
-    if config.has_absent_member {
+    if config.has_absent_member || (config.has_backlog && random.random_bool(0.5)) {
         chosen.push(random.draw_one([
             Behavior::WrongShards,
             Behavior::WrongShards,
             Behavior::ClaimDeleted,
         ]));
     }
-    let mut draw_start = || random.random_range(Duration::ZERO..config.fault_duration * 3 / 4);
+    let mut draw_start =
+        || *now + random.random_range(Duration::ZERO..config.fault_duration * 3 / 4);
     let coalition = Coalition {
         members: config.faulty_nodes.iter().copied().collect(),
         behaviors: BTreeMap::from_iter(chosen.into_iter().map(|it| (it, draw_start()))),

@@ -77,3 +77,20 @@ pub(super) fn cut_links(
     });
     Some(())
 }
+
+/// Cuts all links of machine `index` to the committee, until [`reconnect_machine`].
+pub(crate) fn isolate_machine(world: &mut World, index: usize) {
+    for other in (0..world.committee.size()).filter(|&other| other != index) {
+        world.network.links[index][other].partition_count += 1;
+        world.network.links[other][index].partition_count += 1;
+    }
+    schedule_reconnection(world, index, SECOND);
+}
+
+pub(crate) fn reconnect_machine(world: &mut World, index: usize) {
+    for other in (0..world.committee.size()).filter(|&other| other != index) {
+        world.network.links[index][other].partition_count -= 1;
+        world.network.links[other][index].partition_count -= 1;
+    }
+    schedule_reconnection(world, index, 50 * MILLISECOND);
+}

@@ -13,6 +13,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+pub(crate) use self::links::{isolate_machine, reconnect_machine};
 use crate::random::{Draw, MILLISECOND};
 use crate::world::{World, trace};
 
