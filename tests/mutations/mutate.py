@@ -1,22 +1,45 @@
 """Removes one safety rule or one sync at a time, and checks that a test then fails.
 
 All mutations go into one copy of the source, each behind a test of the environment variable
-MUTANT. So one build serves them all, and the production source contains none.
+MUTANT. So one build serves them all, and the production source contains none. It needs only the
+standard library and the crates that a build of the workspace has fetched.
 """
 
 import argparse
+import json
 import os
 import re
 import subprocess
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "target" / "mutations"
-TABLE = tomllib.loads((Path(__file__).parent / "mutations.toml").read_text())
-SYNC_CALL = re.compile(r"[\w.]+\.sync_(?:data|entries)\(\)(?=\?|\n)")
-TESTED_PACKAGES = ["--package", "rivenhall-protocol", "--package", "rivenhall-storage"]
+RULES = tomllib.loads((Path(__file__).parent / "mutations.toml").read_text())["rules"]
+SYNC_METHOD = r"\.(sync_(?:all|data|directory|entries|file))\(\)"
+SYNC_FUNCTION = r"\b(f(?:data)?sync)\("
+SYNC_CALL = re.compile(rf"(?:[\w:]+\(\w+\)\?|[\w.]+){SYNC_METHOD}|{SYNC_FUNCTION}\w+\)")
+PRODUCT_SOURCE = re.compile(r"crates/(?!rivenhall-(?:fuzz|simulation|testbed)/)[\w-]+/src/")
+BUILD_COMMAND = (
+    "cargo build --locked --workspace --all-features --message-format json"
+    " --test protocol --test storage --test cli --bin rivenhall-simulation"
+) + "".join(
+    f" --config profile.dev.package.rivenhall-{name}.opt-level=1"
+    for name in ["protocol", "storage", "simulation"]
+)
+# The cheapest that is likely to fail comes first. Each is an executable and its arguments.
+SIMULATOR = "rivenhall-simulation --threads 1 --max-failures 1 --seeds 0..{seed_count}"
+SYNC_DETECTORS = ["storage syncs::", "cli syncs::"]
+RULE_DETECTORS = [
+    "protocol ::{rule}_",
+    "storage lookups:: subscriptions::",
+    "protocol --skip encodings::",
+    SIMULATOR,
+]
 
 
 def guard_expression(name: str, original: str, replacement: str) -> str:
@@ -26,96 +49,135 @@ def guard_expression(name: str, original: str, replacement: str) -> str:
 
 def mutate_rules(sources: dict[str, str]) -> list[str]:
     """Applies the table's edits to `sources`, and returns the mutants' names."""
-    for name, edits in TABLE["rules"].items():
+    for name, edits in RULES.items():
         for relative_path, code, replacement in edits:
             path = f"crates/rivenhall-{relative_path}"
             before, original, after = re.split(r"<<|>>", code)
-            match_count = sources[path].count(before + original + after)
+            match_count = sources.get(path, "").count(before + original + after)
             if match_count != 1:
                 sys.exit(
                     f"mutant {name!r}: {path} has {match_count} matches of {code!r}; expected 1"
                 )
             guarded = before + guard_expression(name, original, replacement) + after
             sources[path] = sources[path].replace(before + original + after, guarded)
-    return list(TABLE["rules"])
+    return list(RULES)
 
 
-def mutate_syncs(sources: dict[str, str]) -> list[str]:
-    """Guards every sync call of the storage crate, and returns the mutants' names."""
+def mutate_syncs(sources: dict[str, str], path: str) -> list[str]:
+    """Guards every sync call in the file at `path`, and returns the mutants' names."""
     names: list[str] = []
+    module = Path(path.removesuffix("/mod.rs")).stem
 
     def guard_call(match: re.Match[str]) -> str:
         function = re.findall(r"fn (\w+)", match.string[: match.start()])[-1]
-        name = f"{match[0].rsplit('.', 1)[1].removesuffix('()')} in {function}"
+        name = f"{match[1] or match[2]} in {module}::{function}"
         earlier_count = sum(other.split(" #")[0] == name for other in names)
         names.append(f"{name} #{earlier_count + 1}" if earlier_count else name)
         return guard_expression(names[-1], match[0], "Ok(())")
 
-    for path, source in sources.items():
-        if path.startswith("crates/rivenhall-storage/src/") and "/file_system/" not in path:
-            sources[path] = SYNC_CALL.sub(guard_call, source)
+    call_count = len(re.findall(f"{SYNC_METHOD}|{SYNC_FUNCTION}", sources[path]))
+    sources[path] = SYNC_CALL.sub(guard_call, sources[path])
+    if len(names) != call_count:
+        sys.exit(f"{path} has {call_count} sync calls, of which SYNC_CALL matches {len(names)}")
     return names
 
 
-def build_copy() -> list[str]:
-    """Writes and builds the mutated copy, and returns the mutants' names."""
-    paths = subprocess.check_output(["git", "ls-files", "crates", "Cargo.*"], cwd=ROOT, text=True)
-    sources = {path: (ROOT / path).read_text() for path in paths.splitlines()}
-    names = mutate_rules(sources) + mutate_syncs(sources)
+def mutate_sources() -> tuple[dict[str, str], list[str]]:
+    """Returns the mutated content of each file by its path, and the mutants' names."""
+    command = "git ls-files --cached --others --exclude-standard crates data proto Cargo.*"
+    paths = subprocess.check_output(command.split(), cwd=ROOT, text=True).splitlines()
+    sources = {path: (ROOT / path).read_text() for path in paths}
+    names = mutate_rules(sources)
+    for path in paths:
+        if PRODUCT_SOURCE.match(path):
+            names += mutate_syncs(sources, path)
+    return sources, names
+
+
+def build_copy(sources: dict[str, str]) -> dict[str, str]:
+    """Writes and builds `sources`, and returns the path of each executable by its name."""
     for path, source in sources.items():
         (COPY / path).parent.mkdir(parents=True, exist_ok=True)
         if not (COPY / path).exists() or (COPY / path).read_text() != source:
             (COPY / path).write_text(source)
-    command = ["cargo", "build", "--profile", "simulation", "--package", "rivenhall-simulation"]
-    build = run_command(command, "")
+    command = [*BUILD_COMMAND.split(), "--target-dir", "target"]
+    build = subprocess.run(command, cwd=COPY, capture_output=True, text=True, check=False)
+    messages = [json.loads(line) for line in build.stdout.splitlines()]
     if build.returncode != 0:
-        sys.exit(f"the mutated copy in {COPY} does not compile:\n{build.stderr}")
-    return names
+        diagnostics = (it["message"] for it in messages if "message" in it)
+        errors = "".join(it["rendered"] for it in diagnostics if it["level"] == "error")
+        sys.exit(f"the mutated copy in {COPY} does not compile:\n{errors}{build.stderr}")
+    return {it["target"]["name"]: it["executable"] for it in messages if it.get("executable")}
 
 
-def run_command(command: list[str], mutant: str) -> subprocess.CompletedProcess[str]:
-    environment = os.environ | {"MUTANT": mutant, "CARGO_TARGET_DIR": str(COPY / "target")}
-    return subprocess.run(
-        command, cwd=COPY, env=environment, capture_output=True, text=True, check=False
+def start_detector(mutant: str, *command: str) -> subprocess.Popen[str]:
+    environment = os.environ | {"MUTANT": mutant, "RUST_TEST_THREADS": "1", "RUST_BACKTRACE": "0"}
+    return subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     )
 
 
-def find_failure(mutant: str, seed_count: int, thread_count: int) -> str | None:
-    """Describes the first seed, or else the first test, that fails with `mutant`."""
-    arguments = f"--seeds 0..{seed_count} --threads {thread_count} --max-failures 1".split()
-    simulation = run_command(["target/simulation/rivenhall-simulation", *arguments], mutant)
-    if failure := re.search(
-        r"^(seed \d+) panicked at \S+ (.{,90})", simulation.stdout, re.MULTILINE
-    ):
-        return f"{failure[1]}: {failure[2]}"
-    tests = run_command(["cargo", "test", *TESTED_PACKAGES], mutant)
-    failure = re.search(r"^(test \S+) \.\.\. FAILED", tests.stdout, re.MULTILINE)
-    if failure is None and (simulation.returncode != 0 or tests.returncode != 0):
-        sys.exit(f"mutant {mutant!r} has no result:\n{simulation.stderr}{tests.stderr}")
-    return failure[1] if failure else None
+@cache
+def check_control(*command: str) -> None:
+    """A failure counts only if the same test or seed passes without the mutant."""
+    process = start_detector("", *command)
+    output, _ = process.communicate()
+    if process.returncode != 0:
+        sys.exit(f"{' '.join(command)} fails without a mutant:\n{output}")
+
+
+def run_detector(mutant: str, executable: str, arguments: list[str]) -> str | None:
+    """Stops at the first test or seed that fails with `mutant`, and returns its name."""
+    with start_detector(mutant, executable, *arguments) as process:
+        assert process.stdout is not None
+        for line in process.stdout:
+            if failure := re.match(r"test (\S+) .*\.\.\. FAILED|seed (\d+) panicked", line):
+                process.kill()
+                test, seed = failure.groups()
+                check_control(executable, *(["--exact", test] if test else ["--seeds", seed]))
+                return test or f"seed {seed}"
+    if process.returncode != 0:
+        sys.exit(f"mutant {mutant!r}: {executable} exits with status {process.returncode}")
+    return None
+
+
+@dataclass
+class Runner:
+    executables: dict[str, str]
+    seed_count: int
+
+    def detect_mutant(self, mutant: str) -> bool:
+        """Prints what fails with `mutant`, and returns whether anything does."""
+        rule, failure = mutant.split()[0].lower(), None
+        for detector in SYNC_DETECTORS if "sync" in mutant else RULE_DETECTORS:
+            name, *arguments = detector.format(rule=rule, seed_count=self.seed_count).split()
+            if failure := run_detector(mutant, self.executables[name], arguments):
+                break
+        print(f"{mutant:50} {failure or 'SURVIVED'}\n", end="", flush=True)
+        return failure is not None
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="run the mutants that match this")
+    parser.add_argument("--check", action="store_true", help="only check that each edit applies")
     parser.add_argument("--seed-count", type=int, default=500, help="the most seeds per mutant")
-    parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="mutants run at once")
     arguments = parser.parse_args()
 
-    names = [name for name in build_copy() if re.search(arguments.pattern, name)]
-    if failure := find_failure("", arguments.seed_count, arguments.threads):
-        sys.exit(f"the source fails without a mutant: {failure}")
-    survivors = []
-    for name in names:
-        if reason := TABLE["redundant"].get(name):
-            print(f"{name:48} redundant: {reason}", flush=True)
-            continue
-        failure = find_failure(name, arguments.seed_count, arguments.threads)
-        print(f"{name:48} {failure or 'SURVIVED'}", flush=True)
-        if failure is None:
-            survivors.append(name)
-    if survivors:
-        sys.exit(f"no test fails with the mutants {survivors}")
+    sources, names = mutate_sources()
+    names = [name for name in names if re.search(arguments.pattern, name)]
+    if not names:
+        sys.exit(f"no mutant matches the pattern {arguments.pattern!r}")
+    if arguments.check:
+        print(f"all {len(names)} mutants apply")
+        return
+    runner = Runner(build_copy(sources), arguments.seed_count)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = zip(names, executor.map(runner.detect_mutant, names), strict=True)
+        if survivors := [name for name, is_detected in results if not is_detected]:
+            sys.exit(f"no test fails with the mutants {survivors}")
+    print(f"all {len(names)} mutants are detected")
 
 
 if __name__ == "__main__":

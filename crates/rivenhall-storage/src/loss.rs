@@ -72,9 +72,9 @@ pub(crate) fn truncate_log(
     if end.index == first_index {
         return identity.create_file(directory, FileName::Segment(first_index));
     }
-    let file = Segment::open(directory, first_index, identity.salt)?.file;
-    file.truncate(end.offset)?;
-    file.sync_data()
+    // No sync: this is now the active segment, which recovery syncs before the first commit. A
+    // power loss until then restores the same damage, with the loss still marked.
+    Segment::open(directory, first_index, identity.salt)?.file.truncate(end.offset)
 }
 
 /// Makes the next attempt replay the whole log, or empty it if its start is deleted. The loss must

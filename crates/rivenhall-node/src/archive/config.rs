@@ -40,7 +40,7 @@ impl ArchiveConfig {
     }
 
     /// Sends no request, so that a node also starts while its archive is unreachable.
-    pub(crate) fn build_store(&self) -> Result<Box<dyn ObjectStore>, InvalidInput> {
+    pub fn build_store(&self) -> Result<Box<dyn ObjectStore>, InvalidInput> {
         let reject_url = || InvalidInput::new("archive.url", &self.url, URL_RULE);
         let url = self.url.parse().map_err(|_| reject_url())?;
         let (scheme, prefix) = ObjectStoreScheme::parse(&url).map_err(|_| reject_url())?;

@@ -93,6 +93,25 @@ fn s5_openings_are_exempt_from_the_window() {
     assert_eq!(node.get_acked_tip(1), chain[3].header.tip());
 }
 
+/// With a window of 1, the openings alone exceed the two windows that a node otherwise stores.
+#[test]
+fn s5_certificate_over_stacked_openings_is_within_the_limit_on_headers() {
+    let fixture = Fixture::with_window(1);
+    let mut chain = fixture.create_chain(1, 1, "a");
+    for incarnation in 1..=8 {
+        chain.push(fixture.open_incarnation(incarnation, chain.last().unwrap()));
+    }
+    let expected = Vec::from_iter((1..=9).map(|height| (1, height)));
+    let mut node = Node::new(&fixture, 0);
+    chain.iter().for_each(|batch| node.receive_batches([batch]));
+    node.receive_acks([2, 3], &chain[8]);
+    assert_eq!(node.list_delivered(), expected);
+
+    let certificate = node.log.load_proof(node.log.list_deliveries().next().unwrap());
+    assert_eq!(certificate.headers.len(), chain.len());
+    certificate.decode_frame(&fixture).unwrap();
+}
+
 #[test]
 fn b4_opening_replaces_acked_batches_above_its_parent() {
     let fixture = Fixture::new();

@@ -68,11 +68,15 @@ impl Maintainer {
         self.write_carry_file(step, &moved, &mut manifest)?;
         self.replace_manifest(&old, manifest)?;
 
+        let mut spare = None;
         if let Some(segment) = segment {
-            self.spares.recycle_segment(&store, segment)?;
+            spare = self.spares.recycle_segment(&store, segment)?;
             store.directory.remove_file(FileName::Index(segment.first_index))?;
         }
         store.directory.sync_entries()?;
+        if let Some(spare) = spare {
+            self.spares.add_spare(spare);
+        }
         Ok(true)
     }
 

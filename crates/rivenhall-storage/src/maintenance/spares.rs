@@ -79,24 +79,28 @@ impl SparePool {
         self.fill_spare(store)
     }
 
-    /// Turns the file of a deleted segment into a spare, or removes it.
+    /// Removes the file of a deleted segment, or renames it and returns it for [`Self::add_spare`].
     pub(super) fn recycle_segment(
         &mut self,
         store: &Store,
         segment: &SegmentSummary,
-    ) -> Result<()> {
+    ) -> Result<Option<Spare>> {
         let (directory, name) = (&store.directory, FileName::Segment(segment.first_index));
         if self.count_spares(store) >= MAX_SPARE_COUNT
             || segment.segment_bytes < store.get_segment_bytes() / 2
             || Identity::read(directory, name)? != Some(store.identity)
         {
-            return directory.remove_file(name);
+            return directory.remove_file(name).map(|()| None);
         }
         self.last_number += 1;
         directory.rename_file(name, FileName::Spare(self.last_number))?;
-        directory.sync_entries()?;
-        self.incomplete.push(Spare { number: self.last_number, size_bytes: segment.segment_bytes });
-        Ok(())
+        Ok(Some(Spare { number: self.last_number, size_bytes: segment.segment_bytes }))
+    }
+
+    /// The rename must be durable: under its old name, a start would remove the file with any
+    /// records that were committed to it.
+    pub(super) fn add_spare(&mut self, spare: Spare) {
+        self.incomplete.push(spare);
     }
 
     /// Returns whether there was one.

@@ -25,17 +25,22 @@ fn open_store(
 }
 
 impl HistoryStore {
-    /// Runs maintenance until it is idle, with everything that is delivered stable.
-    fn delete_stable(&mut self, unix_ms: u64) -> Result<(), StorageError> {
+    /// A request in which everything that is delivered is stable.
+    pub(crate) fn create_stable_request(&self) -> MaintenanceRequest {
         let (last_index, heights) = (self.state.last_index(), self.state.released_heights());
         let later_records = HISTORY.iter().flatten().skip(last_index.0 as usize);
-        let mut request = MaintenanceRequest {
+        MaintenanceRequest {
             last_index,
             released: heights.to_vec(),
             stable: heights.to_vec(),
             pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
             ..Default::default()
-        };
+        }
+    }
+
+    /// Runs maintenance until it is idle.
+    fn delete_stable(&mut self, unix_ms: u64) -> Result<(), StorageError> {
+        let mut request = self.create_stable_request();
         loop {
             let report = self.maintainer.run_step(&request, unix_ms)?;
             request.checkpoint = report.is_checkpoint_due.then(|| self.state.encode());

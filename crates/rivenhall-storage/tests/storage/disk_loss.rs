@@ -16,7 +16,7 @@ use crate::fixture::{
     read_from_cursor, store_history, write_file,
 };
 
-fn start_store(
+pub(crate) fn start_store(
     file_system: &MemoryFileSystem,
     is_restored: bool,
 ) -> Result<HistoryStore, StorageError> {

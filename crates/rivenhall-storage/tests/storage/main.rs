@@ -16,4 +16,6 @@ mod refetch;
 mod shards;
 mod snapshots;
 mod subscriptions;
+mod sync_failure;
+mod syncs;
 mod writer;

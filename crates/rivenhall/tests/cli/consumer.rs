@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::cluster::{Cluster, Workspace};
 use crate::process::{FAILED, get_column, wait_until};
 
-const SUBSCRIBE: &str = "subscribe --profile firm-0/client.toml --consumer ledger";
+pub(crate) const SUBSCRIBE: &str = "subscribe --profile firm-0/client.toml --consumer ledger";
 
 fn replace_in_config(workspace: &Workspace, node: usize, old_text: &str, new_text: &str) {
     let path = format!("node-{node}/node.toml");
@@ -15,7 +15,7 @@ fn replace_in_config(workspace: &Workspace, node: usize, old_text: &str, new_tex
     workspace.write_file(&path, config.replace(old_text, new_text));
 }
 
-async fn start_with_consumer() -> Cluster {
+pub(crate) async fn start_with_consumer() -> Cluster {
     let workspace = Workspace::generate().await;
     for node in 0..2 {
         replace_in_config(&workspace, node, "consumers = []", "consumers = [\"ledger\"]");

@@ -16,3 +16,6 @@ mod retention;
 mod snapshots;
 mod status;
 mod subscribe;
+#[path = "../../../rivenhall-storage/tests/storage/sync_failure.rs"]
+mod sync_failure;
+mod syncs;

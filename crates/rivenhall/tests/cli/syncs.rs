@@ -1,0 +1,44 @@
+//! The syncs outside the data directory. Each test fails without its sync (`tests/mutations`).
+
+use std::fs::File;
+use std::process::Stdio;
+
+use object_store::ObjectStoreExt;
+use rivenhall_node::ArchiveConfig;
+use tokio::process::Command;
+
+use crate::consumer::{SUBSCRIBE, start_with_consumer};
+use crate::process::{BINARY_PATH, get_column, run_with_timeout};
+use crate::sync_failure::run_with_failing_syncs;
+
+#[tokio::test]
+async fn line_that_cannot_be_synced_to_the_output_file_is_not_committed() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "unsynced").await.expect_success();
+    let arguments = format!("{SUBSCRIBE} --count 1");
+    let mut command = Command::new(BINARY_PATH);
+    command.args(arguments.split(' ')).current_dir(cluster.get_path("")).kill_on_drop(true);
+    command.stdout(File::create(cluster.get_path("output")).unwrap()).stderr(Stdio::piped());
+    let runtime = tokio::runtime::Handle::current();
+    let subscriber = run_with_failing_syncs(|| {
+        let _guard = runtime.enter();
+        command.spawn().unwrap()
+    });
+    let output = run_with_timeout(subscriber.wait_with_output()).await.unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.contains("cannot sync standard output"), "{stderr}");
+    let lines = cluster.run(&arguments).await.expect_json_lines();
+    assert_eq!(get_column(&lines, "payload"), ["unsynced"]);
+}
+
+#[test]
+fn upload_to_an_archive_directory_fails_if_its_sync_does() {
+    let directory = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", directory.path().display());
+    let config = ArchiveConfig { url, flush_interval: None, options: Default::default() };
+    let store = config.build_store().unwrap();
+    // Outside a runtime, `object_store` writes on the calling thread.
+    let upload_object = || futures::executor::block_on(store.put(&"key".into(), "content".into()));
+    upload_object().unwrap();
+    run_with_failing_syncs(upload_object).unwrap_err();
+}
