@@ -89,7 +89,7 @@ impl Config {
             max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         };
-        if random.random_bool(0.88) {
+        if random.random_bool(0.92) {
             config.draw_retention(random);
         }
         if random.random_bool(0.3) {
@@ -109,15 +109,15 @@ impl Config {
         if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
             self.limits.max_needed_digests = random.draw_logarithmic(1..=64);
             // A chain's share exceeds the number of named producers, which never expire.
-            self.limits.max_producers = 8 * self.node_count;
+            self.limits.max_producers = 9 * self.node_count;
         }
     }
 
     fn draw_retention(&mut self, random: &mut Random) {
         self.is_deleting = true;
-        self.has_backlog = random.random_bool(0.77);
+        self.has_backlog = random.random_bool(0.8);
         // A node with an archive deletes without compacting.
-        self.settings.has_archive = !self.has_backlog && random.random_bool(0.85);
+        self.settings.has_archive = !self.has_backlog && random.random_bool(0.9);
         self.nodes_per_archive = random.draw_one([1, self.nodes_per_firm]);
         self.store_options.disk_budget_bytes =
             random.draw_logarithmic(96 << 10..=3 * self.get_min_budget_bytes() / 2);
