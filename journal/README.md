@@ -23,6 +23,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
 | [simulator](simulator.md) | Assert each rule on the step that could break it |
+| [sync-mutants](sync-mutants.md) | A targeted test for each sync, instead of more seeds |
 | [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
 | [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |
 | [many-machines](many-machines.md) | No coordinator; records that survive their machine |

@@ -37,10 +37,30 @@ show only the order of magnitude.
 Two mutants first survived, and each led to a new check: one header digest has one body, and no node
 leaves the S2 check with too few responses.
 
-Twelve other syncs survived 100 seeds of 4 nodes. Five are redundant, for the reasons in
-`tests/mutations/mutations.toml`. The other seven are unresolved: in `remove_files`, `finish_segment`,
-`recycle_segment`, `fill_spare`, `prepare_directory`, `replace_copy` and `recover_directory`. Most are
-followed by another sync a few operations later, so only a power loss in between could expose them.
+Twelve other syncs survived 100 seeds of 4 nodes, so [syncs have tests of their own](sync-mutants.md).
+
+## The backlog phase
+
+A range is rebuilt from shards only if every peer has compacted it while one member was away. Smaller
+budgets alone do not give that: at 4 nodes, any second fault stops the quorum, and a segment is compacted
+only if it is mostly control records. So most seeds now build that state first, without other faults, and
+then run the unchanged fault phase.
+
+| Share of seeds that | Before (200 seeds) | With the phase (896 seeds) |
+|---|---|---|
+| Delete | 54% | 91% |
+| Compact | 23% | 75% |
+| Rebuild a range from shards | 9% | 66% |
+| Expose a liar by decoding | Under 1% | 7% |
+| Skip to a snapshot | 5% | 22% |
+| Skip with `--rejoin` | 0 | 9% |
+| Store evidence | 20% | 22% |
+| Complete a recovery | 27% | 28% |
+| Leave an acked branch | 14% | 11% |
+| Upload to an archive | 20% | 17% |
+
+The cost is speed: 100 seeds of 4 nodes took 27.7 s of user time instead of 18.0 s. That is one run each on
+an oversubscribed machine, and the two builds also differ in other commits.
 
 ## Bugs found
 
@@ -70,7 +90,8 @@ after the fault phase.
 
 ## Speed
 
-The aim was 20 seeds a second and core at 4 nodes. The result is 6.4 (100 seeds in 15.6 s of user time,
+The aim was 20 seeds a second and core at 4 nodes. Before the backlog phase, the result was
+6.4 (100 seeds in 15.6 s of user time,
 `cargo simulate`, on an oversubscribed machine). It was 9 before retention and archives were simulated.
 A profile at that point had Ed25519 at about a third of the time, BLAKE3 and the allocator at about 8%
 each, and no function of the replica above 1%. A fake signature scheme would gain at most 1.5 times.
