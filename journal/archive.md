@@ -46,3 +46,22 @@ rejects unknown options, so the node uses the builders.
 A retired segment's deliveries can refer to batches in a segment that is already deleted. Only proofs fell back to the
 archive, so for a moment a certificate request failed as "deleted": 5 of 456 seeds, with the draws biased towards archives
 and disk faults. Every read of a delivery now falls back, except in maintenance, which must not wait.
+
+## Compressed parts
+
+In `absent-member-archive.toml`, the returning node had 345,000 of 680,000 messages after 130 s. We suspected the download
+window and the cost of serving ranges from chunks. The samples pointed elsewhere: 17 s after the restart, all 15 data
+directories began to shrink from 46 MiB, some to 1 MiB, and the returning node fell from 1.5 cores to about 0.3. The archives
+had filled the machine's 32 GiB disk, and the node could archive only into the space that the others freed. No log said so;
+a node now warns when its file system limits its budget.
+
+Besides batches, an archive holds the acks of their certificates. Each has the tips of all `n` chains, mostly the same as in
+the previous ack. With 16 nodes at 2,000 messages/s, acks are calculated to be a fifth of the archive.
+
+| Option | Result |
+|---|---|
+| A dictionary of tips, as on peer connections | Not built: a record could no longer be read without decoding the earlier ones |
+| One certificate per range | Not built: a message's certificate would need up to a range of headers, from later chunks |
+| LZ4 over each part | 5.6% less with incompressible payloads (`liblz4` on three nodes' parts). The machine was shared, and its nodes verified 330 signatures/s instead of 1,430. |
+
+The cost is that one flipped bit damages a whole part, like a lost object, and no longer one record.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 use rivenhall_protocol::{Committee, Encoded, LogIndex};
 use serde::{Deserialize, Serialize};
 
@@ -117,8 +118,18 @@ impl RecordTable {
                 Location { part_index, offset, metadata_bytes, payload_bytes, checksum },
             );
         }
+        // Acks repeat each other's tips, and their size grows with the square of the node count.
+        let parts = Vec::from_iter(parts.into_iter().map(|part| compress_prepend_size(&part)));
         let part_hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
         (Self { part_hashes, locations }, parts.into_iter().map(Bytes::from).collect())
+    }
+
+    /// Returns `None` if `object` is damaged. The hash also protects its size prefix.
+    pub(super) fn decompress_part(&self, part_index: usize, object: &[u8]) -> Option<Bytes> {
+        if blake3::hash(object) != self.part_hashes[part_index] {
+            return None;
+        }
+        decompress_size_prepended(object).ok().map(Bytes::from)
     }
 }
 

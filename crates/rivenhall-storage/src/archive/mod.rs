@@ -146,7 +146,9 @@ impl Archive {
         let part = match self.parts.get((number, location.part_index)) {
             Some(part) => part,
             None => {
-                let part = Arc::new(self.objects.read_object(&get_key())?.unwrap_or_default());
+                let object = self.objects.read_object(&get_key())?.unwrap_or_default();
+                let part = chunk.records.decompress_part(location.part_index, &object);
+                let part = Arc::new(part.unwrap_or_default());
                 self.parts.insert((number, location.part_index), part.clone());
                 part
             }

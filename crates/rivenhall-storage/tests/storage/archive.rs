@@ -266,6 +266,16 @@ fn scrub_restores_damaged_and_missing_objects_from_a_peer() {
 }
 
 #[test]
+fn part_with_a_damaged_size_prefix_is_reported_as_damage() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(2);
+    cluster.delete_history();
+    list_keys(&archive, "/parts/").iter().for_each(|key| archive.flip_bit(key, 31));
+    cluster.reopen_node(NODE, Some(&archive));
+    assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+}
+
+#[test]
 fn chunk_without_any_index_is_an_error_only_for_its_own_messages() {
     let (mut cluster, archive) = create_cluster();
     cluster.publish_rounds(10);
