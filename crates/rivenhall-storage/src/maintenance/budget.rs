@@ -1,6 +1,7 @@
 //! How the disk budget is divided: the segment size, the reserve of maintenance and the free space.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use rivenhall_protocol::DiskUsage;
 
@@ -26,6 +27,8 @@ const RESERVED_SEGMENT_COUNT: u64 = 2;
 const MIN_BATCH_COUNT: u64 = 8;
 /// One for the temporary file, and one for the growth of the state.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A power of two, so that the size is steady while the file system's free space fluctuates.
 pub(crate) fn derive_segment_bytes(budget_bytes: u64, options: &StoreOptions) -> u64 {
@@ -61,6 +64,20 @@ impl Maintainer {
         let free_bytes =
             capacity_bytes.saturating_sub(used_bytes.saturating_sub(preallocated_bytes));
         Ok(DiskUsage { budget_bytes, used_bytes, capacity_bytes, free_bytes })
+    }
+
+    /// A reduced budget shortens replay and slows catch-up long before it causes a refusal.
+    pub(super) fn log_reduced_budget(&mut self, disk: DiskUsage, now: Duration) {
+        let configured_bytes = self.store.options.disk_budget_bytes;
+        let is_limiting = disk.budget_bytes < configured_bytes && disk.is_under_pressure();
+        if is_limiting && now >= self.next_budget_warning_at {
+            self.next_budget_warning_at = now + WARNING_INTERVAL;
+            tracing::warn!(
+                configured_bytes,
+                effective_bytes = disk.budget_bytes,
+                "the file system has less space than storage.disk_budget; free space on it"
+            );
+        }
     }
 
     /// A carry file may copy a whole segment, and a batch above the segment size is a segment.

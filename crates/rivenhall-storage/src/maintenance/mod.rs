@@ -14,6 +14,7 @@ mod spares;
 mod startup;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::position::{compute_intersection, is_within, raise_heights};
 use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
@@ -54,6 +55,7 @@ pub struct Maintainer {
     compaction: Compaction,
     history: HistoryMaintainer,
     scrubber: Scrubber,
+    next_budget_warning_at: Duration,
 }
 
 impl Maintainer {
@@ -71,6 +73,7 @@ impl Maintainer {
             compaction: Compaction::default(),
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
+            next_budget_warning_at: Duration::ZERO,
             store,
         })
     }
@@ -103,6 +106,7 @@ impl Maintainer {
         report.missing_ranges = self.list_missing_ranges(&step)?;
         report.is_missing_shards = self.check_missing_shards(&step, &report.missing_ranges);
         report.disk = self.measure_disk()?;
+        self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
