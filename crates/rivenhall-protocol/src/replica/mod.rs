@@ -362,7 +362,9 @@ impl Replica {
         step: impl FnOnce(&mut Repair, View, &mut Router, &mut Outbox),
     ) {
         let Self { state, intake, tally, peers, pacer, .. } = self;
-        let view = View { now, ack_interval: pacer.ack_interval(), state, intake, tally, peers };
+        let congestion_delay = self.router.budget.get_congestion_delay(now);
+        let ack_interval = pacer.ack_interval();
+        let view = View { now, ack_interval, congestion_delay, state, intake, tally, peers };
         step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

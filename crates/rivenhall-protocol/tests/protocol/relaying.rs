@@ -100,14 +100,25 @@ fn r6_relay_that_forwards_late_is_replaced() {
 
 /// A relay would add 25 MB/s to a link that may be late because it is full.
 #[test]
+fn r6_late_chain_above_the_budget_is_sampled_without_a_lease() {
+    let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
+    // The delay grows gradually, as that of a queue does.
+    for number in 1..=10 {
+        run_load(cluster, number..=number, &payload, delay_sender(Some(2 * number as u32 * DELAY)));
+    }
+    let late = run_load(cluster, 11..=60, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(!late.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))), "{late:?}");
+    assert!((1..10).contains(&late.relayed_batch_count), "{late:?}");
+}
+
+#[test]
 fn r6_lease_is_not_renewed_while_many_bytes_arrive_twice() {
     let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
-    let first = run_load(cluster, 1..=50, &payload, delay_sender(Some(20 * DELAY)));
+    let first = run_load(cluster, 1..=50, "a", delay_sender(Some(20 * DELAY)));
     assert!(first.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
-    // The first lease ends, and only fetches remain.
-    run_load(cluster, 51..=150, &payload, delay_sender(Some(20 * DELAY)));
-    let later = run_load(cluster, 151..=170, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(later.fetch_count > 0, "{later:?}");
+    run_load(cluster, 51..=90, &payload, delay_sender(Some(20 * DELAY)));
+    let later = run_load(cluster, 91..=130, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(later.relayed_batch_count < 5, "{later:?}");
     assert!(!later.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
 }
 

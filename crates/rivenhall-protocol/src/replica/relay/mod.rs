@@ -4,6 +4,7 @@
 //! The [`Router`] chooses this node's source for each feed and subscribes to it. The [`Forwarder`]
 //! serves the subscriptions of peers.
 
+mod budget;
 mod forwarder;
 mod health;
 mod route;
@@ -60,7 +61,8 @@ impl Replica {
         } else {
             Reception::Dropped
         };
-        self.router.handle_batch(now, peer, header, reception);
+        let is_stored = header.height <= self.state.get_chain(header.sender).stored_height();
+        self.router.handle_batch(now, peer, header, reception, is_stored);
     }
 
     pub(super) fn handle_peer_ack(&mut self, now: Duration, peer: NodeId, ack: &Arc<VerifiedAck>) {
@@ -76,7 +78,9 @@ impl Replica {
 
     pub(super) fn advance_relay(&mut self, now: Duration) {
         let Self { state, intake, tally, peers, pacer, outbox, .. } = self;
-        let view = View { now, ack_interval: pacer.ack_interval(), state, intake, tally, peers };
+        let congestion_delay = self.router.budget.get_congestion_delay(now);
+        let ack_interval = pacer.ack_interval();
+        let view = View { now, ack_interval, congestion_delay, state, intake, tally, peers };
         self.forwarder.advance(view, outbox);
         self.router.advance(view, outbox);
     }

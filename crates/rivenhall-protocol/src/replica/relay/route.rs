@@ -25,12 +25,22 @@ struct Sample {
     received_at: Duration,
 }
 
+/// Why a source has not followed a sample in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// It is still sending earlier messages, as an honest source behind a queue does.
+    Slow,
+    /// It has stopped, or has skipped the sample.
+    Omission,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Route {
     pub(super) source: NodeId,
     /// When the source has had time to start sending, and to find a source of its own.
     pub(super) established_at: Duration,
-    has_source_sent: bool,
+    /// The highest position that the source has sent, and when it arrived.
+    progress: Option<(Position, Duration)>,
     lease_ends: BTreeMap<NodeId, Duration>,
     /// One at a time, so of several leases only the fastest is renewed.
     sample: Option<Sample>,
@@ -41,7 +51,7 @@ impl Route {
         Self {
             source,
             established_at: Duration::ZERO,
-            has_source_sent: false,
+            progress: None,
             lease_ends: BTreeMap::new(),
             sample: None,
         }
@@ -51,18 +61,29 @@ impl Route {
         self.lease_ends.keys().copied().chain([self.source])
     }
 
-    pub(super) fn has_lease(&self) -> bool {
-        !self.lease_ends.is_empty()
+    pub(super) fn has_lease(&self, peer: NodeId) -> bool {
+        self.lease_ends.contains_key(&peer)
     }
 
     /// If `is_cumulative`, the message makes up for earlier ones that the source has omitted.
-    pub(super) fn handle_source_message(&mut self, position: Position, is_cumulative: bool) {
+    /// Returns whether `position` is the source's highest so far.
+    pub(super) fn handle_source_message(
+        &mut self,
+        now: Duration,
+        position: Position,
+        is_cumulative: bool,
+    ) -> bool {
         // A source does not owe what precedes the subscription.
-        let is_first = !std::mem::replace(&mut self.has_source_sent, true);
+        let is_first = self.progress.is_none();
         self.sample.take_if(|sample| {
             sample.position == position
                 || (sample.position < position && (is_cumulative || is_first))
         });
+        let has_progressed = self.progress.is_none_or(|(highest, _)| highest < position);
+        if has_progressed {
+            self.progress = Some((position, now));
+        }
+        has_progressed
     }
 
     pub(super) fn record_sample(&mut self, now: Duration, peer: NodeId, position: Position) {
@@ -76,7 +97,7 @@ impl Route {
     pub(super) fn restart_source(&mut self, signer: NodeId, view: View) {
         self.established_at =
             view.now + view.peers.get_bounded_round_trip(signer) + get_stall_timeout(view);
-        (self.has_source_sent, self.sample) = (false, None);
+        (self.progress, self.sample) = (None, None);
     }
 
     /// The previous source keeps sending until the new one can be judged.
@@ -99,15 +120,19 @@ impl Route {
         peer.inspect(|&peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
     }
 
-    /// Returns whether a lease has ended.
-    pub(super) fn expire_leases(&mut self, now: Duration) -> bool {
-        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= now).count() > 0
+    /// Removes the leases that end by `deadline`, and returns whether there was one.
+    pub(super) fn expire_leases(&mut self, deadline: Duration) -> bool {
+        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= deadline).count() > 0
     }
 
-    /// Returns whether the source has failed to follow the sample, which then ends.
-    pub(super) fn expire_sample(&mut self, view: View) -> bool {
-        let has_failed = self.find_leading_peer(get_failure_timeout(view), view).is_some();
-        self.sample.take_if(|_| has_failed).is_some()
+    /// Ends the sample if the source has failed to follow it.
+    pub(super) fn expire_sample(&mut self, view: View) -> Option<Failure> {
+        let timeout = get_failure_timeout(view);
+        self.find_leading_peer(timeout, view)?;
+        let sample = self.sample.take()?;
+        let is_slow = (self.progress)
+            .is_some_and(|(highest, time)| highest < sample.position && view.now < time + timeout);
+        Some(if is_slow { Failure::Slow } else { Failure::Omission })
     }
 
     fn find_leading_peer(&self, min_lead: Duration, view: View) -> Option<NodeId> {

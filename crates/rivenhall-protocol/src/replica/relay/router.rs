@@ -6,17 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::budget::WasteBudget;
 use super::health::{HealthMonitor, PROBATION};
-use super::route::{LEASE_DURATION, Route, get_failure_timeout};
+use super::route::{Failure, LEASE_DURATION, Route, get_failure_timeout};
 use super::{Position, Reception, Topology, get_position};
 use crate::ack::Ack;
 use crate::counters::Counter;
 use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 use crate::header::Header;
-use crate::ids::NodeId;
+use crate::ids::{Height, NodeId};
+use crate::output::{Outgoing, Output};
 use crate::replica::outbox::Outbox;
 use crate::replica::repair::{View, get_stall_timeout};
-use crate::wire::PeerMessage;
+use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 const CHECKS_PER_STALL_TIMEOUT: u32 = 3;
 /// Requests are repeated, because a transport may drop any frame.
@@ -24,9 +26,6 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A suspension doubles with each failure, unless the last one ended `MAX_SUSPENSION` ago.
 const MIN_SUSPENSION: Duration = Duration::from_secs(4);
 const MAX_SUSPENSION: Duration = Duration::from_secs(256);
-/// Batches are also late when this node's own link or CPU is saturated, and a second copy makes
-/// that worse. This many bytes a second may arrive twice: 8% of the reference load.
-const DUPLICATE_BYTES_PER_SECOND: u32 = 8 << 20;
 
 /// Asks `relay` for a second copy of some feeds.
 #[derive(Clone, Copy, Debug)]
@@ -59,14 +58,27 @@ struct SignerRoutes {
     /// Indexed by lane. Empty for this node itself.
     routes: Vec<Route>,
     /// By relay. A signer can withhold from honest relays, so a failure counts for one signer only.
-    suspensions: BTreeMap<NodeId, Suspension>,
+    batch_suspensions: BTreeMap<NodeId, Suspension>,
+    /// A direct ack overtakes any queue of batches, so it is no reason to move their feeds.
+    ack_suspensions: BTreeMap<NodeId, Suspension>,
     /// The highest batch that this node had no room for. Its source will not send it again.
     dropped_position: Position,
     /// While this node is too far behind to keep new batches, it requests none.
     is_catching_up: bool,
+    /// Whether an honest peer has delivered a batch that this node has not stored.
+    is_behind: bool,
+    /// When a batch from its feed's source last extended the stored chain.
+    extended_at: Option<Duration>,
+    /// By peer: the last height of the newest fetch of batches.
+    fetched_heights: BTreeMap<NodeId, Height>,
 }
 
 impl SignerRoutes {
+    fn lacks_dropped_batch(&self, view: View) -> bool {
+        let stored_header = view.state.get_chain(self.signer).stored_header();
+        self.dropped_position > stored_header.map(get_position).unwrap_or_default()
+    }
+
     /// Returns whether `is_catching_up` has changed.
     fn update_catch_up(&mut self, view: View) -> bool {
         let committee = view.state.committee();
@@ -76,12 +88,19 @@ impl SignerRoutes {
             let routes = Lane::list_all().zip(&mut self.routes).filter(|it| it.0 != Lane::Acks);
             routes.for_each(|(_, route)| route.restart_source(self.signer, view));
         }
-        let max_height = view.state.get_chain(self.signer).stored_height() + max_distance;
-        let claims = view.tally.get_claims(self.signer).delivered.iter();
+        // The reorder buffer is full, so further batches would be dropped too.
+        if (view.is_congested() || self.is_catching_up) && self.lacks_dropped_batch(view) {
+            max_distance = 0;
+        }
+        let stored_height = view.state.get_chain(self.signer).stored_height();
+        let claims = &view.tally.get_claims(self.signer).delivered;
         // R3
-        let is_behind =
-            claims.filter(|&&claim| claim > max_height).count() > committee.max_faulty();
-        std::mem::replace(&mut self.is_catching_up, is_behind) != is_behind
+        let is_exceeded = |height| {
+            claims.iter().filter(|&&claim| claim > height).count() > committee.max_faulty()
+        };
+        self.is_behind = is_exceeded(stored_height);
+        let is_far_behind = self.is_behind && is_exceeded(stored_height + max_distance);
+        std::mem::replace(&mut self.is_catching_up, is_far_behind) != is_far_behind
     }
 }
 
@@ -101,8 +120,9 @@ pub(crate) struct Router {
     next_repeat_at: Duration,
     /// An idle node runs no checks.
     last_activity_at: Duration,
-    /// When the duplicate bytes so far will have been within their rate.
-    budget_restored_at: Duration,
+    /// A queue at this node makes all sources slow at once, so they are suspended one at a time.
+    next_slow_suspension_at: Duration,
+    pub(crate) budget: WasteBudget,
 }
 
 impl Router {
@@ -113,9 +133,13 @@ impl Router {
                 Route::new(signer);
                 if signer == topology.own_node { 0 } else { Lane::COUNT }
             ],
-            suspensions: BTreeMap::new(),
+            batch_suspensions: BTreeMap::new(),
+            ack_suspensions: BTreeMap::new(),
             dropped_position: Position::default(),
             is_catching_up: false,
+            is_behind: false,
+            extended_at: None,
+            fetched_heights: BTreeMap::new(),
         };
         Self {
             health: HealthMonitor::new(topology.node_count()),
@@ -126,7 +150,8 @@ impl Router {
             next_check_at: Duration::ZERO,
             next_repeat_at: Duration::ZERO,
             last_activity_at: Duration::ZERO,
-            budget_restored_at: Duration::ZERO,
+            next_slow_suspension_at: Duration::ZERO,
+            budget: WasteBudget::default(),
         }
     }
 
@@ -141,23 +166,34 @@ impl Router {
         peer: NodeId,
         header: &Header,
         reception: Reception,
+        is_stored: bool,
     ) {
         self.last_activity_at = now;
         self.health.record_activity(now, peer);
-        let SignerRoutes { routes, dropped_position, .. } =
-            &mut self.signers[header.sender.index()];
+        let SignerRoutes {
+            routes, dropped_position, is_behind, extended_at, fetched_heights, ..
+        } = &mut self.signers[header.sender.index()];
         let Some(route) = routes.get_mut(Lane::from_header(header).index()) else { return };
         let position = get_position(header);
+        let mut is_requested = route.has_lease(peer)
+            || fetched_heights.get(&peer).is_some_and(|&last| header.height <= last);
         if peer == route.source {
-            route.handle_source_message(position, false);
+            is_requested |= route.handle_source_message(now, position, false);
+            if reception == Reception::New && is_stored {
+                *extended_at = Some(now);
+            }
         } else if reception == Reception::New && position > *dropped_position {
             route.record_sample(now, peer, position);
         }
         if reception == Reception::Dropped {
             *dropped_position = position.max(*dropped_position);
             routes.iter_mut().for_each(Route::discard_sample);
-        } else if reception == Reception::Duplicate && route.has_lease() {
-            self.charge_duplicates(now, header.body_bytes.into());
+        }
+        // R3: a signer that floods its own chain causes drops at a node that is not behind.
+        let is_wasted =
+            reception == Reception::Duplicate || (reception == Reception::Dropped && *is_behind);
+        if is_requested && is_wasted {
+            self.budget.charge_bytes(now, header.body_bytes.into());
         }
     }
 
@@ -175,7 +211,7 @@ impl Router {
         }
         let route = &mut self.signers[ack.signer().index()].routes[Lane::Acks.index()];
         if peer == route.source {
-            route.handle_source_message(ack.statement.version(), true);
+            route.handle_source_message(now, ack.statement.version(), true);
         } else if reception == Reception::New {
             route.record_sample(now, peer, ack.statement.version());
         }
@@ -210,14 +246,25 @@ impl Router {
         self.has_changed = true;
     }
 
-    pub(crate) fn charge_duplicates(&mut self, now: Duration, size_bytes: u64) {
-        let cost = Duration::from_secs(size_bytes) / DUPLICATE_BYTES_PER_SECOND;
-        self.budget_restored_at = self.budget_restored_at.max(now) + cost;
+    /// Whether this node requests the batches of `chain`, and lacks none that it has dropped.
+    pub(crate) fn has_intact_feeds(&self, chain: NodeId, view: View) -> bool {
+        let routes = &self.signers[chain.index()];
+        !routes.is_catching_up && !routes.lacks_dropped_batch(view)
     }
 
-    /// Whether a lease on batches may start or be renewed. A second's duplicates are a burst.
-    pub(crate) fn has_budget(&self, now: Duration) -> bool {
-        self.budget_restored_at < now + Duration::from_secs(1)
+    /// Whether the sources keep extending `chain`. Its gap is then probably in flight.
+    pub(crate) fn is_streaming(&self, chain: NodeId, view: View) -> bool {
+        self.has_intact_feeds(chain, view)
+            && (self.signers[chain.index()].extended_at)
+                .is_some_and(|time| view.now < time + get_failure_timeout(view))
+    }
+
+    /// The duplicates in the response are charged to the budget.
+    pub(crate) fn send_fetch(&mut self, peer: NodeId, fetch: Fetch, outbox: &mut Outbox) {
+        if fetch.kind == FetchKind::Batches {
+            self.signers[fetch.chain.index()].fetched_heights.insert(peer, fetch.last);
+        }
+        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
@@ -228,8 +275,9 @@ impl Router {
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         if let Some(lateness) = view.now.checked_sub(self.next_check_at) {
-            self.next_check_at = view.now + get_stall_timeout(view) / CHECKS_PER_STALL_TIMEOUT;
-            if outbox.is_backlogged() || lateness > get_stall_timeout(view) {
+            let stall_timeout = get_stall_timeout(view.without_congestion());
+            self.next_check_at = view.now + stall_timeout / CHECKS_PER_STALL_TIMEOUT;
+            if outbox.is_backlogged() || lateness > stall_timeout {
                 self.health.handle_local_pause(view.now);
                 self.signers
                     .iter_mut()
@@ -254,15 +302,26 @@ impl Router {
         for routes in &mut self.signers {
             self.has_changed |= routes.update_catch_up(view);
         }
-        let has_budget = self.has_budget(view.now);
-        for &mut SignerRoutes { signer, ref mut routes, ref mut suspensions, .. } in
+        for SignerRoutes { signer, routes, batch_suspensions, ack_suspensions, .. } in
             &mut self.signers
         {
+            let signer = *signer;
             for (lane, route) in Lane::list_all().zip(routes) {
-                if (lane == Lane::Acks || has_budget) && route.renew_lease(view) {
+                if route.renew_lease(view) {
                     outbox.counters.increment(Counter::LeaseRenewed);
                 }
-                if route.expire_sample(view) && route.source != signer {
+                let suspensions = if lane == Lane::Acks {
+                    &mut *ack_suspensions
+                } else {
+                    &mut *batch_suspensions
+                };
+                if let Some(failure) = route.expire_sample(view)
+                    && route.source != signer
+                    && (failure == Failure::Omission || view.now >= self.next_slow_suspension_at)
+                {
+                    if failure == Failure::Slow {
+                        self.next_slow_suspension_at = view.now + get_stall_timeout(view);
+                    }
                     outbox.counters.increment(Counter::RelaySuspended);
                     suspensions.entry(route.source).or_default().record_failure(view.now);
                 }
@@ -277,7 +336,9 @@ impl Router {
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
                 }
-                self.has_changed |= route.expire_leases(view.now);
+                let is_wasteful = lane != Lane::Acks && view.is_congested();
+                self.has_changed |=
+                    route.expire_leases(if is_wasteful { Duration::MAX } else { view.now });
             }
         }
     }

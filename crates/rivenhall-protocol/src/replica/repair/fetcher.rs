@@ -9,11 +9,11 @@ use super::source::{Backoff, Sources};
 use super::{Offer, View, retain_usable_offers};
 use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
-use crate::output::{FetchResponse, Outgoing, Output};
+use crate::output::FetchResponse;
 use crate::replica::outbox::Outbox;
 use crate::replica::relay::Router;
 use crate::state::Chain;
-use crate::wire::{Fetch, FetchKind, PeerMessage};
+use crate::wire::{Fetch, FetchKind};
 
 /// How long a request may go without progress, beyond the stall timeout and its round trip.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -66,7 +66,7 @@ impl Fetcher {
         &mut self,
         view: View,
         bulk: &Bulk,
-        router: &Router,
+        router: &mut Router,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) -> bool {
@@ -92,11 +92,18 @@ impl Fetcher {
         let has_claim = !offers.is_empty();
         self.next_fork_check_at = if has_claim { view.now } else { view.now + FORK_CHECK_INTERVAL };
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
-        if let Some(opened_at) = self.detector.update_gap(self.chain, self.kind, &offers, view)
+        // A longer timeout helps only if the missing data may be in flight.
+        let gap_view = if router.has_intact_feeds(self.chain, view) {
+            view
+        } else {
+            view.without_congestion()
+        };
+        if let Some(opened_at) = self.detector.update_gap(self.chain, self.kind, &offers, gap_view)
             && !bulk.is_covering_gap(self.chain, view)
+            && !(self.kind == FetchKind::Batches && router.is_streaming(self.chain, view))
         {
             retain_usable_offers(&mut offers, opened_at, router, view);
-            self.send_request(&offers, view, sources, outbox);
+            self.send_request(&offers, view, router, sources, outbox);
         }
         has_claim
     }
@@ -145,6 +152,7 @@ impl Fetcher {
         &mut self,
         offers: &[Offer],
         view: View,
+        router: &mut Router,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) {
@@ -173,7 +181,7 @@ impl Fetcher {
         let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
         self.request = Some(Request { peer, fetch, first_needed, sent_at, stored_bytes });
         self.detector.progressed_at = sent_at;
-        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
+        router.send_fetch(peer, fetch, outbox);
     }
 
     /// R1: a request may have failed because the peer's batches extend another branch than the

@@ -21,7 +21,7 @@ const AGE_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_BYTES_PER_SECOND: u32 = 12 << 20;
 
 pub(crate) fn get_stall_timeout(view: View) -> Duration {
-    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
+    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS + view.congestion_delay
 }
 
 /// Follows one kind of data of one chain.

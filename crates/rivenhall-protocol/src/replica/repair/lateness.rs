@@ -12,17 +12,18 @@ use super::{Offer, View, retain_usable_offers};
 use crate::counters::Counter;
 use crate::feed::LaneSet;
 use crate::ids::{Height, NodeId};
-use crate::output::{Outgoing, Output};
 use crate::replica::outbox::Outbox;
 use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router};
 use crate::replica::tally::Claims;
-use crate::wire::{Fetch, FetchKind, PeerMessage};
+use crate::wire::{Fetch, FetchKind};
 
 /// A trial lasts its round trip and this many stall timeouts: one each for a message to arrive and
 /// to be compared with the origin's copy, and one before each of the checks that notice it.
 const TRIAL_STALL_TIMEOUTS: u32 = 4;
 /// R3: a peer is not tried again until its claim has come true, or for this long.
 const UNPROVEN_CLAIM_BACKOFF: Duration = Duration::from_secs(8);
+/// For estimates, because the configured interval may be zero.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Trial {
@@ -66,19 +67,12 @@ impl LatenessDetector {
             let min_count = view.state.committee().max_faulty() + 1;
             let late_batches =
                 self.find_late_claims(chain, FetchKind::Batches, acked, min_count, router, view);
-            if router.has_budget(view.now)
+            if router.budget.has_room(view.now, 0)
                 && let Some(trial) =
                     self.start_trial(Some(chain), &late_batches, sources, view, outbox)
             {
-                // Trials in quick succession may fetch the same batches.
-                router.charge_duplicates(view.now, estimate_missing_bytes(&late_batches, view));
-                let (relay, ends_at) = (trial.claim.peer, view.now + LEASE_DURATION);
-                router.request_lease(LeaseRequest {
-                    signer: chain,
-                    lanes: LaneSet::BATCHES,
-                    relay,
-                    ends_at,
-                });
+                let missing_bytes = estimate_missing_bytes(&late_batches, view);
+                trial.request_batches(missing_bytes, view, router, outbox);
             }
             late_certificates.extend(self.find_late_claims(
                 chain,
@@ -91,6 +85,7 @@ impl LatenessDetector {
         }
         // Any signer's acks may be the late ones. Only their leases will be renewed.
         if let Some(trial) = self.start_trial(None, &late_certificates, sources, view, outbox) {
+            trial.fetch_backlog(view, router, outbox);
             let (relay, ends_at) = (trial.claim.peer, view.now + trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
                 router.request_lease(LeaseRequest { signer, lanes: LaneSet::ACKS, relay, ends_at });
@@ -134,8 +129,7 @@ impl LatenessDetector {
         if *first_time < view.now { late_claims } else { Vec::new() }
     }
 
-    /// Chooses a relay for the batches of `chain`, or for acks, and fetches what that peer will not
-    /// forward because it already has it. That also hedges a fetcher's unanswered request.
+    /// Chooses a relay for the batches of `chain`, or for acks.
     fn start_trial(
         &mut self,
         chain: Option<NodeId>,
@@ -162,14 +156,46 @@ impl LatenessDetector {
         self.current_trials.insert(chain, trial);
         self.peer_trials.insert((claim.peer, claim.fetch.kind), trial);
         outbox.counters.increment(Counter::RelayTried);
-        let last = view.state.get_max_pending_height(claim.fetch.chain);
-        let request = PeerMessage::Fetch(Fetch { last, ..claim.fetch });
-        outbox.push_output(Output::Send(claim.peer, Outgoing::Message(request)));
         Some(trial)
     }
 }
 
 impl Trial {
+    /// On a streaming chain, every byte of a lease arrives twice. If the budget has no room for
+    /// that, one batch is fetched instead, as a sample that shows whether the source is slow.
+    fn request_batches(
+        &self,
+        missing_bytes: u64,
+        view: View,
+        router: &mut Router,
+        outbox: &mut Outbox,
+    ) {
+        let Offer { peer, fetch } = self.claim;
+        let mut cost_bytes = missing_bytes;
+        if router.is_streaming(fetch.chain, view) {
+            cost_bytes += estimate_lease_bytes(fetch.chain, view);
+            if !router.budget.has_room(view.now, cost_bytes) {
+                return router.send_fetch(peer, Fetch { first: fetch.last, ..fetch }, outbox);
+            }
+        }
+        // In advance, because the duplicates arrive only after the queueing delay.
+        router.budget.charge_bytes(view.now, cost_bytes);
+        self.fetch_backlog(view, router, outbox);
+        router.request_lease(LeaseRequest {
+            signer: fetch.chain,
+            lanes: LaneSet::BATCHES,
+            relay: peer,
+            ends_at: view.now + LEASE_DURATION,
+        });
+    }
+
+    /// Fetches what the peer will not forward because it already has it. That also hedges a
+    /// fetcher's unanswered request.
+    fn fetch_backlog(&self, view: View, router: &mut Router, outbox: &mut Outbox) {
+        let last = view.state.get_max_pending_height(self.claim.fetch.chain);
+        router.send_fetch(self.claim.peer, Fetch { last, ..self.claim.fetch }, outbox);
+    }
+
     fn get_duration(&self, view: View) -> Duration {
         view.peers.get_bounded_round_trip(self.claim.peer)
             + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view)
@@ -192,6 +218,12 @@ impl Trial {
         let Fetch { kind, chain, last, .. } = self.claim.fetch;
         last <= view.get_height(chain, kind)
     }
+}
+
+/// Assumes that every interval has a batch of the size of the last one.
+fn estimate_lease_bytes(chain: NodeId, view: View) -> u64 {
+    let body_bytes = view.state.get_chain(chain).stored_header().map_or(0, |it| it.body_bytes);
+    (LEASE_DURATION * body_bytes).div_duration_f64(view.ack_interval.max(MIN_BATCH_INTERVAL)) as u64
 }
 
 /// From the lowest of f + 1 claims, which no liar can inflate, and the size of the last batch.

@@ -32,6 +32,8 @@ use crate::wire::{Fetch, FetchKind};
 pub(crate) struct View<'a> {
     pub(super) now: Duration,
     pub(super) ack_interval: Duration,
+    /// Zero unless this node is congested.
+    pub(super) congestion_delay: Duration,
     pub(super) state: &'a DurableState,
     pub(super) intake: &'a Intake,
     pub(super) tally: &'a Tally,
@@ -39,6 +41,14 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
+    pub(super) fn is_congested(&self) -> bool {
+        !self.congestion_delay.is_zero()
+    }
+
+    pub(super) fn without_congestion(self) -> Self {
+        Self { congestion_delay: Duration::ZERO, ..self }
+    }
+
     /// The highest batch that is missing below one that has arrived.
     fn find_last_missing(&self, chain: NodeId, kind: FetchKind) -> Option<Height> {
         (kind == FetchKind::Batches).then(|| self.intake.find_last_missing(chain, self.state))?
@@ -111,7 +121,7 @@ impl Repair {
     pub(super) fn advance(&mut self, view: View, router: &mut Router, outbox: &mut Outbox) {
         if self.bulk.has_input {
             self.is_active = true;
-            self.bulk.advance(view, outbox);
+            self.bulk.advance(view, router, outbox);
         }
         if self.get_timeout(view.ack_interval).is_none_or(|timeout| view.now < timeout) {
             return;
@@ -119,7 +129,7 @@ impl Repair {
         self.scanned_at = view.now;
         // A backlogged node reads nothing from its peers, so its gaps mean nothing.
         if !outbox.is_backlogged() {
-            self.bulk.advance(view, outbox);
+            self.bulk.advance(view, router, outbox);
             self.is_active = self.bulk.is_active();
             self.lateness.advance(view, &self.sources, router, outbox);
             for fetcher in self.fetchers.values_mut() {
@@ -134,7 +144,7 @@ impl Repair {
         peer: NodeId,
         fetch: Fetch,
         view: View,
-        router: &Router,
+        router: &mut Router,
         outbox: &mut Outbox,
     ) {
         if let Some(fetcher) = self.fetchers.get_mut(&(fetch.chain, fetch.kind))

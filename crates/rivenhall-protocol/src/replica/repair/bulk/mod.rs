@@ -18,6 +18,7 @@ use super::View;
 use crate::ids::NodeId;
 use crate::range::{RangeId, RangeResponse, RebuildOutcome, VerifiedRange};
 use crate::replica::outbox::Outbox;
+use crate::replica::relay::Router;
 
 /// R4: bounds the window. At 200 ms per response, it allows 320 MB/s.
 const MAX_WINDOW_BYTES: usize = 64 << 20;
@@ -90,13 +91,16 @@ impl Bulk {
         self.restoration.take_ranges()
     }
 
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+    pub(super) fn advance(&mut self, view: View, router: &Router, outbox: &mut Outbox) {
         self.has_input = false;
         for (peer, id) in self.sources.expire_requests(view) {
             self.update_download(id, view, false, |download, _| download.handle_timeout(peer));
         }
-        self.streams.retain(|_, stream| stream.update(view));
-        while let Some(stream) = self.find_next_stream(view) {
+        self.streams.retain(|_, stream| {
+            stream.update(view)
+                && !(stream.downloads.is_empty() && stream.is_redundant(view, router))
+        });
+        while let Some(stream) = self.find_next_stream(view, router) {
             stream.start_download(view);
         }
         for stream in self.streams.values_mut() {
@@ -106,7 +110,7 @@ impl Bulk {
     }
 
     /// The stream whose next range is causally first, among those that the window admits.
-    fn find_next_stream(&mut self, view: View) -> Option<&mut Stream> {
+    fn find_next_stream(&mut self, view: View, router: &Router) -> Option<&mut Stream> {
         // R3: a stream that rests on unproven claims has one download, outside the window.
         let is_proven = |stream: &Stream| stream.count_missing_batches(view) > 0;
         let streams = self.streams.values().filter(|stream| is_proven(stream));
@@ -116,6 +120,7 @@ impl Bulk {
         let is_idle = downloads.all(|download| download.get_range().is_some());
         (self.streams.values_mut())
             .filter(|it| has_room || (it.downloads.is_empty() && (is_idle || !is_proven(it))))
+            .filter(|stream| !stream.is_redundant(view, router))
             .filter_map(|stream| Some((stream.find_next_rank(view)?, stream)))
             .min_by_key(|(rank, stream)| (*rank, stream.downloads.len()))
             .map(|(_, stream)| stream)

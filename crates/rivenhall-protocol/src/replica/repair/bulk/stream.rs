@@ -8,6 +8,7 @@ use crate::header::Header;
 use crate::ids::{Height, NodeId};
 use crate::range::{RangeId, RangePosition, VerifiedRange};
 use crate::replica::outbox::Outbox;
+use crate::replica::relay::Router;
 use crate::replica::repair::View;
 
 /// With default ranges and 200 ms per response, one chain catches up at 80 MB/s.
@@ -69,6 +70,14 @@ impl Stream {
     pub(super) fn is_covering_gap(&self, view: View) -> bool {
         self.count_missing_ranges(view) > 0
             && self.downloads.front().is_none_or(|download| !download.is_denied())
+    }
+
+    /// R6: whether further ranges would probably duplicate batches that are queued for this node.
+    pub(super) fn is_redundant(&self, view: View, router: &Router) -> bool {
+        router.is_streaming(self.chain, view)
+            || (view.is_congested()
+                && !self.may_be_compacted
+                && router.has_intact_feeds(self.chain, view))
     }
 
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
