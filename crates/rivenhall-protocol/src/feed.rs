@@ -10,7 +10,7 @@ use crate::error::{PeerFault, ensure};
 use crate::header::Header;
 use crate::ids::{Height, NodeId};
 
-const STRIPE_COUNT: u8 = 8;
+pub(crate) const STRIPE_COUNT: u8 = 8;
 /// A striped batch takes one more hop inside its sender's region. At 10 ms intervals, a chain below
 /// this size adds at most 1.6 MB/s to the input of its one relay per region.
 pub(crate) const MIN_STRIPED_BYTES: usize = 16 << 10;

@@ -26,8 +26,13 @@ impl WasteBudget {
             self.compute_refill_time(now, size_bytes).min(now + BURST_DURATION + MAX_DEBT);
     }
 
-    pub(crate) fn has_room(&self, now: Duration, size_bytes: u64) -> bool {
-        self.compute_refill_time(now, size_bytes) <= now + BURST_DURATION
+    /// Charges expected duplicates if they fit. Real ones show only after the queueing delay.
+    pub(crate) fn reserve_bytes(&mut self, now: Duration, size_bytes: u64) -> bool {
+        let has_room = self.compute_refill_time(now, size_bytes) <= now + BURST_DURATION;
+        if has_room {
+            self.charge_bytes(now, size_bytes);
+        }
+        has_room
     }
 
     fn compute_refill_time(&self, now: Duration, size_bytes: u64) -> Duration {

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Position;
+use super::budget::WasteBudget;
+use crate::feed::{Lane, STRIPE_COUNT};
 use crate::ids::NodeId;
 use crate::replica::repair::{View, get_stall_timeout};
 
@@ -100,12 +102,35 @@ impl Route {
         (self.progress, self.sample) = (None, None);
     }
 
-    /// The previous source keeps sending until the new one can be judged.
     pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
-        let previous = std::mem::replace(&mut self.source, source);
+        self.source = source;
         self.restart_source(signer, view);
         self.lease_ends.remove(&source);
-        self.extend_lease(previous, self.established_at + get_failure_timeout(view));
+    }
+
+    /// Keeps the source sending until its successor can be judged, if `budget` has room for that.
+    pub(super) fn reserve_overlap(
+        &mut self,
+        signer: NodeId,
+        lane: Lane,
+        budget: &mut WasteBudget,
+        view: View,
+    ) -> bool {
+        let duration = view.peers.get_bounded_round_trip(signer)
+            + get_stall_timeout(view)
+            + get_failure_timeout(view);
+        let chain_bytes = view.estimate_chain_bytes(signer, duration);
+        let last_lane = view.state.get_chain(signer).stored_header().map(Lane::from_header);
+        let size_bytes = match (lane, last_lane) {
+            (Lane::Stripe(_), Some(Lane::Stripe(_))) => chain_bytes / u64::from(STRIPE_COUNT),
+            _ if last_lane == Some(lane) => chain_bytes,
+            _ => 0,
+        };
+        let has_room = budget.reserve_bytes(view.now, size_bytes);
+        if has_room {
+            self.extend_lease(self.source, view.now + duration);
+        }
+        has_room
     }
 
     pub(super) fn extend_lease(&mut self, peer: NodeId, ends_at: Duration) {

@@ -285,7 +285,7 @@ impl Router {
                     .for_each(Route::discard_sample);
             }
             if self.topology.has_relays() {
-                self.health.check_peers(view);
+                self.health.check_peers(&self.topology, view);
             }
             self.update_routes(view, outbox);
         }
@@ -331,7 +331,10 @@ impl Router {
                 };
                 let source =
                     self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
-                if source != route.source {
+                let is_optional = route.source == signer || is_usable(&route.source);
+                if source != route.source
+                    && (!is_optional || route.reserve_overlap(signer, lane, &mut self.budget, view))
+                {
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
                     self.has_changed = true;

@@ -22,8 +22,6 @@ use crate::wire::{Fetch, FetchKind};
 const TRIAL_STALL_TIMEOUTS: u32 = 4;
 /// R3: a peer is not tried again until its claim has come true, or for this long.
 const UNPROVEN_CLAIM_BACKOFF: Duration = Duration::from_secs(8);
-/// For estimates, because the configured interval may be zero.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Trial {
@@ -67,7 +65,7 @@ impl LatenessDetector {
             let min_count = view.state.committee().max_faulty() + 1;
             let late_batches =
                 self.find_late_claims(chain, FetchKind::Batches, acked, min_count, router, view);
-            if router.budget.has_room(view.now, 0)
+            if !view.is_congested()
                 && let Some(trial) =
                     self.start_trial(Some(chain), &late_batches, sources, view, outbox)
             {
@@ -161,7 +159,7 @@ impl LatenessDetector {
 }
 
 impl Trial {
-    /// On a streaming chain, every byte of a lease arrives twice. If the budget has no room for
+    /// While sources send, every byte of a lease arrives twice. If the budget has no room for
     /// that, one batch is fetched instead, as a sample that shows whether the source is slow.
     fn request_batches(
         &self,
@@ -172,14 +170,12 @@ impl Trial {
     ) {
         let Offer { peer, fetch } = self.claim;
         let mut cost_bytes = missing_bytes;
-        if router.is_streaming(fetch.chain, view) {
-            cost_bytes += estimate_lease_bytes(fetch.chain, view);
-            if !router.budget.has_room(view.now, cost_bytes) {
-                return router.send_fetch(peer, Fetch { first: fetch.last, ..fetch }, outbox);
-            }
+        if router.is_streaming(fetch.chain, view) || view.intake.count_buffered(fetch.chain) > 0 {
+            cost_bytes += view.estimate_chain_bytes(fetch.chain, LEASE_DURATION);
         }
-        // In advance, because the duplicates arrive only after the queueing delay.
-        router.budget.charge_bytes(view.now, cost_bytes);
+        if !router.budget.reserve_bytes(view.now, cost_bytes) {
+            return router.send_fetch(peer, Fetch { first: fetch.last, ..fetch }, outbox);
+        }
         self.fetch_backlog(view, router, outbox);
         router.request_lease(LeaseRequest {
             signer: fetch.chain,
@@ -218,12 +214,6 @@ impl Trial {
         let Fetch { kind, chain, last, .. } = self.claim.fetch;
         last <= view.get_height(chain, kind)
     }
-}
-
-/// Assumes that every interval has a batch of the size of the last one.
-fn estimate_lease_bytes(chain: NodeId, view: View) -> u64 {
-    let body_bytes = view.state.get_chain(chain).stored_header().map_or(0, |it| it.body_bytes);
-    (LEASE_DURATION * body_bytes).div_duration_f64(view.ack_interval.max(MIN_BATCH_INTERVAL)) as u64
 }
 
 /// From the lowest of f + 1 claims, which no liar can inflate, and the size of the last batch.

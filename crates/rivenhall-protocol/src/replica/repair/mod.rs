@@ -45,6 +45,13 @@ impl View<'_> {
         !self.congestion_delay.is_zero()
     }
 
+    /// What `chain` sends in `duration`, if every interval has a batch as large as the last one.
+    pub(super) fn estimate_chain_bytes(&self, chain: NodeId, duration: Duration) -> u64 {
+        let body_bytes = self.state.get_chain(chain).stored_header().map_or(0, |it| it.body_bytes);
+        let interval_count = duration.as_millis() / self.ack_interval.as_millis().max(1);
+        interval_count as u64 * u64::from(body_bytes)
+    }
+
     pub(super) fn without_congestion(self) -> Self {
         Self { congestion_delay: Duration::ZERO, ..self }
     }

@@ -74,8 +74,9 @@ impl Stream {
 
     /// R6: whether further ranges would probably duplicate batches that are queued for this node.
     pub(super) fn is_redundant(&self, view: View, router: &Router) -> bool {
+        let may_be_queued = view.is_congested() || view.intake.count_buffered(self.chain) > 0;
         router.is_streaming(self.chain, view)
-            || (view.is_congested()
+            || (may_be_queued
                 && !self.may_be_compacted
                 && router.has_intact_feeds(self.chain, view))
     }
