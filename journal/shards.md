@@ -94,3 +94,11 @@ a second that the figures above imply, they need 92.3 MB. All of the following i
 | No signed header in outlines | 2.5 MB | Not done: a snapshot may end at any unstable height and needs that header, which one shard cannot supply. |
 
 That gives 99.8 MB, a margin of 8%. Faster machines form smaller batches, and the margin ends at about 1,080 batches a second.
+
+## The rate of compaction
+
+With that capacity the scenario completed on 8 quiet cores, but had two `OVERLOADED` refusals. No honest node was full: all ended at 109 to
+119 MB. From 13 s on, receipts took up to 6.2 s, while nodes 0, 4, 5 and 9 had 116 to 127 MB on disk and others about 105 MB. Their
+compaction lagged, so publishes waited for space for longer than the 3 s timeout. A step either retired or deleted one segment, and each
+request waited for a commit, so the 9 segments a second that keep the disk level took at least 18 round trips through the engine and the log.
+Under pressure, a step now runs up to eight rounds. The shares of round trips and of maintenance's own syncs in that lag were not measured.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::position::{compute_intersection, is_within, raise_heights};
-use rivenhall_protocol::{Height, MaintenanceReport, MaintenanceRequest};
+use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest};
 
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
@@ -32,6 +32,10 @@ use crate::history::{HistoryMaintainer, get_snapshot_floor};
 use crate::reader::StoreReader;
 use crate::store::Store;
 use crate::summary::SegmentSummary;
+
+/// Under pressure, a step repeats its work this often: about four segments are retired and deleted.
+/// The replica learns of the freed space only after the step, so more would delay publishes.
+const MAX_ROUNDS_PER_STEP: usize = 8;
 
 /// The inputs of one step.
 pub(crate) struct Step<'a> {
@@ -78,7 +82,7 @@ impl Maintainer {
         })
     }
 
-    /// Blocks for at most one unit of each kind of work. `unix_ms` is the wall clock, which decides
+    /// Blocks for a few units of each kind of work. `unix_ms` is the wall clock, which decides
     /// only when the replay retention has passed. A full file system is not an error.
     pub fn run_step(
         &mut self,
@@ -160,10 +164,12 @@ impl Maintainer {
 
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
+        let (_, initial_bytes) = self.measure_log_limit()?;
         report.has_more_work |= self.finish_segment(step.unix_ms)?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
-        let is_reclaiming = self.history.run_step(step)? | self.reclaim_space(step)?;
+        let is_reclaiming =
+            self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
         let durable_stable = self.store.catalog.read().manifest.stable.clone();
         if !is_within(
             &compute_intersection(&get_snapshot_floor(step), step.stable),
@@ -176,6 +182,34 @@ impl Maintainer {
         self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;
         report.is_checkpoint_due = self.is_checkpoint_due();
         Ok(is_reclaiming)
+    }
+
+    /// Each request waits for a commit, so one round per step would tie the rate of deletion to the
+    /// commit latency. `initial_bytes` is the log limit before the step. Returns whether it did work.
+    fn reclaim_segments(&mut self, step: &Step, initial_bytes: u64) -> Result<bool> {
+        if !self.reclaim_space(step)? {
+            return Ok(false);
+        }
+        for _ in 1..MAX_ROUNDS_PER_STEP {
+            let (disk, limit_bytes) = self.measure_log_limit()?;
+            // G4: until the next report, the files of all rounds share the reserve.
+            let is_within_reserve =
+                initial_bytes.saturating_sub(limit_bytes) <= self.store.get_segment_bytes() / 2;
+            if !(disk.is_under_pressure() && is_within_reserve && self.reclaim_space(step)?) {
+                break;
+            }
+            // The log keeps sealing segments and taking spares meanwhile.
+            self.finish_segment(step.unix_ms)?;
+            self.spares.run_step(&self.store, self.measure_disk()?, step.request.now)?;
+        }
+        Ok(true)
+    }
+
+    /// Also returns the `logged_bytes` at which no space would be free. Commits do not change it.
+    fn measure_log_limit(&self) -> Result<(DiskUsage, u64)> {
+        let logged_bytes = self.store.catalog.read().logged_bytes;
+        let disk = self.measure_disk()?;
+        Ok((disk, logged_bytes.saturating_add(disk.free_bytes)))
     }
 
     /// Truncates the oldest unfinished segment to its records, and writes its index file. Returns

@@ -230,3 +230,16 @@ fn store_with_unfinished_segments_opens_on_a_full_file_system() {
     file_system.set_capacity_bytes(file_system.get_used_bytes());
     open_store(file_system, SMALL_OPTIONS).unwrap().assert_complete();
 }
+
+#[test]
+fn step_under_pressure_deletes_several_segments() {
+    let file_system = format_node(NODE);
+    open_store(file_system.clone(), OPTIONS).unwrap().commit_groups(usize::MAX).unwrap();
+    let options = StoreOptions { disk_budget_bytes: file_system.get_used_bytes() / 2, ..OPTIONS };
+    let mut store = open_store(file_system.clone(), options).unwrap();
+    store.maintainer.write_checkpoint(store.state.last_index(), &store.state.encode()).unwrap();
+    let initial_count = list_files(&file_system, ".log").len();
+    store.maintainer.run_step(&store.create_stable_request(), 1).unwrap();
+    assert!(list_files(&file_system, ".log").len() + 3 <= initial_count);
+    store.assert_retained();
+}
