@@ -51,9 +51,8 @@ losses. So the start is kept when the budget has room for it eight times over, a
 That fallback can lose saved data: a lying peer can move a recovering node's snapshot past the rest, nobody can serve the range,
 and each further disk loss removes another copy. A node therefore refuses such a budget, and only a small file system gets there.
 
-The same sequence works at any budget on a range that has not closed, and `status` only warns of it. Limiting the snapshot to what
-`f+1` peers call stable would prevent it, but strands the node when honest peers differ: a liar tells each a different release, and
-operators abandon separately. A fix needs offers that prove stability with signed acks, or the restoration of single batches.
+The same sequence worked at any budget on a range that had not closed. Snapshots are now
+[limited to what is stable](snapshots.md#a-false-floor-lost-data).
 
 The simulator found the budget exceeded in 3 of 300 seeds. One shard can be larger than the segment that is reserved for
 compaction. The rest was taken from the free space, which includes spare segments and which the replica may fill during the step.

@@ -43,6 +43,32 @@ valid signature, and no `f+1` digests would agree.
 - A skip first counted everything delivered as released. A chain that was already beyond the snapshot
   then lost its consumers' hold, and could be deleted unread. A skip now releases nothing by itself.
 
+## A false floor lost data
+
+The position was first bounded only by what the node had released, on the guess that a late one costs
+only replay history. But the node's copy of an unstable batch is also an absent member's, and a
+skipped batch of an open range cannot be restored. In a test of seven nodes, one false floor and
+successive disk losses left the absent member without five messages. At four, two losses suffice. No liar is needed
+for the skip: a peer that loses its base offers its checkpoint, and one such floor moved the position.
+
+| Option | Result |
+|---|---|
+| Try the earliest position, and a later one after a timeout | Where the liar's attestation is needed, it withholds that until the position is late. |
+| Prove stability with each member's signed ack | Exact, but peers would have to store `n` acks durably with each floor, and abandonment has no such proof. Not built. |
+| Restore open ranges | Needs storage for batches below a skip. Not built. |
+| Never pass what `f+1` peers call stable | A liar that tells each peer another release leaves every honest floor unproven, and blocks a recovery within `f` faults. |
+| **The same, unless over `f` floors stay beyond that among `2f+1` offers** | Liars alone cannot trigger the exception. Without it, at most `f` floors are excluded, so `f+1` of `2f+1` honest ones remain. |
+
+The exception is the remaining hole. Unsigned offers cannot close it: honest offers after a liar has
+equivocated and fallen silent look the same as a liar's offer during an honest member's absence.
+
+A recovered peer knows nothing of an absent member's releases, so each disk loss would remove one of
+the `f+1` claims. Its floor therefore counts as its claim.
+
+Ranking floors by their sum let a liar offer zero on every chain but one, and sort first. At seven
+nodes that cost 30 of that chain's 30 replayable messages. Floors are now ranked by their excess over
+the `f+1`-th highest floor of each chain.
+
 ## Limits
 
 A lying firm can force one search over all its needed digests for each of its batches. That runs off

@@ -60,6 +60,8 @@ pub struct MaintenanceReport {
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
     pub peer_releases: Vec<Vec<Height>>,
+    /// G1: the highest stable heights of any request.
+    pub stable: Vec<Height>,
     /// G5: the earliest position that the store can attest.
     pub snapshot_floor: Option<Vec<Height>>,
     /// D4: by chain, the space of the needed digests whose batches are deleted.

@@ -39,6 +39,8 @@ pub struct SnapshotOffer {
     pub floor: Vec<Height>,
     /// What the sender knows the receiver to have released.
     pub released: Vec<Height>,
+    /// G1: what the sender knows every node that it has not abandoned to have released.
+    pub stable: Vec<Height>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +85,9 @@ impl SnapshotMessage {
         };
         let is_valid = match self {
             Self::Poll => true,
-            Self::Offer(offer) => is_complete(&offer.floor) && is_complete(&offer.released),
+            Self::Offer(SnapshotOffer { floor, released, stable }) => {
+                [floor, released, stable].into_iter().all(is_complete)
+            }
             Self::Request { chunk, .. } => is_valid_id(chunk),
             Self::Attestation(Attestation { chunk, digest, body, .. }) => {
                 is_valid_id(chunk) && body.iter().all(|body| Domain::CHUNK.hash(body) == *digest)

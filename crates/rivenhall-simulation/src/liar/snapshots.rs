@@ -35,7 +35,8 @@ pub(super) fn request_chunk(ack: &Ack, context: &mut Context) {
     send_message(ack.signer(), SnapshotMessage::Request { chunk, is_body_needed: true }, context);
 }
 
-fn falsify_offer(SnapshotOffer { floor, released }: &mut SnapshotOffer, context: &mut Context) {
+fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
+    let SnapshotOffer { floor, released, stable } = offer;
     match context.rng.random_range(0..4) {
         0 => floor.fill(Height(0)),
         1 => released.fill(Height(0)),
@@ -50,6 +51,7 @@ fn falsify_offer(SnapshotOffer { floor, released }: &mut SnapshotOffer, context:
             floor.clone_from(released);
         }
     }
+    stable.clone_from(floor);
 }
 
 fn falsify_attestation(attestation: &mut Attestation, context: &mut Context) {

@@ -116,6 +116,7 @@ impl Maintainer {
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         report.retired_index = self.store.catalog.read().retired.last_index;
         report.peer_releases = self.peer_releases.clone();
+        report.stable = self.stable.clone();
         report.digest_bytes = self.store.measure_digest_bytes(&request.horizon);
         report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.awaited =

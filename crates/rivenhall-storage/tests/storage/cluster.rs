@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica, Sequence,
-    SessionId, Settings, SigningKey, SubmissionBuilder,
+    SessionId, Settings, SigningKey, SnapshotMessage, SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
     ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StoreOptions,
@@ -58,6 +58,10 @@ pub(crate) struct Cluster {
     pub(crate) published: Cursor,
     pub(crate) committee: Arc<Committee>,
     isolated: Option<NodeId>,
+    /// A sender and a receiver between which every frame is dropped.
+    pub(crate) blocked_link: Option<(NodeId, NodeId)>,
+    /// Changes each snapshot offer in transit, given its sender.
+    pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
     pub(crate) now: Duration,
     session_count: u64,
 }
@@ -85,6 +89,8 @@ impl Cluster {
             committee,
             published: Cursor::default(),
             isolated: None,
+            blocked_link: None,
+            falsify_offer: |_, _| {},
             now: Duration::ZERO,
             session_count: 0,
         };
@@ -264,11 +270,17 @@ impl Cluster {
                 }
             }
         }
+        frames.retain(|&(sender, receiver, _)| self.blocked_link != Some((sender, receiver)));
         // Each receiver hears its peers in another order, so the nodes' delivery orders differ.
         frames.sort_by_key(|(sender, receiver, _)| sender.0 ^ receiver.0);
         for (sender, receiver, frame) in frames {
             if self.isolated.is_none_or(|node| node != sender && node != receiver) {
-                let message = PeerMessage::decode(frame, &self.committee).unwrap();
+                let mut message = PeerMessage::decode(frame, &self.committee).unwrap();
+                if let PeerMessage::Snapshot(message) = &mut message
+                    && let SnapshotMessage::Offer(offer) = Arc::make_mut(message)
+                {
+                    (self.falsify_offer)(sender, offer);
+                }
                 let replica = &mut self.nodes[receiver.index()].replica;
                 replica.handle_message(self.now, sender, message);
                 replica.advance(self.now);

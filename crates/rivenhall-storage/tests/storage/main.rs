@@ -14,6 +14,7 @@ mod memory_file_system;
 mod power_loss;
 mod refetch;
 mod shards;
+mod snapshot_offers;
 mod snapshots;
 mod subscriptions;
 mod sync_failure;

@@ -17,14 +17,15 @@ const SIBLING: NodeId = NodeId(2);
 const BROKER: NodeId = NodeId(3);
 
 /// Stable segments are deleted at once.
-const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+pub(crate) const OPTIONS: StoreOptions =
+    StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
 
-fn run_for(cluster: &mut Cluster, seconds: usize) {
+pub(crate) fn run_for(cluster: &mut Cluster, seconds: usize) {
     (0..50 * seconds).for_each(|_| cluster.run_step());
 }
 
 /// Publishes each number in a batch of its own, and lets maintenance catch up.
-fn publish_batches(cluster: &mut Cluster, numbers: RangeInclusive<u64>) {
+pub(crate) fn publish_batches(cluster: &mut Cluster, numbers: RangeInclusive<u64>) {
     for number in numbers {
         cluster.publish(SENDER, "payments", number..=number, create_payload);
         cluster.run_until_delivered();
@@ -32,7 +33,7 @@ fn publish_batches(cluster: &mut Cluster, numbers: RangeInclusive<u64>) {
     run_for(cluster, 4);
 }
 
-fn read_retained(cluster: &Cluster, node: NodeId) -> Vec<MessageId> {
+pub(crate) fn read_retained(cluster: &Cluster, node: NodeId) -> Vec<MessageId> {
     let reader = &cluster.nodes[node.index()].reader;
     read_from_cursor(reader, reader.get_earliest_cursor())
 }

@@ -12,7 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::attester::{Attester, Request};
-use self::selection::{find_proven_height, find_proven_release, select_position};
+use self::selection::{
+    find_proven_height, find_proven_release, find_proven_stable, has_honest_floor_beyond,
+    select_position,
+};
 use self::transfer::Transfer;
 use super::Replica;
 use super::intake::Intake;
@@ -34,6 +37,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer without progress for this long gives way to one of a later position. The timeout
 /// doubles each time, so liars that change their offers cannot keep a slow transfer from ending.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many ticks the peers get to agree on what is stable. Their offers differ in age, and each
+/// follows a maintenance step, which an idle node runs once a second.
+const MAX_DISAGREEMENT_TICKS: u32 = 6;
 /// D4: the use of a limit from which `status` warns.
 const WARNING_PERCENT: u64 = 25;
 
@@ -50,6 +56,8 @@ pub(super) struct Snapshots {
     signed_release: Vec<Height>,
     tick_at: Option<Duration>,
     offers: BTreeMap<NodeId, SnapshotOffer>,
+    /// For how many consecutive ticks an honest floor has been beyond the proven stable heights.
+    disagreement_tick_count: u32,
     transfer: Option<Transfer>,
     progressed_at: Duration,
     stall_timeout: Duration,
@@ -183,7 +191,7 @@ impl Replica {
         let report = &self.retention.report;
         let floor = report.snapshot_floor.clone()?;
         let released = report.peer_releases.get(peer.index())?.clone();
-        Some(SnapshotOffer { floor, released })
+        Some(SnapshotOffer { floor, released, stable: report.stable.clone() })
     }
 
     fn run_snapshot_tick(&mut self, now: Duration) {
@@ -229,11 +237,23 @@ impl Replica {
             let mut released = find_proven_release(&offers, committee);
             raise_heights(&mut released, &snapshots.signed_release);
             let reachable = compute_union(&released, delivered);
-            let beyond_count = offers.iter().filter(|it| !is_within(&it.floor, &reachable)).count();
-            snapshots.is_rejoin_needed = beyond_count > committee.max_faulty();
+            snapshots.is_rejoin_needed = has_honest_floor_beyond(&offers, &reachable, committee);
             limit = compute_intersection(&limit, &released);
         }
-        select_position(&offers, &limit, committee).filter(|it| !is_within(it, delivered))
+        // P1: an absent node may need this node's copy of an unstable batch. But a liar that tells
+        // each peer another release can keep every honest floor unproven, and must not block the
+        // recovery. With at most f faults, 2f + 1 peers respond.
+        let stable = compute_union(&find_proven_stable(&offers, committee), delivered);
+        let is_disagreeing = offers.len() > 2 * committee.max_faulty()
+            && has_honest_floor_beyond(&offers, &stable, committee);
+        snapshots.disagreement_tick_count =
+            if is_disagreeing { snapshots.disagreement_tick_count.saturating_add(1) } else { 0 };
+        if snapshots.disagreement_tick_count <= MAX_DISAGREEMENT_TICKS {
+            limit = compute_intersection(&limit, &stable);
+        }
+        let is_needed = has_honest_floor_beyond(&offers, delivered, committee);
+        select_position(&offers, &limit, committee)
+            .filter(|it| is_needed && !is_within(it, delivered))
     }
 
     fn update_transfer(

@@ -1,0 +1,144 @@
+//! G5: false and unstable floors, and the position of the snapshot that a node takes despite them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_protocol::{Committee, Height, Member, NodeId, SnapshotOffer};
+use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+
+use crate::cluster::{COMMITTEE, Cluster, create_key};
+use crate::fixture::{SMALL_OPTIONS, create_id};
+use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
+
+const RECOVERING: NodeId = NodeId(1);
+const ABSENT: NodeId = NodeId(2);
+const LIAR: NodeId = NodeId(3);
+const REPLAY_OPTIONS: StoreOptions =
+    StoreOptions { replay_retention: Duration::from_secs(30), ..OPTIONS };
+
+fn create_seven_nodes(options: StoreOptions) -> Cluster {
+    let create_member = |node| Member {
+        firm: format!("firm-{node}"),
+        public_key: create_key(NodeId(node)).public_key(),
+    };
+    let committee =
+        Committee::new((0..7).map(create_member).collect(), COMMITTEE.limits().to_owned());
+    Cluster::with_committee(Arc::new(committee.unwrap()), |_| options)
+}
+
+fn raise_liar_floor(sender: NodeId, offer: &mut SnapshotOffer) {
+    if sender == LIAR {
+        (offer.floor, offer.stable) = (offer.released.clone(), offer.released.clone());
+    }
+}
+
+fn replace_disk(cluster: &mut Cluster, node: NodeId) {
+    cluster.nodes[node.index()].file_system = MemoryFileSystem::new();
+    cluster.reopen_node(node, None);
+    run_for(cluster, 15);
+}
+
+/// Messages 1 to 30 of node 0 become stable, and `ABSENT` misses 31 to 35.
+fn publish_across_departure(cluster: &mut Cluster) {
+    publish_batches(cluster, 1..=30);
+    cluster.isolate_node(ABSENT);
+    publish_batches(cluster, 31..=35);
+}
+
+/// Of each node's 90 messages, at most the first 60 are past the retention of `REPLAY_OPTIONS`.
+fn publish_across_expiry(cluster: &mut Cluster) {
+    cluster.publish_rounds(20);
+    run_for(cluster, 35);
+    cluster.publish_rounds(10);
+    run_for(cluster, 2);
+}
+
+/// `LIAR` sends `ABSENT` nothing. It still acks for the others, whose recoveries need a quorum.
+fn assert_absent_node_catches_up_without_liar(cluster: &mut Cluster) {
+    cluster.reconnect_node();
+    cluster.blocked_link = Some((LIAR, ABSENT));
+    cluster.run_until_delivered();
+}
+
+#[test]
+fn g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks() {
+    let mut cluster = Cluster::new(SMALL_OPTIONS);
+    cluster.falsify_offer = raise_liar_floor;
+    publish_across_departure(&mut cluster);
+    let expected = Vec::from_iter((1..=35).map(|sequence| create_id(0, sequence)));
+    // With over f nodes recovering, neither acks, so `ABSENT` would not ask them for the messages.
+    for node in [0, 1].map(NodeId) {
+        replace_disk(&mut cluster, node);
+        assert_eq!(read_retained(&cluster, node), expected, "node {node}");
+    }
+}
+
+#[test]
+fn g5_successive_snapshots_of_all_honest_holders_skip_only_stable_batches() {
+    let mut cluster = create_seven_nodes(OPTIONS);
+    cluster.falsify_offer = raise_liar_floor;
+    publish_across_departure(&mut cluster);
+    for node in [0, 1, 4, 5, 6].map(NodeId) {
+        replace_disk(&mut cluster, node);
+        let earliest = cluster.nodes[node.index()].reader.get_earliest_cursor();
+        assert!(earliest.covers(create_id(0, 20)), "node {node} has taken no snapshot");
+    }
+    assert_absent_node_catches_up_without_liar(&mut cluster);
+}
+
+#[test]
+fn g5_node_waits_for_the_absent_node_if_only_an_unstable_position_can_be_attested() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.falsify_offer = raise_liar_floor;
+    publish_across_departure(&mut cluster);
+    replace_disk(&mut cluster, RECOVERING);
+    let earliest = cluster.nodes[RECOVERING.index()].reader.get_earliest_cursor();
+    assert!(!earliest.covers(create_id(0, 31)));
+    assert_absent_node_catches_up_without_liar(&mut cluster);
+}
+
+#[test]
+fn g5_honest_floor_after_a_lost_base_does_not_move_the_snapshot() {
+    let mut cluster = create_seven_nodes(REPLAY_OPTIONS);
+    publish_batches(&mut cluster, 1..=20);
+    run_for(&mut cluster, 35);
+    publish_batches(&mut cluster, 21..=30);
+    cluster.isolate_node(ABSENT);
+    publish_batches(&mut cluster, 31..=45);
+    // At its next deletion, node 4 replaces the base with its checkpoint.
+    cluster.nodes[4].write_checkpoint();
+    cluster.nodes[4].file_system.remove_file("base").unwrap();
+    run_for(&mut cluster, 35);
+    replace_disk(&mut cluster, RECOVERING);
+    assert!(read_retained(&cluster, RECOVERING).contains(&create_id(0, 31)));
+}
+
+#[test]
+fn g5_floor_that_is_false_on_one_chain_does_not_shorten_the_replay_history() {
+    let mut cluster = create_seven_nodes(REPLAY_OPTIONS);
+    cluster.falsify_offer = |sender, offer| {
+        if sender == LIAR {
+            offer.floor.fill(Height(0));
+            offer.floor[0] = offer.released[0];
+        }
+    };
+    publish_across_expiry(&mut cluster);
+    replace_disk(&mut cluster, RECOVERING);
+    let earliest = cluster.nodes[RECOVERING.index()].reader.get_earliest_cursor();
+    assert!(
+        earliest.covers(create_id(0, 30)) && !earliest.covers(create_id(0, 80)),
+        "{earliest:?}"
+    );
+}
+
+#[test]
+fn g5_node_recovers_although_no_two_peers_agree_on_what_is_stable() {
+    let mut cluster = Cluster::new(REPLAY_OPTIONS);
+    publish_across_expiry(&mut cluster);
+    cluster.falsify_offer = |sender, offer| {
+        offer.floor[sender.index()] = offer.released[sender.index()];
+        offer.stable.clone_from(&offer.floor);
+    };
+    replace_disk(&mut cluster, RECOVERING);
+    assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+}
