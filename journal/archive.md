@@ -53,7 +53,8 @@ In `absent-member-archive.toml`, the returning node had 345,000 of 680,000 messa
 window and the cost of serving ranges from chunks. The samples pointed elsewhere: 17 s after the restart, all 15 data
 directories began to shrink from 46 MiB, some to 1 MiB, and the returning node fell from 1.5 cores to about 0.3. The archives
 had filled the machine's 32 GiB disk, and the node could archive only into the space that the others freed. No log said so;
-a node now warns when its file system limits its budget.
+a node now warns when its file system limits its budget. Four nodes with archives reproduce this on an 85 MiB tmpfs, with the
+same shrinking directories, and pass on 200 MiB.
 
 Besides batches, an archive holds the acks of their certificates. Each has the tips of all `n` chains, mostly the same as in
 the previous ack. With 16 nodes at 2,000 messages/s, acks are calculated to be a fifth of the archive.
@@ -62,6 +63,6 @@ the previous ack. With 16 nodes at 2,000 messages/s, acks are calculated to be a
 |---|---|
 | A dictionary of tips, as on peer connections | Not built: a record could no longer be read without decoding the earlier ones |
 | One certificate per range | Not built: a message's certificate would need up to a range of headers, from later chunks |
-| LZ4 over each part | 5.6% less with incompressible payloads (`liblz4` on three nodes' parts). The machine was shared, and its nodes verified 330 signatures/s instead of 1,430. |
+| LZ4 over each part | 5.6% less with incompressible payloads (`liblz4` on three nodes' parts). The machine was shared, and its nodes verified 330 signatures/s instead of 1,430. A starved run at 80 signatures/s still gave 5.0%, so not all of the gain is from acks. |
 
 The cost is that one flipped bit damages a whole part, like a lost object, and no longer one record.
