@@ -81,6 +81,7 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         message_interval: INTERVAL,
         hot_payload_bytes: arguments.hot_payload_bytes,
         outage: Outage::default(),
+        ingress_limits: Vec::new(),
         duration: Duration::from_secs(arguments.seconds),
     };
     if !arguments.direct {

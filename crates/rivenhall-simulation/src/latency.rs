@@ -1,7 +1,7 @@
 //! A run without random faults that measures, in simulated time, the latency and traffic of
 //! honest senders.
 //!
-//! Links have a delay and no bandwidth limit, and computation takes no time.
+//! Links have a delay, only an [`IngressLimit`] bounds bandwidth, and computation takes no time.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -36,6 +36,7 @@ pub struct LatencyRun {
     /// The size of node 0's payloads. The others have one byte.
     pub hot_payload_bytes: usize,
     pub outage: Outage,
+    pub ingress_limits: Vec<IngressLimit>,
     pub duration: Duration,
 }
 
@@ -45,6 +46,15 @@ pub struct Outage {
     pub nodes: Vec<NodeId>,
     /// Since the start of the load.
     pub period: Range<Duration>,
+}
+
+/// The rate at which a node receives batch bodies, until its next limit starts.
+#[derive(Clone, Copy)]
+pub struct IngressLimit {
+    pub node: NodeId,
+    /// Since the start of the load.
+    pub starts_at: Duration,
+    pub bytes_per_second: u32,
 }
 
 pub struct Measurement {
@@ -116,6 +126,12 @@ impl LatencyRun {
         liars::start_coalition(&mut world, &coalition);
         (0..world.machines.len()).for_each(|index| machine::start_process(&mut world, index));
         self.outage.schedule_events(&mut world);
+        for &IngressLimit { node, starts_at, bytes_per_second } in &self.ingress_limits {
+            world.schedule(LOAD_START + starts_at, move |world| {
+                let queue = world.network.ingress_queues.entry(node.index()).or_default();
+                queue.bytes_per_second = bytes_per_second;
+            });
+        }
         world
     }
 }

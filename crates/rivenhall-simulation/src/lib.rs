@@ -23,6 +23,6 @@ mod world;
 
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
-pub use latency::{Completion, LatencyRun, Measurement, Outage, compute_p99};
+pub use latency::{Completion, IngressLimit, LatencyRun, Measurement, Outage, compute_p99};
 pub use network::Traffic;
 pub use world::{SeedOptions, SeedReport, run_seed};

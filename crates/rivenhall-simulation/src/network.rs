@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Encoded, NodeId, Outgoing, PeerFault, PeerMessage, Record, RecoveryMessage,
+    Encoded, NodeId, Outgoing, PeerFault, PeerMessage, RangeResponse, Record, RecoveryMessage,
 };
 
 use crate::checks;
@@ -30,8 +30,40 @@ pub(crate) struct Network {
     pub(crate) twin_machines: Vec<Option<usize>>,
     pub(crate) conditions: Conditions,
     pub(crate) traffic: Traffic,
+    /// By destination machine. The others receive at any rate.
+    pub(crate) ingress_queues: BTreeMap<usize, IngressQueue>,
     /// By hash, so that all receivers of a frame share its signature checks.
     decoded_frames: BTreeMap<[u8; 32], Frame>,
+}
+
+/// Shared by the batch bodies of all links to one machine. Other frames wait only for their own link.
+#[derive(Default)]
+pub(crate) struct IngressQueue {
+    pub(crate) bytes_per_second: u32,
+    drained_at: Duration,
+}
+
+impl IngressQueue {
+    /// Returns the queueing delay of `frame`.
+    fn enqueue_frame(&mut self, now: Duration, frame: &Frame) -> Duration {
+        let size_bytes = count_body_bytes(frame) as u64;
+        if size_bytes == 0 {
+            return Duration::ZERO;
+        }
+        self.drained_at =
+            self.drained_at.max(now) + Duration::from_secs(size_bytes) / self.bytes_per_second;
+        self.drained_at - now
+    }
+}
+
+fn count_body_bytes(frame: &Frame) -> usize {
+    match frame {
+        Ok(PeerMessage::Batch(batch)) => batch.body().len(),
+        Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))) => {
+            range.batches().iter().map(|batch| batch.body().len()).sum()
+        }
+        _ => 0,
+    }
 }
 
 #[derive(Default)]
@@ -49,6 +81,8 @@ pub struct Traffic {
     pub write_count: usize,
     /// Bodies only.
     pub cross_region_batch_bytes: usize,
+    /// The bodies of batches and whole ranges, on all links.
+    pub sent_body_bytes: usize,
     pub cross_region_ack_count: usize,
     /// The bodies of the batches that have been signed.
     pub signed_batch_bytes: usize,
@@ -68,6 +102,7 @@ impl Traffic {
     }
 
     fn count_frame(&mut self, frame: &Frame, is_cross_region: bool) {
+        self.sent_body_bytes += count_body_bytes(frame);
         match frame {
             Ok(PeerMessage::Batch(batch)) if is_cross_region => {
                 self.cross_region_batch_bytes += batch.body().len()
@@ -101,6 +136,7 @@ impl Network {
             twin_machines: vec![None; config.node_count],
             conditions: Conditions::default(),
             traffic: Traffic::default(),
+            ingress_queues: BTreeMap::new(),
             decoded_frames: BTreeMap::new(),
         }
     }
@@ -172,7 +208,9 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     let node = world.machines[source.machine].node;
     traffic.count_frame(&frame, regions.get(node.index()) != regions.get(peer.index()));
     traffic.write_count += usize::from(link.last_arrival_at != world.now + link.latency);
-    link.last_arrival_at = link.last_arrival_at.max(world.now + link.latency);
+    let queue = world.network.ingress_queues.get_mut(&destination.machine);
+    let queueing_delay = queue.map_or(Duration::ZERO, |it| it.enqueue_frame(world.now, &frame));
+    link.last_arrival_at = link.last_arrival_at.max(world.now + queueing_delay + link.latency);
     let delay = link.last_arrival_at - world.now;
     let copy_count = 1 + usize::from(world.random.random_bool(conditions.duplication_probability));
     for (copy_index, frame) in std::iter::repeat_n(frame, copy_count).enumerate() {

@@ -1,0 +1,67 @@
+//! R6: nodes that receive too slowly for a while must recover, in simulated time.
+
+use std::time::Duration;
+
+use rivenhall_protocol::{NodeId, Settings};
+use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, compute_p99};
+
+const NODE_COUNT: u16 = 9;
+const REGION_SIZE: u16 = 3;
+const INTERVAL: Duration = Duration::from_millis(10);
+const LOAD_BYTES_PER_SECOND: u32 = 30_000_000;
+const DURATION_SECONDS: u64 = 7;
+/// From each of these seconds on, a slow node can receive this percentage of the load.
+const CAPACITY_PERCENTAGES: [(u64, u32); 2] = [(1, 70), (2, 130)];
+
+fn create_run(slow_nodes: &[u16]) -> LatencyRun {
+    let regions = (0..NODE_COUNT).map(|node| node / REGION_SIZE);
+    let list_round_trips = |source| {
+        regions.clone().map(|it| Duration::from_millis(if it == source { 2 } else { 80 })).collect()
+    };
+    let list_limits = |&node| {
+        CAPACITY_PERCENTAGES.map(|(second, percentage)| IngressLimit {
+            node: NodeId(node),
+            starts_at: Duration::from_secs(second),
+            bytes_per_second: LOAD_BYTES_PER_SECOND / 100 * percentage,
+        })
+    };
+    LatencyRun {
+        settings: Settings {
+            batch_interval: Some(INTERVAL),
+            ack_interval: Some(INTERVAL),
+            regions: regions.clone().map(|region| region.to_string()).collect(),
+            ..Settings::default()
+        },
+        round_trips: regions.clone().map(list_round_trips).collect(),
+        message_interval: INTERVAL,
+        hot_payload_bytes: (INTERVAL * LOAD_BYTES_PER_SECOND).as_secs() as usize,
+        ingress_limits: slow_nodes.iter().flat_map(list_limits).collect(),
+        duration: Duration::from_secs(DURATION_SECONDS),
+        ..LatencyRun::default()
+    }
+}
+
+fn assert_recovery(slow_nodes: &[u16]) {
+    let Measurement { completions, traffic } = create_run(slow_nodes).measure_load();
+    let latencies = Vec::from_iter((0..DURATION_SECONDS).map(|second| {
+        compute_p99(completions.iter().filter(|it| it.published_at.as_secs() == second))
+    }));
+    let copy_counts = Vec::from_iter(
+        traffic.iter().map(|it| it.sent_body_bytes as f64 / it.signed_batch_bytes as f64),
+    );
+    println!("slow nodes {slow_nodes:?}: p99 {latencies:?}, copies {copy_counts:.1?}");
+    let last_index = DURATION_SECONDS as usize - 1;
+    assert!(latencies[1] > 2 * latencies[0], "the ingress limit caused no queue");
+    assert!(latencies[last_index] < 2 * latencies[0]);
+    assert!(copy_counts[last_index] < f64::from(NODE_COUNT));
+}
+
+#[test]
+fn slow_node_recovers_with_little_spare_capacity() {
+    assert_recovery(&[4]);
+}
+
+#[test]
+fn slow_region_recovers_with_little_spare_capacity() {
+    assert_recovery(&[3, 4, 5]);
+}
