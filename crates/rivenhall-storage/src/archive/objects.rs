@@ -105,6 +105,17 @@ impl Objects {
             .try_for_each(|((key, content), stored)| verify_content(key, content, stored))
     }
 
+    /// Writes only the objects that the archive lacks or holds with other content. A committed
+    /// chunk may refer to an equal one, which a corrupted upload would destroy.
+    pub(super) fn write_missing_objects(&self, objects: Vec<(String, Bytes)>) -> Result<()> {
+        let keys: Vec<_> = objects.iter().map(|(key, _)| key.as_str()).collect();
+        let Some(first_key) = keys.first() else { return Ok(()) };
+        let stored = add_context("read", first_key, self.backend.get_objects(&keys))?;
+        let missing = (objects.into_iter().zip(stored))
+            .filter_map(|(object, stored)| (stored.as_ref() != Some(&object.1)).then_some(object));
+        self.write_objects(&Vec::from_iter(missing))
+    }
+
     /// Returns what the object holds afterwards, which differs if it already existed.
     pub(super) fn create_object(&self, key: &str, content: Bytes) -> Result<Option<Bytes>> {
         add_context("create", key, self.backend.create_object(key, content))?;

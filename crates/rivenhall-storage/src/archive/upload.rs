@@ -37,7 +37,7 @@ impl Archive {
         extract.patches.iter().try_for_each(|patch| self.write_patch(patch))?;
         let (records, parts) = RecordTable::pack_records(extract, part_bytes);
         let keys = records.part_hashes.iter().map(|hash| self.objects.get_part_key(number, hash));
-        self.objects.write_objects(&Vec::from_iter(keys.zip(parts)))?;
+        self.objects.write_missing_objects(keys.zip(parts).collect())?;
 
         let index = index_deliveries(deliveries, &self.committee);
         let producers = self.merge_filters(number, index.build_producer_filter())?;

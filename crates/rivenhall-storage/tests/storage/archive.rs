@@ -8,13 +8,15 @@ use rivenhall_protocol::{
     ArchiveStatus, Comparison, Cursor, Height, MaintenanceRequest, NodeId, Record, RefusalReason,
 };
 use rivenhall_storage::{
-    Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StorageError, StoreOptions, StoreReader,
+    ArchiveBackend, ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem,
+    StorageError, StoreOptions, StoreReader,
 };
 
 use crate::cluster::{Cluster, Node, create_payload};
 use crate::fixture::{
-    NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, audit_messages, create_id, format_node,
-    get_record_bytes, list_delivered_ids, open_node, read_from_cursor, read_visible_ids,
+    HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, audit_messages, create_id,
+    format_node, get_record_bytes, list_delivered_ids, open_node, read_from_cursor,
+    read_visible_ids,
 };
 
 const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
@@ -235,6 +237,28 @@ fn failed_delayed_or_corrupted_write_at_any_request_loses_nothing() {
     cluster.reopen_node(NODE, Some(&archive));
     cluster.assert_history_is_complete();
     assert!(list_keys(&archive, "/patches/").is_empty());
+}
+
+/// An old backup starts a new generation, whose parts can equal those of committed chunks.
+#[test]
+fn corrupted_upload_never_replaces_a_part_of_a_committed_chunk() {
+    let archive = MemoryArchive::default();
+    let upload_groups = |group_count| {
+        let mut store = HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
+        store.commit_groups(group_count).unwrap();
+        let options = ArchiveOptions { part_bytes: 1, ..ArchiveOptions::default() };
+        Archiver::new(&store.reader, Arc::new(archive.clone()), "committee".into(), options)
+            .run_step(Duration::ZERO)
+    };
+    upload_groups(HISTORY.len()).unwrap();
+    let keys = list_keys(&archive, "/parts/");
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    let expected = archive.get_objects(&keys).unwrap();
+
+    // The first two writes are the committee and the owner.
+    archive.corrupt_after_writes(2);
+    upload_groups(HISTORY.len() / 2).unwrap_err();
+    assert!(archive.get_objects(&keys).unwrap() == expected, "a committed part has changed");
 }
 
 #[test]
