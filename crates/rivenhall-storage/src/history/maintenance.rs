@@ -96,6 +96,7 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
     if is_within(&target, &position) {
         return Ok(false);
     }
+    step.save_releases(&target)?;
     let Base { snapshot: base, skips } = store.read_base()?;
     let snapshot = match ignore_lost(base.advance_to(
         &target,

@@ -282,7 +282,7 @@ impl Maintainer {
             return Ok(false);
         }
         // Otherwise a restart would take these shards for lost.
-        self.save_releases(step)?;
+        step.save_releases(step.stable)?;
         numbers.into_iter().try_for_each(|it| store.shards.remove_file(&store.directory, it))?;
         store.directory.sync_entries()?;
         Ok(true)

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, LogIndex, NodeId, RangeId, covers_heights};
+use rivenhall_protocol::position::compute_intersection;
+use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, RangeId, covers_heights};
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
@@ -78,13 +79,6 @@ impl Maintainer {
             self.spares.add_spare(spare);
         }
         Ok(true)
-    }
-
-    /// Makes the stable heights durable, with the peers' releases that they follow from.
-    pub(super) fn save_releases(&self, step: &Step) -> Result<()> {
-        let old = self.store.catalog.read().manifest.clone();
-        let (stable, peer_releases) = (step.stable.to_vec(), self.peer_releases.clone());
-        self.replace_manifest(&old, Manifest { stable, peer_releases, ..(*old).clone() })
     }
 
     /// G2: the retired deliveries that peers may still fetch.
@@ -199,7 +193,7 @@ impl Maintainer {
     }
 
     /// Durably switches readers to `new`, and removes the carry files that only `old` lists.
-    pub(super) fn replace_manifest(&self, old: &Manifest, new: Manifest) -> Result<()> {
+    fn replace_manifest(&self, old: &Manifest, new: Manifest) -> Result<()> {
         let store = &self.store;
         new.write_file(&store.directory, &store.identity.salt)?;
         let carry_files = new.sum_carried_bytes();
@@ -212,6 +206,23 @@ impl Maintainer {
         drop(catalog);
         (old_numbers.filter(|number| !carry_files.contains_key(number)))
             .try_for_each(|number| store.directory.remove_file(FileName::Carry(number)))
+    }
+}
+
+impl Step<'_> {
+    /// G5: makes the peers' releases durable, unless the saved ones justify the snapshot `floor`.
+    /// A peer with an empty disk skips only as far as it is told that it has released.
+    pub(crate) fn save_releases(&self, floor: &[Height]) -> Result<()> {
+        let store = &self.reader.store;
+        let old = store.catalog.read().manifest.clone();
+        if covers_heights(&old.stable, &compute_intersection(floor, self.stable)) {
+            return Ok(());
+        }
+        let (stable, peer_releases) = (self.stable.to_vec(), self.peer_releases.to_vec());
+        let new = Manifest { stable, peer_releases, ..(*old).clone() };
+        new.write_file(&store.directory, &store.identity.salt)?;
+        store.catalog.write().manifest = Arc::new(new);
+        Ok(())
     }
 }
 

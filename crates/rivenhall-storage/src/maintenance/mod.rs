@@ -16,7 +16,7 @@ mod startup;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::position::{compute_intersection, is_within, raise_heights};
+use rivenhall_protocol::position::raise_heights;
 use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest};
 
 pub(crate) use self::budget::derive_segment_bytes;
@@ -43,6 +43,8 @@ pub(crate) struct Step<'a> {
     pub(crate) reader: &'a StoreReader,
     /// G1. Unlike `request.stable`, these heights never decrease.
     pub(crate) stable: &'a [Height],
+    /// G5: by node, the releases that `stable` follows from.
+    pub(crate) peer_releases: &'a [Vec<Height>],
     /// G3: what needs no shard, because it is stable or in an archive that this node owns.
     pub(crate) dispensable: &'a [Height],
     pub(crate) unix_ms: u64,
@@ -97,6 +99,7 @@ impl Maintainer {
             request,
             reader: &StoreReader { store: self.store.clone() },
             stable: &self.stable.clone(),
+            peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
             unix_ms,
             is_under_pressure: self.measure_disk()?.is_under_pressure(),
@@ -136,6 +139,7 @@ impl Maintainer {
             request: last_request,
             reader,
             stable,
+            peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
             unix_ms,
             is_under_pressure: true,
@@ -171,13 +175,7 @@ impl Maintainer {
         self.restore_shards(step)?;
         let is_reclaiming =
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
-        let durable_stable = self.store.catalog.read().manifest.stable.clone();
-        if !is_within(
-            &compute_intersection(&get_snapshot_floor(step), step.stable),
-            &durable_stable,
-        ) {
-            self.save_releases(step)?;
-        }
+        step.save_releases(&get_snapshot_floor(step))?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
         self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest, covers_heights};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
 use crate::cluster::COMMITTEE;
@@ -33,6 +33,7 @@ impl HistoryStore {
             last_index,
             released: heights.to_vec(),
             stable: heights.to_vec(),
+            peer_releases: vec![heights.to_vec(); heights.len()],
             pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
             ..Default::default()
         }
@@ -242,4 +243,24 @@ fn step_under_pressure_deletes_several_segments() {
     store.maintainer.run_step(&store.create_stable_request(), 1).unwrap();
     assert!(list_files(&file_system, ".log").len() + 3 <= initial_count);
     store.assert_retained();
+}
+
+/// A peer with an empty disk does not skip to a floor above its release.
+#[test]
+fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
+    for operation_count in 0.. {
+        let file_system = format_node(NODE);
+        let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
+        store.commit_groups(HISTORY.len() / 2).unwrap();
+        file_system.fail_after_operations(operation_count);
+        if store.delete_stable(1).is_ok() {
+            return;
+        }
+        drop(store);
+        file_system.clear_faults();
+        let mut store = open_store(file_system, OPTIONS).unwrap();
+        let report = store.maintainer.run_step(&MaintenanceRequest::default(), 1).unwrap();
+        let (floor, released) = (report.snapshot_floor.unwrap(), &report.peer_releases[1]);
+        assert!(covers_heights(released, &floor), "floor {floor:?} is above {released:?}");
+    }
 }
