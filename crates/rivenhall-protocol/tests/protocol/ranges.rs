@@ -321,6 +321,34 @@ fn r4_unanswered_first_range_bounds_the_requests_for_later_ones() {
 }
 
 #[test]
+fn r5_range_that_is_also_downloaded_for_its_shard_is_delivered() {
+    let fixture = create_fixture(4);
+    let chain = fixture.create_chain(1, 4, "a");
+    let response = decode_frame(&fixture, encode_range(&create_range(&fixture, &chain))).unwrap();
+    let mut node = Node::new(&fixture, 0);
+    let missing_ranges = vec![RangeId { chain: NodeId(1), number: 0 }];
+    let disk = DiskUsage { capacity_bytes: 1 << 30, free_bytes: 1 << 30, ..Default::default() };
+    let report = MaintenanceReport { missing_ranges, disk, ..Default::default() };
+    (1..4).for_each(|peer| node.handle_frame(peer, &fixture.sign_ack(peer, 1, &[], &[&chain[3]])));
+    while node.now < 2 * SECOND {
+        node.run_for(10 * MILLISECOND);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            let response = match message {
+                PeerMessage::Fetch(request) => PeerMessage::FetchDone(request),
+                PeerMessage::RangeRequest(_) => {
+                    node.replica.handle_maintenance(node.now, report.clone());
+                    node.advance_replica();
+                    response.clone()
+                }
+                _ => continue,
+            };
+            node.handle_frame(peer.unwrap().0, &response);
+        }
+    }
+    assert_eq!(node.get_member(1).delivered_height, Height(4));
+}
+
+#[test]
 fn r5_live_batches_that_depend_on_the_backlog_take_a_sixteenth_of_the_disk() {
     let (fixture, payload) = (Fixture::new(), "x".repeat(30_000));
     let mut node = Node::new(&fixture, 0);

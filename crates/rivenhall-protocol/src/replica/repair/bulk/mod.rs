@@ -129,27 +129,28 @@ impl Bulk {
     pub(crate) fn handle_response(&mut self, peer: NodeId, response: RangeResponse, view: View) {
         self.sources.finish_request(peer, response.id(), view.now);
         self.update_download(response.id(), view, false, |download, sources| {
-            download.handle_response(peer, response, view.now, sources);
+            download.handle_response(peer, response.clone(), view.now, sources);
         });
     }
 
     pub(crate) fn handle_outcome(&mut self, outcome: RebuildOutcome, view: View) {
         self.update_download(outcome.id, view, true, |download, sources| {
-            download.handle_outcome(outcome, view.now, sources);
+            download.handle_outcome(outcome.clone(), view.now, sources);
         });
     }
 
-    /// Applies `update` to the download of `id`, if any, and learns from it if that completes it.
+    /// Applies `update` to each download of `id`: the restoration and a stream may both have one.
+    /// A stream learns from the download that this completes.
     fn update_download(
         &mut self,
         id: RangeId,
         view: View,
         is_from_shards: bool,
-        update: impl FnOnce(&mut Download, &mut Sources),
+        update: impl Fn(&mut Download, &mut Sources),
     ) {
         self.has_input = true;
         if let Some(download) = self.restoration.downloads.get_mut(&id) {
-            return update(download, &mut self.sources);
+            update(download, &mut self.sources);
         }
         let Some(stream) = self.streams.get_mut(&id.chain) else { return };
         let is_target = |it: &&mut Download| it.id == id && it.get_range().is_none();
