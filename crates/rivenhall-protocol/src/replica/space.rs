@@ -184,7 +184,9 @@ impl DiskSpace {
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
-        state.get_chain(sender).pending_bytes() <= quota_bytes / chains.len()
+        // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
+        (sender == state.node() && state.is_recovering())
+            || state.get_chain(sender).pending_bytes() <= quota_bytes / chains.len()
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
     }
 

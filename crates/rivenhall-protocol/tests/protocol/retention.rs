@@ -131,3 +131,15 @@ fn full_node_logs_a_liar_s_announcements_at_doubling_intervals_until_it_has_spac
         assert_eq!(incarnations.filter(is_logged).count(), expected_count);
     }
 }
+
+#[test]
+fn recovering_node_stores_its_own_batches_beyond_the_quota() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.restore_disk(0, true);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    let payload = "x".repeat(30_000);
+    node.receive_batches(&fixture.create_chain(1, 40, &payload));
+    fixture.create_chain(0, 6, &payload).iter().for_each(|batch| node.receive_frame(1, batch));
+    assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 9]);
+}
