@@ -72,6 +72,18 @@ an oversubscribed machine, and the two builds also differ in other commits.
 | Open: at 4 nodes, an empty disk asked for `--rejoin` although it was never abandoned | Its last release was known to one peer only. An abandoned peer then rejoined at that peer's floor, so only one floor was within the release that `f+1` peers confirm. |
 | An archived message's certificate was reported as deleted | Seen once, shortly before a fix of reads whose delivery is in the log and whose batch is only archived ([archive](archive.md)). That this was its cause is not confirmed. |
 
+A campaign at commit 29eaa7a passed 77,294 seeds and failed the first five below, none with a liar. The sixth is
+from a separate run at 64 nodes. Each cause was read from the trace of that commit.
+
+| Seed | Symptom | Cause | Change |
+|---|---|---|---|
+| 41004217 | An empty disk never got a snapshot | A peer wrote its base, and failed before it had saved the releases that justified it. Its floor then stayed above what it could confirm. | The releases are saved first. |
+| 43003074 | Catch-up stopped, and sent no request | Shard restoration and catch-up wanted the same range. The response went to the first, and cancelled the timeout of the second. | Both get each response. |
+| 40002060 | A recovery never ended, and the peers were full | Other chains' undelivered batches filled the quota, so the node did not fetch its own last batch. The peers could not deliver those before it released data. | Its own chain is exempt. Exempting all would let liars fill the disk, so the rest is a documented limit. |
+| 30003375 | A recovery never ended | Two of 7 nodes recovered in turn during a third's recovery, and both listed its chain as unreported. That is three lost disks with `f = 2`. | `status` warns of an unreported chain, and the simulator counts it. |
+| 41000754 | A node halted without a clone | A paused peer held an announcement from the node's previous lost disk. The documented limit had named only liars. | The simulator restarts the node after this kind of halt. |
+| 1103 | A committed archive part was damaged | A corrupted upload had the name, and so the intended content, of a part that a chunk already referred to, and replaced it. | Parts are read first, and uploaded only if they differ. That costs one more request per part. |
+
 No seed has shown a fork, a wrong receipt, or a message shown twice or skipped.
 
 Four failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file

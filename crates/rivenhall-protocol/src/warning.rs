@@ -21,6 +21,11 @@ pub enum Warning {
          messages; start it, if necessary with an empty disk"
     )]
     DigestsHeld(NodeId),
+    #[error(
+        "this node's recovery is unfinished on the chain of node {0}, for which it still counts as \
+         a lost disk; do not replace another disk until that node has recovered"
+    )]
+    UnreportedChain(NodeId),
     #[error("{0}")]
     Limit(LimitUsage),
 }

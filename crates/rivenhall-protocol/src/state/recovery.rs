@@ -86,12 +86,13 @@ impl DurableState {
         chain == self.node && !self.is_recovering() && !self.is_own_chain_closed()
     }
 
-    pub(crate) fn unreported_chains(&self) -> &BTreeSet<NodeId> {
+    /// S4: the chains on which this node's recovery is unfinished.
+    pub fn unreported_chains(&self) -> &BTreeSet<NodeId> {
         &self.recovery.unreported_chains
     }
 
     /// The highest incarnation that `node` is proven to have announced.
-    pub(crate) fn get_incarnation(&self, node: NodeId) -> Incarnation {
+    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
         self.recovery.announcements.get(&node).map_or(Incarnation(0), |it| it.incarnation)
     }
 

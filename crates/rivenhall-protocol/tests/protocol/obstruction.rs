@@ -63,6 +63,8 @@ fn s4_superseded_tip_that_cannot_be_covered_stalls_no_recovery_and_is_not_report
     let (mut cluster, chain) = recover_beside_unackable_opening(&fixture);
     assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
     assert_eq!(cluster.nodes[0].get_member(LIAR.into()).delivered_height, Height(1));
+    let warnings = cluster.nodes[0].replica.get_status().warnings;
+    assert_eq!(warnings, [Warning::UnreportedChain(NodeId(LIAR))]);
 
     for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
         let mut opening = fixture.create_opening(1, &chain[0], [&chain[0]; 5]);
@@ -85,6 +87,7 @@ fn s4_unreported_chain_is_reported_once_it_is_covered() {
     let mut opening = fixture.create_opening(2, &chain[1], [&chain[1]; 5]);
     opening.acks[0] = prove_newest_tip(&mut cluster.nodes[0]);
     assert_eq!(opening.acks[0].tip, chain[1].header.tip());
+    assert_eq!(cluster.nodes[0].replica.get_status().warnings, []);
     fixture.sign_opening(&opening, &chain[1]).decode_frame(&fixture).unwrap();
 }
 

@@ -168,6 +168,26 @@ fn s3_repeated_and_interrupted_recoveries_use_rising_incarnations() {
     assert_eq!(cluster.list_sequences(0), [3; 4]);
 }
 
+/// The announcement of an attempt on a lost disk looks like that of a clone.
+#[test]
+fn s3_forgotten_announcement_halts_a_recovered_node_until_its_next_start() {
+    let fixture = Fixture::new();
+    let (mut cluster, _) = create_cluster_with_history(&fixture);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.run_for(2 * SECOND);
+    let incarnation = cluster.nodes[0].get_member(0).incarnation;
+    cluster.nodes[3].receive_frame(0, &fixture.sign_announcement(0, incarnation.0 + 1));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Halted);
+
+    let record_count = cluster.nodes[0].log.records.len();
+    cluster.nodes[0].restore_disk(record_count, false);
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[0].submit_numbers(2, 3..=3, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [3; 4]);
+}
+
 /// Nodes 0, 1 and 3 have acked branch "a", so node 3 can hold its certificate. Node 2 acks "b".
 #[test]
 fn s4_recovered_node_casts_no_vote_against_a_forgotten_ack() {

@@ -17,7 +17,7 @@ pub(crate) struct LogModel {
     pub(super) proven_count: usize,
     pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
     /// The result of replaying every record, with no checkpoint.
-    pub(super) replayed_state: DurableState,
+    pub(crate) replayed_state: DurableState,
 }
 
 impl LogModel {

@@ -184,7 +184,11 @@ impl Replica {
         let floor = self.retention.report.snapshot_floor.as_deref().unwrap_or_default();
         let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = self.retention.report.is_missing_shards.then_some(Warning::MissingShards);
-        rejoin.into_iter().chain(shards).chain(holders).chain(limits.map(Warning::Limit)).collect()
+        let unreported = self.state.unreported_chains().iter().copied();
+        (rejoin.into_iter().chain(shards).chain(holders))
+            .chain(unreported.map(Warning::UnreportedChain))
+            .chain(limits.map(Warning::Limit))
+            .collect()
     }
 
     fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
