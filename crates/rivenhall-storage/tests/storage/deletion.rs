@@ -251,7 +251,10 @@ fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
     for operation_count in 0.. {
         let file_system = format_node(NODE);
         let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
-        store.commit_groups(HISTORY.len() / 2).unwrap();
+        // The first segment moves no base, and its deletion saves the releases.
+        store.commit_groups(HISTORY.len() / 4).unwrap();
+        store.delete_stable(1).unwrap();
+        store.commit_groups(HISTORY.len() / 4).unwrap();
         file_system.fail_after_operations(operation_count);
         if store.delete_stable(1).is_ok() {
             return;
