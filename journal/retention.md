@@ -71,3 +71,7 @@ number of producers.
 - Control records seemed bounded on a full node, since all follow from stored batches. Announcements do not: a liar could hold
   retention and add a record and an ack twice a second forever. Refusing them would block an honest holder that has lost its disk, and
   a hard limit on all writes would block the operator's abandonment. So their interval doubles while the disk is full.
+- Following from a stored batch does not make a record small either. At 64 nodes a quorum logs up to 43 acks of 2.7 kB, for a batch of any
+  size, and nothing checked the space for them. Six of about 100 seeds exceeded budgets of 7 to 10 MB; the one that was traced logged about 20
+  acks per quorum. Reserving a quorum for each stored batch would let liars hold that space with batches that are never certified. So quorums
+  have the limits of certificates, and both stop at 1/32 free. For the protocol that is the same as late acks.

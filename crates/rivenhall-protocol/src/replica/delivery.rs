@@ -75,6 +75,10 @@ impl Replica {
     /// Whether a batch waits for something outside its chain: disk space, a delivery or a query.
     fn is_blocked(&self, sender: NodeId) -> bool {
         let chain = self.state.get_chain(sender);
-        chain.complete_height() > chain.delivered_height() || self.intake.count_buffered(sender) > 0
+        let is_proof_blocked = chain.stored_height() > chain.certified_height()
+            && !self.outbox.space.can_store_proof(sender, &self.state);
+        is_proof_blocked
+            || chain.complete_height() > chain.delivered_height()
+            || self.intake.count_buffered(sender) > 0
     }
 }

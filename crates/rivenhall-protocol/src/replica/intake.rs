@@ -204,7 +204,7 @@ pub(super) fn store_certificate(
     let usable_heights =
         certificate.headers[0].height..=state.get_last_certifiable_height(&certificate);
     if usable_heights.contains(&state.get_chain(certificate.chain()).certified_height().next())
-        && outbox.space.can_store_certificate(certificate.chain(), state)
+        && outbox.space.can_store_proof(certificate.chain(), state)
     {
         outbox.append_record(state, Record::Certificate(certificate));
     }

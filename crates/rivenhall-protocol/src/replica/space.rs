@@ -2,7 +2,7 @@
 //!
 //! As free space shrinks, the node gives up work in the order of the limits below, which are in
 //! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
-//! records, so that a full node still finishes what it has acked.
+//! records, so that a full node can still deliver batches that it has acked.
 
 use crate::batch::VerifiedBatch;
 use crate::committee::Limits;
@@ -15,13 +15,16 @@ const UNITS_PER_CAPACITY: u64 = 32;
 /// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
 /// 10 s at 100 MB/s with a budget of 6 GiB.
 const PRESSURE_LIMIT: u64 = 10;
-/// Certificates for heights above the next one to deliver.
-const CERTIFICATE_LIMIT: u64 = 8;
+/// Quorums and certificates for heights above the next one to deliver.
+const EARLY_PROOF_LIMIT: u64 = 8;
 const PUBLISH_LIMIT: u64 = 5;
 /// Peers' non-empty batches. It is lower, so that what all nodes have accepted still completes.
 const ACK_LIMIT: u64 = 4;
 /// Empty batches, and batches that are delivered as soon as they are stored.
 const DRAIN_LIMIT: u64 = 2;
+/// All other quorums and certificates. Each can add q acks, which is 120 kB at 64 nodes, for a
+/// batch of any size. So the limits on batches do not bound them.
+const PROOF_LIMIT: u64 = 1;
 
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
@@ -173,12 +176,13 @@ impl DiskSpace {
             && (is_next_delivery_missing(sender, state) || self.is_within_quota(sender, state))
     }
 
-    pub(super) fn can_store_certificate(&self, sender: NodeId, state: &DurableState) -> bool {
+    /// Whether a quorum or a certificate for the next uncertified batch of `sender` may be stored.
+    pub(super) fn can_store_proof(&self, sender: NodeId, state: &DurableState) -> bool {
         let chain = state.get_chain(sender);
         if chain.certified_height() > chain.delivered_height() {
-            return self.get_bytes_above(CERTIFICATE_LIMIT) > 0;
+            return self.get_bytes_above(EARLY_PROOF_LIMIT) > 0;
         }
-        chain.pending_count() > 0 || !self.is_exhausted()
+        self.get_bytes_above(if chain.pending_count() > 0 { PROOF_LIMIT } else { DRAIN_LIMIT }) > 0
     }
 
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {

@@ -157,6 +157,7 @@ impl Tally {
         let chain = state.get_chain(sender);
         if self.count_signers_above(sender, chain.certified_height()) < self.quorum
             || chain.stored_height() <= chain.certified_height()
+            || !outbox.space.can_store_proof(sender, state)
         {
             return;
         }

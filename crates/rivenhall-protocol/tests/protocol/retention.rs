@@ -143,3 +143,19 @@ fn recovering_node_stores_its_own_batches_beyond_the_quota() {
     fixture.create_chain(0, 6, &payload).iter().for_each(|batch| node.receive_frame(1, batch));
     assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 9]);
 }
+
+#[test]
+fn quorum_is_not_logged_without_space_and_is_logged_once_there_is_some() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let chain = fixture.create_chain(1, 1, "payload");
+    node.receive_batches(&chain);
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 32, Some([0; 4]));
+    let last_index = node.replica.durable_state().last_index();
+    node.receive_acks(1..4, &chain[0]);
+    node.receive_certificate(&chain);
+    assert_eq!(node.replica.durable_state().last_index(), last_index);
+
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 16, Some([0; 4]));
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}

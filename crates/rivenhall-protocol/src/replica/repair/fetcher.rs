@@ -159,7 +159,7 @@ impl Fetcher {
         let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
         let has_disk_space = match self.kind {
             FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
-            FetchKind::Certificate => outbox.space.can_store_certificate(self.chain, view.state),
+            FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
         };
         if !has_disk_space
             || self.detector.height > chain.delivered_height() + limits.window_batches
