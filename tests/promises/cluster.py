@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import signal
 import socket
@@ -52,6 +53,15 @@ class Cluster:
             *("dev", "--generate-only", f"--dir={directory}", f"--base-port={find_base_port()}"),
             *(f"--nodes={NODE_COUNT}", f"--nodes-per-firm={NODES_PER_FIRM}"),
         ).check_returncode()
+
+    def set_range_bytes(self, range_bytes: int) -> None:
+        """A data directory is bound to the committee's limits, so each is formatted again."""
+        path = self.directory / "committee.toml"
+        setting = f"range_bytes = {range_bytes}"
+        path.write_text(re.sub(r"range_bytes = \d+", setting, path.read_text()))
+        for config_path in self.directory.glob("node-*/node.toml"):
+            shutil.rmtree(config_path.parent / "data")
+            self.run_command("node", "init", f"--config={config_path}").check_returncode()
 
     def configure_retention(self, disk_budget_bytes: int, consumers: list[str]) -> None:
         for path in self.directory.glob("node-*/node.toml"):

@@ -21,7 +21,8 @@ from recorder import Recorder
 PRODUCERS = [("firm-0", "a", 300), ("firm-0", "b", 60), ("firm-1", "a", 30), ("firm-2", "a", 5)]
 # A run at least this long continues until a node has restarted from a checkpoint.
 LONG_RUN_S = 60
-# The smallest budget that 7 nodes accept is 28 MiB.
+# With these ranges, the smallest budget that 7 nodes accept is 28 MiB.
+SMALL_RANGE_BYTES = 384 << 10
 SMALL_BUDGET_BYTES, LARGE_BUDGET_BYTES = 32 << 20, 20 << 30
 
 
@@ -58,6 +59,8 @@ def record_run(
     cluster: Cluster, pool: ThreadPoolExecutor, seed: int, duration_s: float, has_small_disks: bool
 ) -> Record:
     disk_budget_bytes = SMALL_BUDGET_BYTES if has_small_disks else LARGE_BUDGET_BYTES
+    if has_small_disks:
+        cluster.set_range_bytes(SMALL_RANGE_BYTES)
     cluster.configure_retention(disk_budget_bytes, [CONSUMER] if has_small_disks else [])
     rng, recorder = Random(seed), Recorder(cluster, disk_budget_bytes)
     timeout_s = HANG_TIMEOUT_S + duration_s
