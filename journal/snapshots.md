@@ -33,6 +33,10 @@ valid signature, and no `f+1` digests would agree.
 - A restarted peer first stated its stable heights as what a silent node had released. Those differ
   between peers and can trail their floors, so a disk loss together with a restart of all peers never
   recovered. The manifest now keeps each peer's released heights.
+- Those heights alone convince a node only if `f+1` peers state them. In the simulator, one peer had
+  the last ack, and an abandoned peer rejoined at its floor, so two of three floors stayed out of reach.
+  The manifest now also keeps the signed progress of the last ack that raised them. After an earlier
+  disk loss, that one ack can be lower on some chains, which then still need `f+1` statements.
 - Outline files were deleted only as a whole. A test showed that an idle firm's last empty batch, on
   which nothing ever depends, keeps a file. Files are now rewritten without what is released.
 - The base first moved as far as it took to delete an outline file. After a burst, a real-node test

@@ -109,6 +109,10 @@ impl Ack {
         }
     }
 
+    pub fn prove_release(&self) -> ReleaseProof {
+        ReleaseProof { statement: self.statement.clone(), progress: self.progress.clone() }
+    }
+
     /// Checks that every vector can be indexed by chain.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
@@ -172,6 +176,21 @@ impl AckProof {
         let root = merkle::fold_path(leaf, chain.index(), committee.size(), &self.path);
         let fault = PeerFault::Certificate("a tip is not part of its ack");
         ensure(root == Some(self.statement.tips_root), fault)
+    }
+}
+
+/// G5: an ack without its tips. With it, one peer can show a node what that node has released.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseProof {
+    pub statement: Signed<AckStatement>,
+    pub progress: Hashed<Progress>,
+}
+
+impl ReleaseProof {
+    pub(crate) fn is_signed_by(&self, node: NodeId, committee: &Committee) -> bool {
+        self.statement.signer == node
+            && self.statement.progress_digest == self.progress.digest()
+            && self.statement.verify_signature(committee).is_ok()
     }
 }
 

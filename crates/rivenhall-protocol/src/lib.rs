@@ -53,7 +53,7 @@ mod verifier;
 mod warning;
 mod wire;
 
-pub use ack::{Ack, AckProof, AckStatement, Progress, VerifiedAck};
+pub use ack::{Ack, AckProof, AckStatement, Progress, ReleaseProof, VerifiedAck};
 pub use batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use certificate::{Certificate, VerifiedCertificate};
 pub use codec::Encoded;
@@ -73,8 +73,8 @@ pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use maintenance::{
-    ArchiveStatus, DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus,
-    covers_heights,
+    ArchiveStatus, DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, PeerRelease,
+    RetentionStatus, covers_heights,
 };
 pub use message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};

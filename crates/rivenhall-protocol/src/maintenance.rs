@@ -4,6 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
+use crate::ack::ReleaseProof;
 use crate::consumer::ConsumerName;
 use crate::damage::{BatchId, DamageStatus, Refetched};
 use crate::ids::{Height, LogIndex, NodeId};
@@ -25,8 +28,8 @@ pub struct MaintenanceRequest {
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Vec<Height>,
-    /// G5: by node, what its newest ack has released; empty without an ack.
-    pub peer_releases: Vec<Vec<Height>>,
+    /// G5: by node, what its newest ack has released.
+    pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.
     pub quorum_delivered: Vec<Height>,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
@@ -59,7 +62,7 @@ pub struct MaintenanceReport {
     pub is_missing_shards: bool,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
-    pub peer_releases: Vec<Vec<Height>>,
+    pub peer_releases: Vec<PeerRelease>,
     /// G1: the highest stable heights of any request.
     pub stable: Vec<Height>,
     /// G5: the earliest position that the store can attest.
@@ -144,4 +147,12 @@ pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
          retention abandon`",
         holders.join(", ")
     )
+}
+
+/// G5: the most that a node is known to have released.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerRelease {
+    pub heights: Vec<Height>,
+    /// The last ack that raised `heights`.
+    pub proof: Option<ReleaseProof>,
 }

@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ack::ReleaseProof;
 use crate::codec;
 use crate::committee::Committee;
 use crate::crypto::{Digest, Domain, Signature};
@@ -39,6 +40,8 @@ pub struct SnapshotOffer {
     pub floor: Vec<Height>,
     /// What the sender knows the receiver to have released.
     pub released: Vec<Height>,
+    /// The last ack of the receiver that raised `released`.
+    pub release_proof: Option<Box<ReleaseProof>>,
     /// G1: what the sender knows every node that it has not abandoned to have released.
     pub stable: Vec<Height>,
 }
@@ -85,7 +88,7 @@ impl SnapshotMessage {
         };
         let is_valid = match self {
             Self::Poll => true,
-            Self::Offer(SnapshotOffer { floor, released, stable }) => {
+            Self::Offer(SnapshotOffer { floor, released, stable, .. }) => {
                 [floor, released, stable].into_iter().all(is_complete)
             }
             Self::Request { chunk, .. } => is_valid_id(chunk),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId};
+use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, PeerRelease};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName};
@@ -28,7 +28,7 @@ pub(crate) struct Manifest {
     /// G1. A restarted node could not learn this again from a peer that is down.
     pub(crate) stable: Vec<Height>,
     /// G5: by node. A peer that loses its disk can learn only from others what it has released.
-    pub(crate) peer_releases: Vec<Vec<Height>>,
+    pub(crate) peer_releases: Vec<PeerRelease>,
     /// The records of deleted segments that are still referenced.
     pub(crate) carried: BTreeMap<LogIndex, CarriedRecord>,
     /// G2: the deliveries in the deleted segments whose range is neither stable nor compacted, in

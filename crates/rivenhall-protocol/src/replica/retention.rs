@@ -107,12 +107,7 @@ impl Replica {
         }
         self.tally.forget_indexes(self.state.node(), report.retired_index);
         let pinned = self.state.list_pinned_indexes().chain(self.tally.list_pinned_indexes());
-        let get_release = |node| {
-            self.tally
-                .get_newest_ack(node)
-                .map(|ack| ack.progress.released.clone())
-                .unwrap_or_default()
-        };
+        let get_release = |node| self.tally.get_newest_ack(node).map(|ack| ack.prove_release());
         let request = MaintenanceRequest {
             now,
             last_index: self.state.last_index(),

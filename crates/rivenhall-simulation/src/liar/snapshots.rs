@@ -36,7 +36,7 @@ pub(super) fn request_chunk(ack: &Ack, context: &mut Context) {
 }
 
 fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
-    let SnapshotOffer { floor, released, stable } = offer;
+    let SnapshotOffer { floor, released, stable, .. } = offer;
     match context.rng.random_range(0..4) {
         0 => floor.fill(Height(0)),
         1 => released.fill(Height(0)),

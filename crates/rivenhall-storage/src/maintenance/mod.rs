@@ -16,8 +16,8 @@ mod startup;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::position::raise_heights;
-use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest};
+use rivenhall_protocol::position::{is_within, raise_heights};
+use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest, PeerRelease};
 
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
@@ -44,7 +44,7 @@ pub(crate) struct Step<'a> {
     /// G1. Unlike `request.stable`, these heights never decrease.
     pub(crate) stable: &'a [Height],
     /// G5: by node, the releases that `stable` follows from.
-    pub(crate) peer_releases: &'a [Vec<Height>],
+    pub(crate) peer_releases: &'a [PeerRelease],
     /// G3: what needs no shard, because it is stable or in an archive that this node owns.
     pub(crate) dispensable: &'a [Height],
     pub(crate) unix_ms: u64,
@@ -55,7 +55,7 @@ pub(crate) struct Step<'a> {
 pub struct Maintainer {
     store: Arc<Store>,
     stable: Vec<Height>,
-    peer_releases: Vec<Vec<Height>>,
+    peer_releases: Vec<PeerRelease>,
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
@@ -70,7 +70,8 @@ impl Maintainer {
         let mut stable = store.catalog.read().manifest.stable.clone();
         stable.resize(store.committee.size(), Height(0));
         let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
-        peer_releases.resize(stable.len(), vec![Height(0); stable.len()]);
+        let heights = vec![Height(0); stable.len()];
+        peer_releases.resize(stable.len(), PeerRelease { heights, proof: None });
         Ok(Self {
             stable,
             peer_releases,
@@ -92,8 +93,13 @@ impl Maintainer {
         unix_ms: u64,
     ) -> Result<MaintenanceReport> {
         raise_heights(&mut self.stable, &request.stable);
-        for (known, released) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
-            raise_heights(known, released);
+        for (known, proof) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
+            if let Some(proof) = proof
+                && !is_within(&proof.progress.released, &known.heights)
+            {
+                raise_heights(&mut known.heights, &proof.progress.released);
+                known.proof = Some(proof.clone());
+            }
         }
         let step = Step {
             request,

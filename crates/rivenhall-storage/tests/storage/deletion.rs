@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest, covers_heights};
+use rivenhall_protocol::{
+    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, Tip, covers_heights,
+};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
-use crate::cluster::COMMITTEE;
+use crate::cluster::{COMMITTEE, create_key};
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
     list_files, read_file, read_from_cursor, read_visible_ids,
@@ -29,11 +31,14 @@ impl HistoryStore {
     pub(crate) fn create_stable_request(&self) -> MaintenanceRequest {
         let (last_index, heights) = (self.state.last_index(), self.state.released_heights());
         let later_records = HISTORY.iter().flatten().skip(last_index.0 as usize);
+        let progress = Progress { delivered: heights.to_vec(), released: heights.to_vec() };
+        let (tips, key) = (vec![Tip::default(); heights.len()], create_key(NODE));
+        let ack = Ack::sign(NODE, 1, Knowledge::default(), tips, progress, &COMMITTEE, &key);
         MaintenanceRequest {
             last_index,
             released: heights.to_vec(),
             stable: heights.to_vec(),
-            peer_releases: vec![heights.to_vec(); heights.len()],
+            peer_releases: vec![Some(ack.prove_release()); heights.len()],
             pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
             ..Default::default()
         }
@@ -263,7 +268,7 @@ fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
         file_system.clear_faults();
         let mut store = open_store(file_system, OPTIONS).unwrap();
         let report = store.maintainer.run_step(&MaintenanceRequest::default(), 1).unwrap();
-        let (floor, released) = (report.snapshot_floor.unwrap(), &report.peer_releases[1]);
+        let (floor, released) = (report.snapshot_floor.unwrap(), &report.peer_releases[1].heights);
         assert!(covers_heights(released, &floor), "floor {floor:?} is above {released:?}");
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Committee, Height, Member, NodeId, SnapshotOffer};
+use rivenhall_protocol::{Committee, Hashed, Height, Member, NodeId, Progress, SnapshotOffer};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, create_key};
@@ -141,4 +141,34 @@ fn g5_node_recovers_although_no_two_peers_agree_on_what_is_stable() {
     };
     replace_disk(&mut cluster, RECOVERING);
     assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+}
+
+/// Returns whether `RECOVERING` catches up after a disk loss during which every peer restarts.
+fn recover_from_restarted_peers(falsify_offer: fn(NodeId, &mut SnapshotOffer)) -> bool {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.falsify_offer = falsify_offer;
+    publish_batches(&mut cluster, 1..=30);
+    [0, 2, 3].into_iter().for_each(|node| cluster.reopen_node(NodeId(node), None));
+    replace_disk(&mut cluster, RECOVERING);
+    cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor() == cluster.published
+}
+
+#[test]
+fn g5_one_restarted_peer_proves_what_the_node_has_released() {
+    assert!(recover_from_restarted_peers(|sender, offer| {
+        if sender != NodeId(0) {
+            offer.released.fill(Height(0));
+            offer.release_proof = None;
+        }
+    }));
+}
+
+#[test]
+fn g5_release_proof_with_altered_heights_allows_no_skip() {
+    assert!(!recover_from_restarted_peers(|_, offer| {
+        offer.released.fill(Height(0));
+        let heights = vec![Height(1000); offer.released.len()];
+        let progress = Progress { delivered: heights.clone(), released: heights };
+        offer.release_proof.as_mut().unwrap().progress = Hashed::new(progress);
+    }));
 }

@@ -71,8 +71,12 @@ impl Snapshots {
     }
 
     pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
-        self.signed_release.resize(ack.tips.len(), Height(0));
-        raise_heights(&mut self.signed_release, &ack.progress.released);
+        self.raise_signed_release(&ack.progress.released);
+    }
+
+    fn raise_signed_release(&mut self, released: &[Height]) {
+        self.signed_release.resize(released.len(), Height(0));
+        raise_heights(&mut self.signed_release, released);
     }
 
     /// Notes that claims may have changed. An idle node has no tick.
@@ -103,7 +107,15 @@ impl Replica {
                     send_message(peer, SnapshotMessage::Offer(offer), &mut self.outbox);
                 }
             }
-            SnapshotMessage::Offer(offer) => drop(snapshots.offers.insert(peer, offer.clone())),
+            SnapshotMessage::Offer(offer) => {
+                if let Some(proof) = &offer.release_proof
+                    && !is_within(&proof.progress.released, &state.get_position())
+                    && proof.is_signed_by(state.node(), state.committee())
+                {
+                    snapshots.raise_signed_release(&proof.progress.released);
+                }
+                snapshots.offers.insert(peer, offer.clone());
+            }
             &SnapshotMessage::Request { ref chunk, is_body_needed } => {
                 if is_within(&chunk.position, &state.get_position()) {
                     let request = Request { peer, chunk: chunk.clone(), is_body_needed };
@@ -194,8 +206,9 @@ impl Replica {
     fn create_offer(&self, peer: NodeId) -> Option<SnapshotOffer> {
         let report = &self.retention.report;
         let floor = report.snapshot_floor.clone()?;
-        let released = report.peer_releases.get(peer.index())?.clone();
-        Some(SnapshotOffer { floor, released, stable: report.stable.clone() })
+        let release = report.peer_releases.get(peer.index())?.clone();
+        let (released, release_proof) = (release.heights, release.proof.map(Box::new));
+        Some(SnapshotOffer { floor, released, release_proof, stable: report.stable.clone() })
     }
 
     fn run_snapshot_tick(&mut self, now: Duration) {
