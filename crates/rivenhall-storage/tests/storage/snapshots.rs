@@ -176,6 +176,38 @@ fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_messa
 }
 
 #[test]
+fn g5_snapshot_is_causally_closed_even_if_a_floor_is_not() {
+    let mut cluster =
+        Cluster::new(StoreOptions { replay_retention: Duration::from_secs(60), ..OPTIONS });
+    cluster.publish_rounds(20);
+    run_for(&mut cluster, 64);
+    cluster.publish_rounds(10);
+    run_for(&mut cluster, 4);
+    cluster.falsify_offer = |sender, offer| {
+        if sender == SIBLING {
+            offer.floor[0] = Height(26);
+        }
+    };
+    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    cluster.run_until_delivered();
+    let records = cluster.nodes[BROKER.index()].groups.iter().flatten();
+    let skipped_heights = Vec::from_iter(records.filter_map(|(_, record)| match record {
+        Record::Skip(skip) => Some(skip.delivery.height),
+        _ => None,
+    }));
+    assert_eq!((skipped_heights.len(), skipped_heights[0]), (4, Height(26)));
+    for (_, record) in cluster.nodes[0].groups.iter().flatten() {
+        if let Record::Batch(batch) = record
+            && batch.header().height <= skipped_heights[batch.header().sender.index()]
+        {
+            let dependencies = &batch.header().dependencies;
+            let is_closed = dependencies.iter().zip(&skipped_heights).all(|(it, end)| it <= end);
+            assert!(is_closed, "{skipped_heights:?} does not include {dependencies:?}");
+        }
+    }
+}
+
+#[test]
 fn d4_lost_outlines_are_fetched_from_peers() {
     let mut cluster = create_cluster_with_late_copy();
     let file_system = cluster.nodes[BROKER.index()].file_system.clone();

@@ -140,6 +140,15 @@ impl Transfer {
         match &mut self.chunk.part {
             SnapshotPart::Headers => {
                 let headers = attestation.verify_headers(body, committee)?;
+                // A floor need not be causally closed, but `released` must be. Whatever was
+                // released or stable with a batch includes its dependencies.
+                let position = headers.iter().fold(self.chunk.position.clone(), |union, header| {
+                    compute_union(&union, &header.dependencies)
+                });
+                if position != self.chunk.position {
+                    self.chunk.position = position;
+                    return Ok(());
+                }
                 self.snapshot = Some(Snapshot { headers, producers: Vec::new() });
                 self.chunk.part = SnapshotPart::Producers { offset: 0 };
             }
