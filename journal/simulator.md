@@ -69,6 +69,7 @@ an oversubscribed machine, and the two builds also differ in other commits.
 | Peers rejected an honest certificate | Opening batches are exempt from the window, but counted against the limit on a certificate's headers. It took a window of 1 and a liar's repeated recoveries. |
 | The disk budget was exceeded, in about 1 seed of 100 | Compaction wrote shards of whole ranges with a reserve of three segments ([shards](shards.md)). A large carry file did the same ([retention](retention.md)). |
 | `released` was not causally closed after a snapshot (seeds 152000826, 115000410, 16000908, 17000635) | The position was a union of floors. Even an honest floor is not closed if a liar's `released` is not, because it is cut at what is stable. The transfer now raises the position to the dependencies of its attested headers. |
+| An archived message was reported as deleted (seed 151000199) | A new disk was ahead of the lost one on one chain when it skipped on another. The two generations reached the next one only together, and readers ignored both. Now the later one serves what the earlier ones lack, and the archive keeps a skip's links between their copies. |
 | An empty disk never recovered, with no liar | G5 asked `f+1` peers to confirm a release, but the node's last acks had reached them unevenly, and a peer's floor could pass what it remembered as released. |
 | Open: at 4 nodes, an empty disk asked for `--rejoin` although it was never abandoned | Its last release was known to one peer only. An abandoned peer then rejoined at that peer's floor, so only one floor was within the release that `f+1` peers confirm. |
 | An archived message's certificate was reported as deleted | Seen once, shortly before a fix of reads whose delivery is in the log and whose batch is only archived ([archive](archive.md)). That this was its cause is not confirmed. |

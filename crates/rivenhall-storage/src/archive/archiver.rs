@@ -184,7 +184,7 @@ impl Archiver {
             for entry in entries {
                 let is_skip = entry.delivery.is_skip();
                 if draft.extract.size_bytes >= self.options.chunk_bytes
-                    || (is_skip && !draft.deliveries.is_empty())
+                    || (is_skip && !draft.end.has_same_heights(&draft.start))
                 {
                     return Ok(false);
                 }
@@ -192,6 +192,10 @@ impl Archiver {
                     // G5: the log lacks the batches before a snapshot, so a new generation starts after it.
                     draft.end.add_delivery(&entry);
                     draft.start = draft.end.clone();
+                    // D3: only the skip links the copies that two earlier generations hold.
+                    if !entry.delivery.duplicates.is_empty() {
+                        draft.deliveries.push(entry);
+                    }
                 } else {
                     draft
                         .extract

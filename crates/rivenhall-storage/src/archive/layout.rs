@@ -38,11 +38,18 @@ impl Layout {
         &self,
         mut floor: Cursor,
     ) -> impl Iterator<Item = (&Generation, Cursor, Cursor)> {
-        self.generations.iter().rev().filter_map(move |generation| {
-            if !generation.end.to_cursor().includes(&floor) {
-                return None;
+        self.generations.iter().enumerate().rev().filter_map(move |(index, generation)| {
+            let (mut base, end) = (generation.base.to_floor_cursor(), generation.end.to_cursor());
+            if !end.includes(&floor) {
+                // G5: a generation that a snapshot ended can be ahead of the older ones on some
+                // chains and behind on others. It then serves only what they lack.
+                let older_ends = self.generations[..index].iter().map(|it| it.end.to_cursor());
+                older_ends.for_each(|older_end| base.merge(&older_end));
+                let union: Cursor = base.entries().chain(end.entries()).collect();
+                if base.includes(&floor) || !union.includes(&floor) {
+                    return None;
+                }
             }
-            let base = generation.base.to_floor_cursor();
             let clip =
                 |id: MessageId| MessageId { sequence: id.sequence.min(base.get(id.sender)), ..id };
             let start: Cursor = floor.entries().map(clip).collect();

@@ -20,7 +20,7 @@ impl Archive {
         let chunk = self.load_chunk(number)?;
         (0..chunk.records.part_hashes.len()).for_each(|index| self.parts.remove((number, index)));
         let mut extract = Extract::default();
-        for entry in chunk.deliveries() {
+        for entry in chunk.deliveries().iter().filter(|entry| !entry.delivery.is_skip()) {
             let delivery = reader.open_delivery_in(Some(chunk.clone()), entry.delivery.clone());
             match extract.add_delivery(&delivery) {
                 Err(error) if !error.is_damage() => return Err(error),

@@ -1,15 +1,16 @@
 //! D4 and G5 after deletion: digests outlive payloads, and a node continues from a snapshot.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
     Answer, ChunkId, CommitId, Cursor, Height, Holder, MessageId, NodeId, Query, Record, Settings,
     SnapshotPart, Warning,
 };
-use rivenhall_storage::{FileSystem, MemoryArchive, StorageError, StoreOptions};
+use rivenhall_storage::{Archiver, FileSystem, MemoryArchive, StorageError, StoreOptions};
 
-use crate::cluster::{Cluster, create_payload};
+use crate::cluster::{Cluster, Node, create_payload};
 use crate::fixture::*;
 
 const SENDER: NodeId = NodeId(0);
@@ -205,6 +206,39 @@ fn g5_snapshot_is_causally_closed_even_if_a_floor_is_not() {
             assert!(is_closed, "{skipped_heights:?} does not include {dependencies:?}");
         }
     }
+}
+
+/// The lost disk archived the originals, and the next one only their copies before its snapshot.
+#[test]
+fn g3_concurrent_generations_serve_each_instruction_once() {
+    let (mut cluster, archive) = (create_cluster_with_late_copy(), MemoryArchive::default());
+    let (_, mut writer, reader) = open_node(&format_node(SIBLING), SIBLING, SMALL_OPTIONS).unwrap();
+    for group in &cluster.nodes[1].groups {
+        writer.commit(group.clone()).unwrap();
+    }
+    let mut archiver =
+        Archiver::new(&reader, Arc::new(archive.clone()), "committee".into(), Default::default());
+    while archiver.run_step(cluster.now).unwrap() {}
+
+    // The peers' floors stay below the copy until the snapshot is installed.
+    for index in [0, 1, 3] {
+        cluster.nodes[index].replica.declare_consumers(["ledger".parse().unwrap()].into());
+    }
+    assert_late_copy_is_linked(&mut cluster);
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    let file_system = cluster.nodes[SIBLING.index()].file_system.clone();
+    cluster.isolate_node(SIBLING);
+    cluster.nodes[SIBLING.index()] =
+        Node::start(file_system, &cluster.committee, SIBLING, OPTIONS, settings, Some(&archive));
+    cluster.reconnect_node();
+    publish_batches(&mut cluster, 31..=31);
+    cluster.nodes.iter_mut().for_each(|node| node.replica.declare_consumers([].into()));
+    publish_batches(&mut cluster, 32..=70);
+
+    let reader = &cluster.nodes[SIBLING.index()].reader;
+    assert!(reader.get_floor_cursor().covers(create_id(0, 50)));
+    let expected = Vec::from_iter((1..=70).map(|sequence| create_id(0, sequence)));
+    assert_eq!(read_from_cursor(reader, Cursor::default()), expected);
 }
 
 #[test]
