@@ -70,7 +70,8 @@ fn kill_at_each_file_operation_then_one_commit_then_power_loss_keeps_that_commit
             return;
         }
         // With these options the commit seals nothing, so only recovery syncs the directory.
-        let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
+        let options = StoreOptions { segment_bytes: 256 << 10, ..StoreOptions::default() };
+        let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
         store.commit_groups(1).unwrap();
         file_system.lose_power(|change| {
             assert!(
