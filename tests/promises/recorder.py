@@ -163,6 +163,14 @@ class Recorder:
             profile = rng.choice(list_profiles(first.firm))
             self.publish_messages(profile, messages, after, rng.choice([100, 500, 1500]))
 
+    def retry_first_message(self, node: int) -> None:
+        """Repeats the firm's oldest instruction, which `node` may have deleted or skipped."""
+        certified = (message for message, _ in self.record.list_certified())
+        message = next(row for row in certified if row.producer and row.firm == get_firm(node))
+        attempt = self.publish_messages(f"node-{node}", [message], None, HANG_TIMEOUT_S * 500)
+        if not attempt.receipts and self.skip_deleted_retries([message], attempt.error):
+            raise RuntimeError(f"node {node} does not recognize a retry: {attempt.error}")
+
     def publish_marker(self, rng: Random, node: int) -> None:
         first = Message(get_firm(node), f"marker-{node}", 1, MARKER_SUBJECT)
         messages = self.create_messages(rng, first, 1)

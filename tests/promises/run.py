@@ -15,7 +15,7 @@ from checks import CHECKS, list_identities
 from cluster import CONSUMER, HANG_TIMEOUT_S, MAX_FAULTY, NODE_COUNT, Cluster, DiskLoss
 from corruptions import find_ineffective_checks
 from record import CERTIFIED, KILLED, REFUSED, UNKNOWN, History, Record
-from recorder import Recorder
+from recorder import MARKER_SUBJECT, Recorder
 
 # Firm, producer name and the most messages per command. Firms reuse a name on purpose.
 PRODUCERS = [("firm-0", "a", 300), ("firm-0", "b", 60), ("firm-1", "a", 30), ("firm-2", "a", 5)]
@@ -101,6 +101,7 @@ def record_run(
     log_phase("publishers finished")
 
     for node in nodes:
+        recorder.retry_first_message(node)
         recorder.publish_marker(rng, node)
         history = History(f"node-{node}")
         subscribers.append(pool.submit(recorder.run_subscriber, fork_rng(), history, node))
@@ -109,7 +110,7 @@ def record_run(
     certified = recorder.record.list_certified()
     if has_small_disks:
         # Only the markers are certain to be retained.
-        certified = certified[-NODE_COUNT:]
+        certified = [pair for pair in certified if pair[0].subject == MARKER_SUBJECT]
     for node in nodes * 3:
         recorder.verify_certificate(node, *rng.choice(certified))
     cluster.kill_nodes(nodes)
