@@ -42,12 +42,14 @@ def inject_faults(cluster: Cluster, rng: Random, duration_s: float) -> None:
 
 def wait_until_consumer_blocks(cluster: Cluster, node: int) -> None:
     deadline_s = time.monotonic() + 5 * HANG_TIMEOUT_S
-    while time.monotonic() < deadline_s:
+    while time.monotonic() < deadline_s and cluster.nodes[node].poll() is None:
         status = cluster.get_status(node)
         if f"consumer {CONSUMER}" in status.get("retention_holders", []) and not status["ready"]:
             return
         time.sleep(0.5)
-    raise TimeoutError(f"node {node} does not report a full disk with {CONSUMER} as its holder")
+    raise RuntimeError(
+        f"node {node} reports no full disk held by {CONSUMER}:\n{cluster.read_log(node)}"
+    )
 
 
 def wait_for_tasks(tasks: list[Future[None]], timeout_s: float) -> None:
@@ -134,6 +136,12 @@ def print_coverage(record: Record, fault_counts: Counter[str]) -> None:
     )
 
 
+def handle_termination(*_: object) -> None:
+    # `timeout` sends the signal twice, and a second exception would skip the cleanup.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    raise KeyboardInterrupt
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, required=True, help="the rivenhall executable")
@@ -141,7 +149,7 @@ def main() -> int:
     parser.add_argument("--duration-s", type=float, default=20)
     parser.add_argument("--small-disks", action="store_true", help="exceed the disk budget")
     options = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, handle_termination)
     # The cluster closes first: killing its processes ends the tasks that the pool waits for.
     with (
         TemporaryDirectory(prefix="rivenhall-promises-") as directory,
