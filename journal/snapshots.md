@@ -66,6 +66,10 @@ for the skip: a peer that loses its base offers its checkpoint, and one such flo
 The exception is the remaining hole. Unsigned offers cannot close it: honest offers after a liar has
 equivocated and fallen silent look the same as a liar's offer during an honest member's absence.
 
+That count assumed that every honest peer can attest. In the simulator, a peer with an early floor did
+not, and the node stalled one batch below a floor that it had excluded. The exception now also applies
+after 30 s without a chunk.
+
 A recovered peer knows nothing of an absent member's releases, so each disk loss would remove one of
 the `f+1` claims. Its floor therefore counts as its claim.
 

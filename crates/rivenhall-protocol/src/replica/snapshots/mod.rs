@@ -40,6 +40,9 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many ticks the peers get to agree on what is stable. Their offers differ in age, and each
 /// follows a maintenance step, which an idle node runs once a second.
 const MAX_DISAGREEMENT_TICKS: u32 = 6;
+/// A stable position that peers do not attest for this long counts as a disagreement too, since
+/// one of its floors may be that of a peer that lags. It is far above the time for one chunk.
+const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// D4: the use of a limit from which `status` warns.
 const WARNING_PERCENT: u64 = 25;
 
@@ -228,7 +231,7 @@ impl Replica {
         } else {
             self.snapshots.offers.clear();
         }
-        let position = self.evaluate_offers(&delivered);
+        let position = self.evaluate_offers(now, &delivered);
         self.update_transfer(now, position, &delivered);
 
         let Self { snapshots, peers, outbox, .. } = self;
@@ -244,7 +247,7 @@ impl Replica {
     }
 
     /// Returns the position of the snapshot that this node needs, if it needs one and may take it.
-    fn evaluate_offers(&mut self, delivered: &[Height]) -> Option<Vec<Height>> {
+    fn evaluate_offers(&mut self, now: Duration, delivered: &[Height]) -> Option<Vec<Height>> {
         let (snapshots, committee) = (&mut self.snapshots, self.state.committee());
         let offers: Vec<_> = snapshots.offers.values().collect();
         // Beyond the target, a liar could name a height that nobody will ever deliver.
@@ -261,8 +264,10 @@ impl Replica {
         // each peer another release can keep every honest floor unproven, and must not block the
         // recovery. With at most f faults, 2f + 1 peers respond.
         let stable = compute_union(&find_proven_stable(&offers, committee), delivered);
+        let is_unattested =
+            snapshots.transfer.is_some() && now >= snapshots.progressed_at + ATTESTATION_TIMEOUT;
         let is_disagreeing = offers.len() > 2 * committee.max_faulty()
-            && has_honest_floor_beyond(&offers, &stable, committee);
+            && (is_unattested || has_honest_floor_beyond(&offers, &stable, committee));
         snapshots.disagreement_tick_count =
             if is_disagreeing { snapshots.disagreement_tick_count.saturating_add(1) } else { 0 };
         if snapshots.disagreement_tick_count <= MAX_DISAGREEMENT_TICKS {
