@@ -176,6 +176,40 @@ fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_messa
     assert_eq!(node.replica.get_status().warnings, []);
 }
 
+/// Returns whether `SIBLING` skips to floors that cover its own delivered copy. The peers confirm
+/// its release of every chain but that one.
+fn skip_past_unconfirmed_release(settings: Settings) -> bool {
+    let mut cluster = create_cluster_with_late_copy();
+    cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
+    assert_late_copy_is_linked(&mut cluster);
+    cluster.isolate_node(SIBLING);
+    publish_batches(&mut cluster, 31..=60);
+    // After a restart, no peer can return an ack of `SIBLING`.
+    for node in [0, 1, 3].map(NodeId) {
+        assert!(cluster.nodes[node.index()].reader.get_earliest_cursor().covers(create_id(2, 2)));
+        cluster.reopen_node(node, None);
+    }
+    cluster.falsify_offer = |_, offer| {
+        offer.released.clone_from(&offer.floor);
+        offer.released[SIBLING.index()] = Height(0);
+        offer.release_proof = None;
+    };
+    cluster.reconnect_node();
+    run_for(&mut cluster, 15);
+    cluster.nodes[SIBLING.index()].reader.get_earliest_cursor().covers(create_id(0, 30))
+}
+
+#[test]
+fn g5_local_release_that_no_peer_knows_permits_a_skip() {
+    assert!(skip_past_unconfirmed_release(Settings::default()));
+}
+
+#[test]
+fn g5_delivery_that_a_consumer_has_not_committed_permits_no_skip() {
+    let consumers = ["ledger".parse().unwrap()].into();
+    assert!(!skip_past_unconfirmed_release(Settings { consumers, ..Settings::default() }));
+}
+
 #[test]
 fn g5_snapshot_is_causally_closed_even_if_a_floor_is_not() {
     let mut cluster =

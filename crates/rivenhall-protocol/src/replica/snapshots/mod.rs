@@ -256,6 +256,8 @@ impl Replica {
         if !snapshots.is_rejoining {
             let mut released = find_proven_release(&offers, committee);
             raise_heights(&mut released, &snapshots.signed_release);
+            // A recovering node signs no ack, so no peer knows what it has released since.
+            raise_heights(&mut released, self.state.released_heights());
             let reachable = compute_union(&released, delivered);
             snapshots.is_rejoin_needed = has_honest_floor_beyond(&offers, &reachable, committee);
             limit = compute_intersection(&limit, &released);
