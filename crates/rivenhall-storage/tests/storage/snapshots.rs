@@ -8,7 +8,9 @@ use rivenhall_protocol::{
     Answer, ChunkId, CommitId, Cursor, Height, Holder, MessageId, NodeId, Query, Record, Settings,
     SnapshotPart, Warning,
 };
-use rivenhall_storage::{Archiver, FileSystem, MemoryArchive, StorageError, StoreOptions};
+use rivenhall_storage::{
+    Archiver, FileSystem, MemoryArchive, StorageError, StoreOptions, prepare_store,
+};
 
 use crate::cluster::{Cluster, Node, create_payload};
 use crate::fixture::*;
@@ -180,10 +182,19 @@ fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_messa
 /// its release of every chain but that one.
 fn skip_past_unconfirmed_release(settings: Settings) -> bool {
     let mut cluster = create_cluster_with_late_copy();
-    cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
+    cluster.restart_node(
+        SIBLING,
+        cluster.nodes[SIBLING.index()].file_system.clone(),
+        settings.clone(),
+    );
     assert_late_copy_is_linked(&mut cluster);
     cluster.isolate_node(SIBLING);
     publish_batches(&mut cluster, 31..=60);
+    // A restored node signs no ack until it has caught up.
+    let file_system = cluster.nodes[SIBLING.index()].file_system.clone();
+    prepare_store(Arc::new(file_system.clone()), &cluster.committee, SIBLING, [9; 32], true)
+        .unwrap();
+    cluster.restart_node(SIBLING, file_system, settings);
     // After a restart, no peer can return an ack of `SIBLING`.
     for node in [0, 1, 3].map(NodeId) {
         assert!(cluster.nodes[node.index()].reader.get_earliest_cursor().covers(create_id(2, 2)));
