@@ -71,7 +71,7 @@ an oversubscribed machine, and the two builds also differ in other commits.
 | `released` was not causally closed after a snapshot (seeds 152000826, 115000410, 16000908, 17000635) | The position was a union of floors. Even an honest floor is not closed if a liar's `released` is not, because it is cut at what is stable. The transfer now raises the position to the dependencies of its attested headers. |
 | An archived message was reported as deleted (seed 151000199) | A new disk was ahead of the lost one on one chain when it skipped on another. The two generations reached the next one only together, and readers ignored both. Now the later one serves what the earlier ones lack, and the archive keeps a skip's links between their copies. |
 | An empty disk never recovered, with no liar | G5 asked `f+1` peers to confirm a release, but the node's last acks had reached them unevenly, and a peer's floor could pass what it remembered as released. |
-| At 4 nodes, an empty disk asked for `--rejoin` although it was never abandoned | Its last release was known to one peer only. An abandoned peer then rejoined at that peer's floor, so only one floor was within the release that `f+1` peers confirm. An offer now carries a signed proof of the release ([snapshots](snapshots.md)). At 15e00d0, seeds 19000737, 114000526, 115000703, 120000285, 124000119, 127000205, 130000907, 132000556, 141000048 and 162000225 stalled so. All pass there if the stalled node accepts one peer's release; the proof itself is not shown to suffice: at 19d5855, which added it, 114000526, 124000119, 127000205, 130000907 and 141000048 still failed. |
+| At 4 nodes, an empty disk asked for `--rejoin` although it was never abandoned | Its last release was known to one peer only. An abandoned peer then rejoined at that peer's floor, so only one floor was within the release that `f+1` peers confirm. An offer now carries a signed proof of the release ([snapshots](snapshots.md)). At 15e00d0, seeds 19000737, 114000526, 115000703, 120000285, 124000119, 127000205, 130000907, 132000556, 141000048 and 162000225 stalled so. All pass there if the stalled node accepts one peer's release. With the proof (19d5855), 114000526, 124000119, 127000205, 130000907 and 141000048 still stalled, on the newer limit to stable heights, which bfc04eb relaxes. |
 | Seed 162000225 of those stalled without any warning | A floor covered a batch that the node had released during its recovery, when it signs no ack. The selection now counts the local release, which alone ends that stall. Counting deliveries instead would skip what a named consumer has not committed. Open: while such a consumer holds the release, the node still waits without `RejoinNeeded`. |
 | An archived message's certificate was reported as deleted | Seen once, shortly before a fix of reads whose delivery is in the log and whose batch is only archived ([archive](archive.md)). That this was its cause is not confirmed. |
 
