@@ -87,6 +87,15 @@ from a separate run at 64 nodes. Each cause was read from the trace of that comm
 | 41000754 | A node halted without a clone | A paused peer held an announcement from the node's previous lost disk. The documented limit had named only liars. | The simulator restarts the node after this kind of halt. |
 | 1103 | A committed archive part was damaged | A corrupted upload had the name, and so the intended content, of a part that a chunk already referred to, and replaced it. | Parts are read first, and uploaded only if they differ. That costs one more request per part. |
 
+Seeds 129000016, 112000395, 140000215, 123000758, 123000335, 167000455, 153000202 and 133000728 at commit 15e00d0 stalled
+because only one peer knew a lost disk's last release. All pass on that commit if one peer's report is accepted, which the
+signed proof of a release now allows.
+
+Seed 135000108 at the same commit reached the limit left by 40002060 with no liar. Three honest senders had each filled the
+common quota on their own disks, and the recovering node had no room for all three tips. A sender now publishes only within
+its chain's share. That narrows its window if the capacity is below `4n window_bytes`; the effect on throughput is not
+measured. Still open: a liar's chain, or that of a sender with a larger capacity, can exceed the recovering node's quota.
+
 No seed has shown a fork, a wrong receipt, or a message shown twice or skipped.
 
 Four failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file

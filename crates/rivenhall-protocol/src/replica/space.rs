@@ -135,9 +135,10 @@ impl DiskSpace {
             || (pending_bytes as u64) < self.usage.get_unit_bytes() * DRAIN_LIMIT
     }
 
-    /// The largest body of this node's next batch.
+    /// The largest body of this node's next batch. It uses only the chain's share: a recovering peer
+    /// must store every sender's undelivered batches at once (S4), and has one common quota.
     pub(super) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
-        if self.is_within_quota(state.node(), state) {
+        if self.is_within_share(state.node(), state) {
             self.get_bytes_above(PUBLISH_LIMIT)
         } else {
             0
@@ -185,12 +186,17 @@ impl DiskSpace {
         self.get_bytes_above(if chain.pending_count() > 0 { PROOF_LIMIT } else { DRAIN_LIMIT }) > 0
     }
 
+    fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
+        state.get_chain(sender).pending_bytes() <= quota_bytes / state.chains().len()
+    }
+
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
         // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
         (sender == state.node() && state.is_recovering())
-            || state.get_chain(sender).pending_bytes() <= quota_bytes / chains.len()
+            || self.is_within_share(sender, state)
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
     }
 

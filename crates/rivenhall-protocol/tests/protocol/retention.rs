@@ -159,3 +159,17 @@ fn quorum_is_not_logged_without_space_and_is_logged_once_there_is_some() {
     report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 16, Some([0; 4]));
     assert_eq!(node.list_delivered(), [(1, 1)]);
 }
+
+#[test]
+fn sender_stays_within_the_share_that_a_recovering_peer_can_store() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    let payload = "x".repeat(30_000);
+    for number in 1..=6 {
+        node.submit_messages(1, &[create_message("payments", number, &payload)], Cursor::default());
+        node.run_for(100 * MILLISECOND);
+    }
+    // The third batch exceeds the share of 64 KiB. The other messages wait without a refusal.
+    assert_eq!((node.take_events(1), node.get_member(0).stored_height), (Vec::new(), Height(3)));
+}
