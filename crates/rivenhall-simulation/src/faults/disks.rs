@@ -7,24 +7,18 @@ use rivenhall_storage::MemoryFileSystem;
 
 use super::{draw_fault_duration, draw_machine};
 use crate::checks::{self, LogModel};
-use crate::machine::{self, DiskLoss, Machine};
+use crate::machine::{self, DiskLoss};
 use crate::world::{World, trace};
 
 /// Whether machine `index` may lose data now.
 pub(super) fn has_fault_budget(world: &World, index: usize) -> bool {
     let others = world.list_honest_machines().filter(|machine| machine.node.index() != index);
-    let lost_count = others.filter(|it| it.is_damaged || is_recovering(world, it)).count();
+    let lost_count = others
+        .filter(|it| it.is_damaged || it.disk_loss.is_some() || it.lost_heights.is_some())
+        .count();
     world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty()
         && !world.machines[index].is_faulty
         && !world.is_healed()
-}
-
-/// S4: a node that lists a chain as unreported still counts as recovering for its sender.
-fn is_recovering(world: &World, machine: &Machine) -> bool {
-    let unreported_chains = machine.log.replayed_state.unreported_chains();
-    machine.disk_loss.is_some()
-        || machine.lost_heights.is_some()
-        || unreported_chains.iter().any(|&sender| !world.config.is_faulty(sender))
 }
 
 /// Counts an honest machine as one of the f until it has recovered. `None` if it may lose nothing.
