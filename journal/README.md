@@ -30,7 +30,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [producer-state](producer-state.md) | No fingerprint in memory; expiry in the headers |
 | [snapshots](snapshots.md) | Any position, derived from one base and attested by chunk |
 | [baseline](baseline.md) | The commit that later versions are measured against |
-| [Recovery](recovery.md) | Acks as replies, and truncation on an opening |
+| [recovery](recovery.md) | Acks as replies, and truncation on an opening |
 | [shards](shards.md) | One Merkle root per range, and proofs outside the codeword |
 | [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |
 | [liar-placement](liar-placement.md) | A filter around an honest replica |
@@ -39,3 +39,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
 | [allocator](allocator.md) | mimalloc without huge pages |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
+| [reference-load](reference-load.md) | First runs on 64 machines, and why 50,000/s is not sustained |

@@ -83,7 +83,7 @@ from a separate run at 64 nodes. Each cause was read from the trace of that comm
 | 41004217 | An empty disk never got a snapshot | A peer wrote its base, and failed before it had saved the releases that justified it. Its floor then stayed above what it could confirm. | The releases are saved first. |
 | 43003074 | Catch-up stopped, and sent no request | Shard restoration and catch-up wanted the same range. The response went to the first, and cancelled the timeout of the second. | Both get each response. |
 | 40002060 | A recovery never ended, and the peers were full | Other chains' undelivered batches filled the quota, so the node did not fetch its own last batch. The peers could not deliver those before it released data. | Its own chain is exempt. Exempting all would let liars fill the disk, so the rest is a documented limit. |
-| 30003375 | A recovery never ended | Two of 7 nodes recovered in turn during a third's recovery, and both listed its chain as unreported. That is three lost disks with `f = 2`. | `status` warns of an unreported chain, and the simulator counts it. |
+| 30003375 | A recovery never ended | Two of 7 nodes recovered in turn during a third's recovery, and both listed its chain as unreported. At most `f = 2` were recovering at once. | **Open.** `status` warns of an unreported chain. Counting such a node toward `f` in the simulator hid the stall, and was reverted. Proposed: defer a tip only after `TARGET_TIMEOUT`, store the deferred tips, and clear the chain once they are covered. |
 | 41000754 | A node halted without a clone | A paused peer held an announcement from the node's previous lost disk. The documented limit had named only liars. | The simulator restarts the node after this kind of halt. |
 | 1103 | A committed archive part was damaged | A corrupted upload had the name, and so the intended content, of a part that a chunk already referred to, and replaced it. | Parts are read first, and uploaded only if they differ. That costs one more request per part. |
 
