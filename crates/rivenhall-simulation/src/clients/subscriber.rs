@@ -116,6 +116,11 @@ fn apply_batch(world: &mut World, index: usize, delivered: &DeliveredBatch) -> O
         describe_batch(header),
         subscriber.cursor
     );
+    let body_bytes = delivered.batch.body().len();
+    assert_eq!(
+        body_bytes, header.body_bytes as usize,
+        "P2: subscriber {index} reads a partial body"
+    );
     for (offset, message) in delivered.batch.messages().enumerate() {
         let fingerprint = delivered.batch.get_fingerprint(offset, &message, committee);
         let sequence = Sequence(header.first_sequence.0 + offset as u64);

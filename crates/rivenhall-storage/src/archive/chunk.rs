@@ -70,7 +70,7 @@ impl ChunkHeader {
 }
 
 impl Chunk {
-    pub(super) fn number(&self) -> u64 {
+    pub(crate) fn number(&self) -> u64 {
         self.header.generation.last_number
     }
 

@@ -215,7 +215,7 @@ impl Archive {
         keys.iter().find_map(|key| self.objects.read_body(key).transpose()).transpose()
     }
 
-    fn describe_damage(&self, number: u64) -> StorageError {
+    pub(crate) fn describe_damage(&self, number: u64) -> StorageError {
         let [key, _] = self.objects.get_index_keys(number);
         StorageError::DamagedObject { key }
     }
