@@ -96,7 +96,18 @@ common quota on their own disks, and the recovering node had no room for all thr
 its chain's share. That narrows its window if the capacity is below `4n window_bytes`; the effect on throughput is not
 measured. Still open: a liar's chain, or that of a sender with a larger capacity, can exceed the recovering node's quota.
 
-No seed has shown a fork, a wrong receipt, or a message shown twice or skipped.
+A campaign of about 8 core-hours at 2502472 passed about 93,500 seeds and failed 46.
+
+| Seeds | Symptom | State |
+|---|---|---|
+| 3105000499, 3105000798, 3106001602, 3110000132 | A subscriber skipped messages, without an error | The batch had an empty body. A chunk stores a header alone for a certificate, under the log index of its batch, and omits a body that is damaged in the log. The checksum of that record is valid. Such a read now reports damage. The first guess, an error in the simulator's cursor, was wrong. |
+| 41, such as 396003208, 398001803, 399000342, 3101000339 and 3112000331 | No outcome after 600 s | **Open.** Most have 4 nodes, and a recovering node that gets no snapshot from abandoned or rejoined peers. In 880000239 at 7e4e37c, the node chooses a position that only one peer attests. |
+| 3103000976 | A node recovers an intact disk | **Open**, and not analyzed. |
+
+Of 112 seeds at 64 nodes (7e4e37c), 75 passed and 36 had not finished after 16 minutes. Seed 8505 exceeded a disk budget of
+6,358,656 bytes by 2,579, which is **open**.
+
+No seed has shown a fork, a wrong receipt, or a message shown twice.
 
 Four failures were the simulator's own. Overlapping pauses reordered a session's inputs. A full file
 system was never freed once nodes avoided the write that used to end that fault. An injected write
