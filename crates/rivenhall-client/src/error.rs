@@ -33,6 +33,8 @@ pub enum Error {
     InvalidResponse { node: NodeId, cause: String },
     #[error("the Tokio runtime of the client was shut down")]
     Shutdown,
+    #[error("the subscriber is closed")]
+    Closed,
 }
 
 impl Error {

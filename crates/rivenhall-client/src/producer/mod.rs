@@ -19,7 +19,7 @@ pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
 use crate::outcome::get_refusal_code;
-use crate::{Client, Error, PendingOutcome, Publication};
+use crate::{Client, Error, Failure, PendingOutcome, Publication};
 
 /// Numbers messages consecutively, and retries each under its number until it has an outcome.
 ///
@@ -97,6 +97,11 @@ impl Producer {
     /// Whether a message has failed since the last [`Self::resume`].
     pub fn is_stopped(&self) -> bool {
         self.shared.window.lock().is_stopped()
+    }
+
+    /// What a new message is refused with while the producer is stopped.
+    pub fn get_stop_failure(&self) -> Option<Failure> {
+        self.shared.window.lock().stop_failure.clone()
     }
 
     /// Flushes, lets a stopped producer publish again, and returns its next number.

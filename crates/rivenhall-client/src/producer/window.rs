@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
 use rivenhall_protocol::{Committee, Cursor, Digest, ProducerName};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -44,7 +45,7 @@ pub(super) struct Window {
     /// The fingerprints of unknown messages, for the numbers that follow the last entry.
     reserved_fingerprints: VecDeque<Digest>,
     /// What new messages are refused with while the producer is stopped.
-    stop_failure: Option<Failure>,
+    pub(super) stop_failure: Option<Failure>,
     /// The producer was dropped or its task has ended, so no new message can be sent.
     pub(super) is_closed: bool,
     pub(super) counters: ProducerCounters,
@@ -312,7 +313,8 @@ impl Window {
 }
 
 fn generate_name(unix_time: Duration) -> ProducerName {
-    ProducerName::new_unnamed(unix_time.as_millis() as u64, rand::random())
+    // Forked processes share the state of `rand::rng()`, and would get the same name from it.
+    ProducerName::new_unnamed(unix_time.as_millis() as u64, UnwrapErr(SysRng).random())
 }
 
 #[cfg(test)]

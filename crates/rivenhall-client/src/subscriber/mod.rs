@@ -4,6 +4,8 @@
 mod message;
 mod stream;
 
+use std::future::poll_fn;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::vec;
 
@@ -71,7 +73,7 @@ pub struct Subscriber {
     node_id: Option<NodeId>,
     failover_count: u64,
     error: Option<Error>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 /// One decoded response.
@@ -102,14 +104,14 @@ impl Subscriber {
             node_id: None,
             failover_count: 0,
             error: None,
-            _task: AbortOnDropHandle::new(tokio::spawn(stream.run())),
+            task: AbortOnDropHandle::new(tokio::spawn(stream.run())),
         })
     }
 
     /// Waits for the next message. Cancel-safe: a cancelled call loses no message.
     pub async fn read_message(&mut self) -> Result<DeliveredMessage, Error> {
-        self.wait_for_messages().await?;
-        Ok(self.try_read_message().expect("wait_for_messages leaves a message"))
+        poll_fn(|context| self.poll_ready(context)).await?;
+        Ok(self.try_read_message().expect("poll_ready leaves a message"))
     }
 
     /// Returns the next message if it arrived together with the previous one.
@@ -122,7 +124,7 @@ impl Subscriber {
     /// Waits for the next message, and returns it with those that arrived together with it.
     /// Cancel-safe: a cancelled call loses no message.
     pub async fn read_batch(&mut self) -> Result<Vec<DeliveredMessage>, Error> {
-        self.wait_for_messages().await?;
+        poll_fn(|context| self.poll_ready(context)).await?;
         let messages: Vec<_> = std::mem::take(&mut self.messages).collect();
         self.advance_cursor(&messages);
         Ok(messages)
@@ -144,13 +146,20 @@ impl Subscriber {
         self.failover_count
     }
 
-    async fn wait_for_messages(&mut self) -> Result<(), Error> {
+    /// Ends the subscription, like dropping it. Reads then fail, and [`Self::cursor`] stays valid.
+    pub fn close(&mut self) {
+        self.error = Some(Error::Closed);
+        self.task.abort();
+    }
+
+    /// Ready once [`Self::try_read_message`] would return a message.
+    pub fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        if let Some(error) = &self.error {
+            return Poll::Ready(Err(error.clone()));
+        }
         while self.messages.len() == 0 {
-            let update = match self.updates.recv().await {
-                Some(Ok(update)) => update,
-                Some(Err(error)) => return Err(self.error.insert(error).clone()),
-                None => return Err(self.error.clone().unwrap_or(Error::Shutdown)),
-            };
+            let update = ready!(self.updates.poll_recv(context)).unwrap_or(Err(Error::Shutdown));
+            let update = update.inspect_err(|error| self.error = Some(error.clone()))?;
             if self.node_id.replace(update.node).is_some_and(|previous| previous != update.node) {
                 self.failover_count += 1;
             }
@@ -158,7 +167,7 @@ impl Subscriber {
             self.batch_ends = update.batch_ends;
             self.advance_cursor(&[]);
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 
     fn advance_cursor(&mut self, returned: &[DeliveredMessage]) {

@@ -1,0 +1,223 @@
+//! The entry point: parses options, creates the other classes and makes look-ups.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use rivenhall_api::{decode_cursor, proto};
+use rivenhall_client::{self as client, NodeId, ProducerOptions, SubscribeOptions};
+
+use crate::certificate::Certificate;
+use crate::consumer::{Consumer, ConsumerStatus};
+use crate::cursor::Cursor;
+use crate::error::convert_error;
+use crate::ids::{MessageId, TextOr, parse_text};
+use crate::operation::{Operation, parse_seconds};
+use crate::producer::Producer;
+use crate::runtime::Runtime;
+use crate::subscriber::Subscriber;
+
+#[pyclass(frozen, module = "rivenhall._native")]
+#[derive(Clone)]
+pub(crate) struct Client {
+    pub(crate) inner: client::Client,
+    pub(crate) runtime: Runtime,
+}
+
+impl Client {
+    pub(crate) fn wrap_cursor(&self, cursor: client::Cursor) -> Cursor {
+        Cursor::new(cursor, self.inner.committee())
+    }
+
+    pub(crate) fn decode_cursor(&self, ids: &[proto::MessageId]) -> PyResult<Cursor> {
+        Ok(self.wrap_cursor(decode_cursor(ids).map_err(convert_error)?))
+    }
+}
+
+#[pymethods]
+#[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
+impl Client {
+    #[staticmethod]
+    fn connect(profile: PathBuf) -> PyResult<Operation> {
+        let runtime = Runtime::get_or_start()?;
+        Ok(Operation::spawn(runtime, async move {
+            let inner = client::Client::connect(profile).await.map_err(convert_error)?;
+            Ok(Self { inner, runtime })
+        }))
+    }
+
+    #[getter]
+    fn firm(&self) -> &str {
+        self.inner.firm()
+    }
+
+    #[getter]
+    fn node_ids(&self) -> Vec<u16> {
+        self.inner.node_ids().into_iter().map(|node| node.0).collect()
+    }
+
+    #[getter]
+    fn observed_cursor(&self) -> Cursor {
+        self.wrap_cursor(self.inner.get_observed_cursor())
+    }
+
+    fn parse_cursor(&self, token: TextOr<Bound<'_, Cursor>>) -> PyResult<Cursor> {
+        Ok(self.wrap_cursor(token.to_cursor(self.inner.committee())?))
+    }
+
+    #[pyo3(signature = (
+        name, *, first_sequence=None, timeout=None, dependency_timeout=None, failover_timeout=None,
+        window_bytes=None, attach_observed=None, request_certificates=None, preferred_node=None,
+    ))]
+    fn create_producer(
+        &self,
+        name: Option<&str>,
+        first_sequence: Option<u64>,
+        timeout: Option<f64>,
+        dependency_timeout: Option<f64>,
+        failover_timeout: Option<f64>,
+        window_bytes: Option<usize>,
+        attach_observed: Option<bool>,
+        request_certificates: Option<bool>,
+        preferred_node: Option<u16>,
+    ) -> PyResult<Producer> {
+        let default = ProducerOptions::default();
+        let options = ProducerOptions {
+            name: name.map(parse_text).transpose()?,
+            first_sequence: first_sequence.unwrap_or(default.first_sequence),
+            timeout: parse_seconds("timeout", timeout, default.timeout)?,
+            dependency_timeout: parse_seconds(
+                "dependency_timeout",
+                dependency_timeout,
+                default.dependency_timeout,
+            )?,
+            failover_timeout: parse_seconds(
+                "failover_timeout",
+                failover_timeout,
+                default.failover_timeout,
+            )?,
+            window_bytes: window_bytes.unwrap_or(default.window_bytes),
+            attach_observed: attach_observed.unwrap_or(default.attach_observed),
+            request_certificates: request_certificates.unwrap_or(default.request_certificates),
+            preferred_node: preferred_node.map(NodeId),
+        };
+        Producer::start(self, options)
+    }
+
+    #[pyo3(signature = (
+        cursor, *, subjects=None, from_earliest=None, request_fingerprints=None, timeout=None,
+        failover_timeout=None, preferred_node=None,
+    ))]
+    fn subscribe(
+        &self,
+        cursor: Option<TextOr<Bound<'_, Cursor>>>,
+        subjects: Option<Vec<String>>,
+        from_earliest: Option<bool>,
+        request_fingerprints: Option<bool>,
+        timeout: Option<f64>,
+        failover_timeout: Option<f64>,
+        preferred_node: Option<u16>,
+    ) -> PyResult<Subscriber> {
+        let default = SubscribeOptions::default();
+        let cursor = cursor.map(|cursor| cursor.to_cursor(self.inner.committee()));
+        let subjects = subjects.iter().flatten().map(|pattern| parse_text(pattern));
+        let options = SubscribeOptions {
+            cursor: cursor.transpose()?.unwrap_or_default(),
+            subjects: subjects.collect::<PyResult<_>>()?,
+            from_earliest: from_earliest.unwrap_or(default.from_earliest),
+            request_fingerprints: request_fingerprints.unwrap_or(default.request_fingerprints),
+            timeout: parse_seconds("timeout", timeout, default.timeout)?,
+            failover_timeout: parse_seconds(
+                "failover_timeout",
+                failover_timeout,
+                default.failover_timeout,
+            )?,
+            preferred_node: preferred_node.map(NodeId),
+        };
+        Subscriber::start(self, options)
+    }
+
+    fn open_consumer(&self, name: &str, timeout: f64) -> PyResult<Operation> {
+        let timeout = parse_seconds("timeout", Some(timeout), Default::default())?;
+        Ok(Operation::spawn(self.runtime, Consumer::open(self.clone(), parse_text(name)?, timeout)))
+    }
+
+    fn list_consumers(&self) -> Operation {
+        let client = self.clone();
+        Operation::spawn(self.runtime, async move {
+            let mut results = BTreeMap::new();
+            for (node, response) in client.inner.list_consumers().await {
+                let result = response.map_err(convert_error).and_then(|statuses| {
+                    statuses.into_iter().map(|it| ConsumerStatus::decode(it, &client)).collect()
+                });
+                results.insert(node.0, result.map_or_else(Listing::Error, Listing::Consumers));
+            }
+            Ok(results)
+        })
+    }
+
+    fn get_status(&self) -> Operation {
+        let client = self.clone();
+        Operation::spawn(self.runtime, async move {
+            let status = client.inner.get_status().await.map_err(convert_error)?;
+            Ok(NodeStatus {
+                node: status.node,
+                version: status.version,
+                ready: status.ready,
+                not_ready_reason: status.not_ready_reason,
+                warnings: status.warnings,
+                delivered: client.decode_cursor(&status.delivered)?,
+                connected_peers: status.connected_peers,
+                equivocating_nodes: status.equivocating_nodes,
+                max_payload_bytes: status.max_payload_bytes,
+            })
+        })
+    }
+
+    fn get_certificate(&self, id: TextOr<Bound<'_, MessageId>>) -> PyResult<Operation> {
+        let (client, id) = (self.inner.clone(), id.to_message_id()?);
+        Ok(Operation::spawn(self.runtime, async move {
+            Ok(Certificate(client.get_certificate(id).await.map_err(convert_error)?.into()))
+        }))
+    }
+
+    fn get_evidence(&self, node: u16) -> Operation {
+        let client = self.inner.clone();
+        Operation::spawn(self.runtime, async move {
+            let proof = client.get_evidence(NodeId(node)).await.map_err(convert_error)?;
+            Ok(serde_json::to_string_pretty(&proof).expect("the proof was parsed from JSON"))
+        })
+    }
+}
+
+/// One node's response to `list_consumers`.
+#[derive(IntoPyObject)]
+enum Listing {
+    Consumers(Vec<ConsumerStatus>),
+    Error(PyErr),
+}
+
+/// What an application needs to know about one node. `rivenhall status` shows more.
+#[pyclass(frozen, get_all, module = "rivenhall")]
+pub(crate) struct NodeStatus {
+    node: u32,
+    version: String,
+    /// Whether the node accepts publishes.
+    ready: bool,
+    not_ready_reason: String,
+    /// Conditions that need an operator.
+    warnings: Vec<String>,
+    /// Covers everything that the node has delivered.
+    delivered: Cursor,
+    connected_peers: Vec<u32>,
+    equivocating_nodes: Vec<u32>,
+    max_payload_bytes: u64,
+}
+
+#[pymethods]
+impl NodeStatus {
+    fn __repr__(&self) -> String {
+        let state = if self.ready { "ready" } else { &self.not_ready_reason };
+        format!("<NodeStatus of node {}: {state}>", self.node)
+    }
+}

@@ -1,0 +1,217 @@
+//! A producer, and the outcomes of its messages.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use rivenhall_client::{
+    self as client, Bytes, Certified, Committee, Outcome, PendingOutcome, ProducerOptions,
+    Publication,
+};
+
+use crate::certificate::Certificate;
+use crate::client::Client;
+use crate::cursor::Cursor;
+use crate::error::exceptions::{ProducerStoppedError, RefusedError, UnknownOutcomeError};
+use crate::error::{convert_error, describe_failure};
+use crate::ids::{MessageId, Requirement, TextOr};
+use crate::operation::Operation;
+use crate::runtime::Runtime;
+
+#[pyclass(frozen, module = "rivenhall._native")]
+pub(crate) struct Producer {
+    inner: Arc<client::Producer>,
+    committee: Arc<Committee>,
+    runtime: Runtime,
+}
+
+/// An entry of `after`.
+#[derive(FromPyObject)]
+enum Dependency<'py> {
+    MessageId(TextOr<Bound<'py, MessageId>>),
+    Cursor(Bound<'py, Cursor>),
+}
+
+impl Producer {
+    pub(crate) fn start(client: &Client, options: ProducerOptions) -> PyResult<Self> {
+        let (committee, runtime) = (client.inner.committee().clone(), client.runtime);
+        let _guard = runtime.enter()?;
+        let inner = client.inner.create_producer(options).map_err(convert_error)?;
+        Ok(Self { inner: inner.into(), committee, runtime })
+    }
+}
+
+#[pymethods]
+impl Producer {
+    fn publish(
+        &self,
+        subject: String,
+        payload: PyBackedBytes,
+        requires: Vec<TextOr<Bound<'_, Requirement>>>,
+        after: Vec<Dependency<'_>>,
+    ) -> PyResult<Operation> {
+        // This shares the buffer of a `bytes` object. `PyBackedBytes` has copied a `bytearray`.
+        let mut publication = Publication::new(subject, Bytes::from_owner(payload));
+        for requirement in requires {
+            publication.requires.push(requirement.to_requirement()?);
+        }
+        for dependency in after {
+            publication = match dependency {
+                Dependency::MessageId(id) => publication.with_after(id.to_message_id()?),
+                Dependency::Cursor(cursor) => {
+                    publication.with_after_cursor(cursor.get().get_checked(&self.committee)?)
+                }
+            };
+        }
+        let (producer, runtime) = (self.inner.clone(), self.runtime);
+        Ok(Operation::new(runtime, async move {
+            let outcome = producer.publish(publication).await;
+            let producer_sequence = outcome.producer_sequence();
+            Ok(PendingReceipt { producer_sequence, outcome: outcome.shared(), runtime })
+        }))
+    }
+
+    fn flush(&self) -> Operation {
+        let producer = self.inner.clone();
+        Operation::new(self.runtime, async move {
+            producer.flush().await;
+            match producer.get_stop_failure() {
+                Some(failure) => Err(ProducerStoppedError::new_err(describe_failure(&failure))),
+                None => Ok(()),
+            }
+        })
+    }
+
+    fn resume(&self) -> Operation {
+        let producer = self.inner.clone();
+        Operation::new(self.runtime, async move { Ok(producer.resume().await) })
+    }
+
+    #[getter]
+    fn name(&self) -> String {
+        self.inner.name().to_string()
+    }
+
+    #[getter]
+    fn is_stopped(&self) -> bool {
+        self.inner.is_stopped()
+    }
+
+    #[getter]
+    fn counters(&self) -> ProducerCounters {
+        ProducerCounters(self.inner.get_counters())
+    }
+}
+
+#[pyclass(frozen, module = "rivenhall._native")]
+pub(crate) struct PendingReceipt {
+    #[pyo3(get)]
+    producer_sequence: Option<u64>,
+    /// Shared, so that the outcome outlives a cancelled wait and can be read repeatedly.
+    outcome: Shared<PendingOutcome>,
+    runtime: Runtime,
+}
+
+#[pymethods]
+impl PendingReceipt {
+    fn get_receipt(&self) -> Operation {
+        let receipt = self.outcome.clone().map(|outcome| match outcome {
+            Outcome::Certified(certified) => Ok(Receipt(certified)),
+            Outcome::Refused(failure) => Err(RefusedError::new_err(describe_failure(&failure))),
+            Outcome::Unknown(failure) => {
+                Err(UnknownOutcomeError::new_err(describe_failure(&failure)))
+            }
+        });
+        Operation::new(self.runtime, receipt)
+    }
+
+    #[getter]
+    fn is_done(&self) -> bool {
+        self.outcome.clone().now_or_never().is_some()
+    }
+}
+
+/// States that a quorum has stored the message, so that every honest node delivers it.
+#[pyclass(frozen, module = "rivenhall")]
+pub(crate) struct Receipt(Certified);
+
+#[pymethods]
+impl Receipt {
+    #[getter]
+    fn id(&self) -> MessageId {
+        MessageId(self.0.receipt.id)
+    }
+
+    #[getter]
+    fn producer_sequence(&self) -> u64 {
+        self.0.receipt.producer_sequence
+    }
+
+    /// Equals `Message.fingerprint` at every subscriber.
+    #[getter]
+    fn fingerprint(&self) -> String {
+        self.0.receipt.fingerprint.to_string()
+    }
+
+    /// Whether an earlier attempt had already published the message.
+    #[getter]
+    fn duplicate(&self) -> bool {
+        self.0.receipt.duplicate
+    }
+
+    /// `None` unless the producer has `request_certificates`.
+    #[getter]
+    fn certificate(&self) -> Option<Certificate> {
+        self.0.certificate.clone().map(Certificate)
+    }
+
+    fn __repr__(&self) -> String {
+        let client::Receipt { id, producer_sequence, duplicate, .. } = self.0.receipt;
+        let suffix = if duplicate { " duplicate" } else { "" };
+        format!("<Receipt {id} producer_sequence={producer_sequence}{suffix}>")
+    }
+}
+
+/// Totals since the producer was created.
+#[pyclass(frozen, module = "rivenhall")]
+pub(crate) struct ProducerCounters(client::ProducerCounters);
+
+#[pymethods]
+impl ProducerCounters {
+    #[getter]
+    fn certified_count(&self) -> u64 {
+        self.0.certified_count
+    }
+
+    #[getter]
+    fn refused_count(&self) -> u64 {
+        self.0.refused_count
+    }
+
+    #[getter]
+    fn unknown_count(&self) -> u64 {
+        self.0.unknown_count
+    }
+
+    /// Transmissions of a message after its first.
+    #[getter]
+    fn retry_count(&self) -> u64 {
+        self.0.retry_count
+    }
+
+    #[getter]
+    fn temporary_refusal_count(&self) -> u64 {
+        self.0.temporary_refusal_count
+    }
+
+    #[getter]
+    fn failover_count(&self) -> u64 {
+        self.0.failover_count
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<{:?}>", self.0)
+    }
+}

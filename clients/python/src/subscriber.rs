@@ -1,0 +1,153 @@
+//! A subscription that threads and tasks can share, and its messages.
+
+use std::future::poll_fn;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use rivenhall_client::{self as client, Committee, DeliveredMessage, SubscribeOptions};
+
+use crate::client::Client;
+use crate::cursor::Cursor;
+use crate::error::convert_error;
+use crate::ids::{MessageId, Requirement};
+use crate::operation::Operation;
+use crate::runtime::Runtime;
+
+#[pyclass(frozen, module = "rivenhall._native")]
+pub(crate) struct Subscriber {
+    shared: Arc<Shared>,
+    runtime: Runtime,
+}
+
+struct Shared {
+    /// Locked for one poll at a time, so `cursor` and `close` work while a read waits.
+    inner: Mutex<client::Subscriber>,
+    /// Held for a whole read, since `inner` wakes only its latest reader.
+    read_lock: tokio::sync::Mutex<()>,
+    committee: Arc<Committee>,
+}
+
+impl Subscriber {
+    pub(crate) fn start(client: &Client, options: SubscribeOptions) -> PyResult<Self> {
+        let (committee, runtime) = (client.inner.committee().clone(), client.runtime);
+        let _guard = runtime.enter()?;
+        let inner = client.inner.subscribe(options).map_err(convert_error)?.into();
+        Ok(Self { shared: Arc::new(Shared { inner, read_lock: ().into(), committee }), runtime })
+    }
+
+    /// Waits for a message. Then `collect` takes it, and any of those that arrived with it.
+    fn read_messages<T: for<'py> IntoPyObject<'py>>(
+        &self,
+        collect: impl Fn(&mut dyn Iterator<Item = Message>) -> T + Send + Sync + 'static,
+    ) -> Operation {
+        let shared = self.shared.clone();
+        Operation::new(self.runtime, async move {
+            let _guard = shared.read_lock.lock().await;
+            poll_fn(|context| {
+                let mut subscriber = shared.inner.lock();
+                ready!(subscriber.poll_ready(context)).map_err(convert_error)?;
+                Poll::Ready(Ok(collect(&mut std::iter::from_fn(|| {
+                    let inner = subscriber.try_read_message()?;
+                    let cursor = Cursor::new(subscriber.cursor().clone(), &shared.committee);
+                    Some(Message { inner, cursor })
+                }))))
+            })
+            .await
+        })
+    }
+}
+
+#[pymethods]
+impl Subscriber {
+    fn read_message(&self) -> Operation {
+        self.read_messages(|messages| messages.next())
+    }
+
+    fn read_batch(&self, max_count: NonZeroUsize) -> Operation {
+        self.read_messages(move |messages| Vec::from_iter(messages.take(max_count.get())))
+    }
+
+    fn close(&self) {
+        self.shared.inner.lock().close();
+    }
+
+    #[getter]
+    fn cursor(&self) -> Cursor {
+        Cursor::new(self.shared.inner.lock().cursor().clone(), &self.shared.committee)
+    }
+
+    #[getter]
+    fn node_id(&self) -> Option<u16> {
+        self.shared.inner.lock().node_id().map(|node| node.0)
+    }
+
+    #[getter]
+    fn failover_count(&self) -> u64 {
+        self.shared.inner.lock().failover_count()
+    }
+}
+
+/// A delivered message. It keeps the buffer of the whole response alive; its `payload` does not.
+#[pyclass(frozen, module = "rivenhall")]
+pub(crate) struct Message {
+    inner: DeliveredMessage,
+    /// Resumes after this message. Store it in the same transaction as the message's effects.
+    #[pyo3(get)]
+    cursor: Cursor,
+}
+
+#[pymethods]
+impl Message {
+    /// The ID of this copy. Another subscriber may get a retried message under another ID.
+    #[getter]
+    fn id(&self) -> MessageId {
+        MessageId(self.inner.id())
+    }
+
+    /// The firm that published the message. No other firm can forge it.
+    #[getter]
+    fn firm(&self) -> &str {
+        self.inner.firm()
+    }
+
+    #[getter]
+    fn producer(&self) -> &str {
+        self.inner.producer()
+    }
+
+    #[getter]
+    fn producer_sequence(&self) -> u64 {
+        self.inner.producer_sequence()
+    }
+
+    /// The hash of everything except `id` and `cursor`, in hex. It is the same at every subscriber.
+    #[getter]
+    fn fingerprint(&self) -> String {
+        self.inner.fingerprint().to_string()
+    }
+
+    #[getter]
+    fn subject(&self) -> &str {
+        self.inner.subject()
+    }
+
+    #[getter]
+    fn requires(&self) -> Vec<Requirement> {
+        Requirement::wrap_all(self.inner.requires())
+    }
+
+    /// Each access returns a copy.
+    #[getter]
+    fn payload(&self) -> &[u8] {
+        self.inner.payload()
+    }
+
+    fn __repr__(&self) -> String {
+        let origin = format!("{}/{}/{}", self.firm(), self.producer(), self.producer_sequence());
+        let (id, subject, size_bytes) = (self.inner.id(), self.subject(), self.payload().len());
+        format!("<Message {id} {origin} {subject} ({size_bytes} bytes)>")
+    }
+}
