@@ -1,0 +1,1 @@
+"""A settlement ledger on PostgreSQL that applies each instruction once (README.md)."""

@@ -1,0 +1,78 @@
+"""A settlement ledger on PostgreSQL that applies each Rivenhall instruction once."""
+
+import argparse
+import logging
+import sys
+
+import psycopg
+from rivenhall import Client, RivenhallError
+
+from . import outbox
+from .consumer import FencedError, run_consumer
+from .database import Connection, LedgerError, connect_database, create_schema
+from .instructions import InvalidInstruction
+from .publisher import run_publisher
+
+# Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
+FENCED_EXIT_STATUS = 3
+INTERRUPTED_EXIT_STATUS = 130
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="ledger", description=__doc__)
+    parser.add_argument(
+        "--database", default="", help="a PostgreSQL connection string; default: the PG* variables"
+    )
+    profile = argparse.ArgumentParser(add_help=False)
+    profile.add_argument("--profile", required=True, help="the firm's client.toml")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    commands.add_parser("init", parents=[profile], help="create the tables")
+    commands.add_parser("consume", parents=[profile], help="apply all firms' instructions")
+    publish = commands.add_parser("publish", parents=[profile], help="publish the outbox")
+    publish.add_argument("producer", choices=outbox.PRODUCERS)
+    limit = commands.add_parser("limit", help="set the largest order of an account")
+    limit.add_argument("account")
+    limit.add_argument("max_amount", type=int)
+    order = commands.add_parser("order", help="pay another firm")
+    order.add_argument("account")
+    order.add_argument("payee", help="a firm")
+    order.add_argument("amount", type=int)
+    cancel = commands.add_parser("cancel", help="cancel an order")
+    cancel.add_argument("order_key", help="what `ledger order` printed")
+    commands.add_parser("positions", help="print each firm's net position")
+    return parser.parse_args()
+
+
+def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
+    match options.command:
+        case "init":
+            create_schema(connection, Client.connect(options.profile).firm, outbox.PRODUCERS)
+        case "limit":
+            print(outbox.submit_limit_change(connection, options.account, options.max_amount))
+        case "order":
+            print(outbox.submit_order(connection, options.account, options.payee, options.amount))
+        case "cancel":
+            print(outbox.submit_cancellation(connection, options.order_key))
+        case "positions":
+            for firm, balance in connection.execute("SELECT * FROM positions ORDER BY firm"):
+                print(firm, balance)
+
+
+def main() -> int:
+    options = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    try:
+        if options.command == "consume":
+            run_consumer(options.database, Client.connect(options.profile))
+        elif options.command == "publish":
+            run_publisher(options.database, Client.connect(options.profile), options.producer)
+        else:
+            with connect_database(options.database) as connection:
+                run_single_command(connection, options)
+    except (LedgerError, InvalidInstruction, RivenhallError, psycopg.Error) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return FENCED_EXIT_STATUS if isinstance(error, FencedError) else 1
+    except KeyboardInterrupt:
+        return INTERRUPTED_EXIT_STATUS
+    return 0

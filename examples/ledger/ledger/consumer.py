@@ -1,0 +1,54 @@
+"""Applies every instruction once, by committing the cursor in one transaction with the effects."""
+
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+from rivenhall import Client, Cursor
+
+from .database import Connection, LedgerError, run_with_retries
+from .effects import apply_messages
+from .instructions import SUBJECT_PATTERN
+
+CONSUMER_NAME = "ledger"
+# An idle consumer still commits its cursor past other subjects, and notices that it is fenced.
+IDLE_COMMIT_INTERVAL_SECONDS = 1.0
+
+
+class FencedError(LedgerError):
+    """A newer instance has taken over."""
+
+
+def run_consumer(conninfo: str, client: Client) -> None:
+    # Only once: two instances that took a new epoch at each reconnect would alternate forever.
+    epoch = run_with_retries(conninfo, _acquire_epoch)
+    logging.getLogger(__name__).info("consuming with epoch %d", epoch)
+    run_with_retries(conninfo, lambda connection: _consume_messages(connection, client, epoch))
+
+
+def _acquire_epoch(connection: Connection) -> int:
+    """Waits for the older instance's open transaction, and makes all its later ones fail."""
+    [(epoch,)] = connection.execute("UPDATE consumer_state SET epoch = epoch + 1 RETURNING epoch")
+    return int(epoch)
+
+
+def _consume_messages(connection: Connection, client: Client, epoch: int) -> NoReturn:
+    # FOR UPDATE waits for a commit that is still in progress on the previous, failed connection.
+    [(cursor,)] = connection.execute("SELECT cursor FROM consumer_state FOR UPDATE")
+    consumer = client.open_consumer(CONSUMER_NAME)
+    with client.subscribe(cursor, subjects=[SUBJECT_PATTERN]) as subscriber:
+        while True:
+            messages = []
+            with suppress(TimeoutError):
+                messages = subscriber.read_batch(IDLE_COMMIT_INTERVAL_SECONDS)
+            with connection.transaction():
+                _store_cursor(connection, epoch, subscriber.cursor)
+                apply_messages(connection, messages)
+            # Only now may the nodes delete these messages.
+            consumer.commit(subscriber.cursor)
+
+
+def _store_cursor(connection: Connection, epoch: int, cursor: Cursor) -> None:
+    statement = "UPDATE consumer_state SET cursor = %s WHERE epoch = %s"
+    if connection.execute(statement, (str(cursor), epoch)).rowcount == 0:
+        raise FencedError(f"epoch {epoch} is fenced: another consumer has taken over")

@@ -1,0 +1,57 @@
+"""Connections to one firm's database, and its creation."""
+
+import logging
+import time
+from collections.abc import Callable
+from importlib.resources import files
+from typing import Any, TypeVar
+
+import psycopg
+import rivenhall
+
+T = TypeVar("T")
+Connection = psycopg.Connection[tuple[Any, ...]]
+
+RETRY_DELAY_SECONDS = 0.2
+
+
+class LedgerError(Exception):
+    """A retry cannot succeed. The message says what to do."""
+
+
+def connect_database(conninfo: str) -> Connection:
+    connection = psycopg.connect(conninfo, autocommit=True, connect_timeout=10)
+    # A paused process must not keep its row locks from the instance that replaces it.
+    connection.execute("SET idle_in_transaction_session_timeout = '10s'")
+    # A commit that a crash undoes could reuse a published number, or lose released messages.
+    connection.execute("SET synchronous_commit = on")
+    return connection
+
+
+def run_with_retries(conninfo: str, work: Callable[[Connection], T]) -> T:
+    """Calls `work` with a new connection after each outage, until it returns.
+
+    A commit may succeed although its connection fails, so `work` reloads all state that it needs.
+    """
+    while True:
+        try:
+            with connect_database(conninfo) as connection:
+                return work(connection)
+        except (
+            psycopg.OperationalError,
+            psycopg.errors.IdleInTransactionSessionTimeout,
+            rivenhall.UnavailableError,
+            rivenhall.PublishError,
+        ) as error:
+            logging.getLogger(__name__).warning(
+                "retrying after %s: %s", type(error).__name__, error
+            )
+            time.sleep(RETRY_DELAY_SECONDS)
+
+
+def create_schema(connection: Connection, firm: str, producers: list[str]) -> None:
+    with connection.transaction():
+        connection.execute(files("ledger").joinpath("schema.sql").read_bytes())
+        connection.execute(
+            "INSERT INTO outbox_producers SELECT %s, unnest(%s::text[])", (firm, producers)
+        )

@@ -1,0 +1,93 @@
+-- One firm's database. `ledger init` runs this file.
+
+-- Private to the firm.
+
+CREATE TABLE outbox_producers (
+    firm text NOT NULL,
+    producer text PRIMARY KEY,
+    -- A row and not a SEQUENCE, which would leave a gap after a rollback. Its lock also makes
+    -- numbers visible in order.
+    last_sequence bigint NOT NULL DEFAULT 0
+);
+
+CREATE TABLE outbox (
+    producer text NOT NULL,
+    producer_sequence bigint NOT NULL,
+    subject text NOT NULL,
+    requires text[] NOT NULL,
+    -- Not jsonb: a retry must send the same bytes.
+    payload bytea NOT NULL,
+    -- Set once the instruction is certified. `rivenhall certificate get` takes it.
+    message_id text,
+    PRIMARY KEY (producer, producer_sequence)
+);
+CREATE INDEX ON outbox (producer, producer_sequence) WHERE message_id IS NULL;
+
+-- The limit change that the next order of each account requires.
+CREATE TABLE outbox_accounts (
+    account text PRIMARY KEY,
+    limit_key text NOT NULL
+);
+
+CREATE TABLE consumer_state (
+    is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
+    -- The fencing token. Only the consumer that set it may write.
+    epoch bigint NOT NULL DEFAULT 0,
+    -- NULL is the beginning.
+    cursor text
+);
+INSERT INTO consumer_state DEFAULT VALUES;
+
+-- Equal at every firm that has applied the same messages, except for `instructions.message_id`.
+--
+-- A `key` is FIRM/PRODUCER/N. It is not unique, since a lying firm can have several contents
+-- certified under one number. A `fingerprint` identifies one content.
+
+CREATE TABLE instructions (
+    key text NOT NULL,
+    fingerprint text NOT NULL,
+    subject text NOT NULL,
+    requires text[] NOT NULL,
+    payload bytea NOT NULL,
+    -- Why the instruction has no effect, or NULL.
+    rejection text,
+    -- Firms may receive different copies of a retried message.
+    message_id text NOT NULL
+);
+CREATE INDEX ON instructions (key);
+
+CREATE VIEW conflicts AS
+SELECT key, array_agg(fingerprint ORDER BY fingerprint) AS fingerprints
+FROM instructions GROUP BY key HAVING count(*) > 1;
+
+CREATE TABLE limits (
+    key text NOT NULL,
+    fingerprint text NOT NULL,
+    account text NOT NULL,
+    max_amount bigint NOT NULL,
+    PRIMARY KEY (key, fingerprint)
+);
+
+CREATE TABLE orders (
+    key text NOT NULL,
+    fingerprint text NOT NULL,
+    payer text NOT NULL,
+    account text NOT NULL,
+    payee text NOT NULL,
+    amount bigint NOT NULL,
+    limit_key text NOT NULL,
+    state text NOT NULL CHECK (state IN ('accepted', 'over_limit', 'cancelled')),
+    PRIMARY KEY (key, fingerprint)
+);
+CREATE INDEX ON orders (limit_key) WHERE state = 'over_limit';
+
+CREATE TABLE cancellations (
+    order_key text PRIMARY KEY
+);
+
+-- What each firm is owed less what it owes, over all accepted orders.
+CREATE TABLE positions (
+    firm text PRIMARY KEY,
+    -- Not bigint: whether a partial sum overflows would depend on the delivery order.
+    balance numeric NOT NULL
+);

@@ -1,0 +1,132 @@
+"""The commands of the guide, fencing, and the independence of the delivery order."""
+
+import itertools
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from deployment import SERVICES, Firm, read_shared_tables, wait_until
+from ledger.cli import FENCED_EXIT_STATUS
+from ledger.effects import apply_messages
+from rivenhall import Client, Message
+from rivenhall.testing import LocalCluster
+
+# The producer, the subject, the payload and `requires`.
+Publication = tuple[str | None, str, bytes, list[str]]
+
+
+@pytest.fixture
+def firm(tmp_path: Path) -> Iterator[Firm]:
+    cluster = LocalCluster(tmp_path / "cluster", consumers=["ledger"])
+    with cluster, Firm(cluster, "firm-0") as firm:
+        yield firm
+
+
+def publish_messages(profile: Path, publications: list[Publication]) -> list[Message]:
+    """Bypasses the outbox, and returns the messages as they are delivered."""
+    client = Client.connect(profile)
+    subscriber = client.subscribe(client.get_status().delivered)
+    producers = {name: client.create_producer(name) for name, *_ in publications}
+    for name, subject, payload, requires in publications:
+        producers[name].publish(subject, payload, requires=requires).wait()
+    return list(itertools.islice(subscriber, len(publications)))
+
+
+def test_commands_of_the_guide(firm: Firm) -> None:
+    assert "has no limit" in firm.run_command("order", "fx", "firm-1", "1", expected_status=1)
+    assert "1 to 18 digits" in firm.run_command("limit", "fx", "-1", expected_status=1)
+    assert firm.run_command("limit", "fx", "500") == "firm-0/risk/1"
+    assert "not an order" in firm.run_command("cancel", "firm-0/risk/1", expected_status=1)
+    for amount in ("100", "900", "250"):
+        order_key = firm.run_command("order", "fx", "firm-1", amount)
+    firm.run_command("cancel", order_key)
+    for service in SERVICES:
+        firm.start_service(service)
+
+    firm.wait_for_condition("count(*) = 5 FROM instructions")
+    states = firm.query_rows("SELECT amount, state FROM orders ORDER BY key")
+    assert states == [(100, "accepted"), (900, "over_limit"), (250, "cancelled")]
+    assert firm.run_command("positions") == "firm-0 -100\nfirm-1 100"
+
+    client = Client.connect(firm.profile)
+    receipt = client.create_producer().publish("other.subject", b"").wait()
+    wait_until(
+        lambda: client.open_consumer("ledger").cursor.covers(receipt.id),
+        "the consumer has released the message of another subject",
+    )
+
+
+def test_second_consumer_fences_a_paused_one(firm: Firm) -> None:
+    firm.start_service("publish risk")
+    old_consumer = firm.start_service("consume")
+    firm.run_command("limit", "fx", "1")
+    firm.wait_for_condition("count(*) = 1 FROM instructions")
+    old_consumer.send_signal(signal.SIGSTOP)
+    firm.run_command("limit", "fx", "2")
+    firm.start_service("consume")
+    firm.wait_for_condition("count(*) = 2 FROM instructions")
+
+    old_consumer.send_signal(signal.SIGCONT)
+    assert old_consumer.wait() == FENCED_EXIT_STATUS
+    assert firm.query_rows("SELECT count(*) FROM instructions") == [(2,)]
+
+
+def test_publisher_stops_when_its_number_has_other_content(firm: Firm) -> None:
+    publish_messages(firm.profile, [("risk", "ledger.limit", b"fx 1", [])])
+    firm.start_service("consume")
+    firm.wait_for_condition("count(*) = 1 FROM instructions")
+    firm.run_command("limit", "fx", "2")
+    output = firm.run_command("publish", "risk", f"--profile={firm.profile}", expected_status=1)
+    assert "SEQUENCE_CONFLICT" in output
+    assert firm.query_rows("SELECT message_id FROM outbox") == [(None,)]
+
+
+def test_invalid_instructions_are_recorded_without_effect(firm: Firm, tmp_path: Path) -> None:
+    limit, order = ["firm-0/risk/1"], ["firm-0/payments/1"]
+    payloads = [b"", b"fx firm-1 -5", b"fx \0 5", b"fx \xff 5", b"fx firm-1 " + b"9" * 19]
+    own_publications: list[Publication] = [
+        ("risk", "ledger.limit", b"fx 100", []),
+        ("payments", "ledger.order", b"fx firm-1 7", limit),
+        *(("payments", "ledger.order", payload, limit) for payload in payloads),
+        ("payments", "ledger.order", b"fx firm-1 5", []),
+        (None, "ledger.order", b"fx firm-1 5", limit),
+        ("risk", "ledger.cancel", b"", []),
+        ("risk", "ledger.unknown", b"", order),
+    ]
+    publish_messages(firm.profile, own_publications)
+    foreign_cancellation: Publication = ("risk", "ledger.cancel", b"", order)
+    publish_messages(tmp_path / "cluster/firm-1/client.toml", [foreign_cancellation])
+
+    firm.start_service("consume")
+    firm.wait_for_condition("count(*) = 12 FROM instructions")
+    assert firm.query_rows("SELECT count(rejection) FROM instructions") == [(10,)]
+    assert firm.run_command("positions") == "firm-0 -7\nfirm-1 7"
+
+
+def test_conflicting_contents_give_equal_tables_in_every_order(firm: Firm, tmp_path: Path) -> None:
+    limit, order = ["firm-0/risk/1"], ["firm-0/payments/1"]
+    first_contents: list[Publication] = [
+        ("risk", "ledger.limit", b"fx 10", []),
+        ("payments", "ledger.order", b"fx firm-1 10", limit),
+        ("payments", "ledger.order", b"fx firm-2 50", limit),
+        ("risk", "ledger.cancel", b"", order),
+    ]
+    second_contents: list[Publication] = [
+        ("risk", "ledger.limit", b"fx 99", []),
+        ("payments", "ledger.order", b"fx firm-3 20", limit),
+    ]
+    messages = publish_messages(firm.profile, first_contents)
+    with LocalCluster(tmp_path / "second-cluster") as cluster:
+        messages += publish_messages(cluster.get_profile("firm-0"), second_contents)
+
+    results = []
+    with firm.connect_database() as connection:
+        for permutation in itertools.permutations(messages):
+            with connection.transaction(force_rollback=True):
+                apply_messages(connection, permutation[:3])
+                apply_messages(connection, permutation[3:])
+                results.append(read_shared_tables(connection))
+    assert results[0]["positions"] == [("firm-0", -50), ("firm-2", 50)]
+    assert [key for key, _ in results[0]["conflicts"]] == order + limit
+    assert all(tables == results[0] for tables in results)
