@@ -12,13 +12,21 @@ use crate::signed::{Hashable, Signable, Signed};
 const NONCE_BITS: u32 = 40;
 
 impl Incarnation {
-    /// How many recoveries the node has started.
-    pub fn count(self) -> u64 {
+    /// S3: a recovery announces this many consecutive rounds, and opens the last.
+    pub const ROUNDS_PER_RECOVERY: u64 = 2;
+
+    /// The part above the random bits.
+    pub fn round(self) -> u64 {
         self.0 >> NONCE_BITS
     }
 
-    /// A higher incarnation whose low bits are random. A node that has forgotten its incarnations
-    /// may repeat a count, but an ack that names this value was signed after this call.
+    /// How many recoveries the node has started. Interrupted ones may not count.
+    pub fn count(self) -> u64 {
+        self.round().div_ceil(Self::ROUNDS_PER_RECOVERY)
+    }
+
+    /// An incarnation of the next round whose low bits are random. A node that has forgotten its
+    /// incarnations may repeat a round, but an ack that names this value was signed after this call.
     pub fn create_successor(self, nonce: u128) -> Self {
         let nonce_mask = (1 << NONCE_BITS) - 1;
         Self((self.0 | nonce_mask).saturating_add(1) | (nonce as u64 & nonce_mask))

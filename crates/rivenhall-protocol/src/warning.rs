@@ -7,8 +7,9 @@ use crate::ids::NodeId;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Warning {
     #[error(
-        "the peers have abandoned this node and deleted messages that it lacks; restart it with \
-         `rivenhall node run --rejoin` to skip those messages"
+        "the peers have deleted messages that this node lacks, and too few attest a snapshot that \
+         it may skip to; start stopped peers and consumers, or restart this node with \
+         `rivenhall node run --rejoin` to skip messages that it has not released"
     )]
     RejoinNeeded,
     #[error(
@@ -26,6 +27,11 @@ pub enum Warning {
          a lost disk; do not replace another disk until that node has recovered"
     )]
     UnreportedChain(NodeId),
+    #[error(
+        "this node's recovery has no room for the undelivered batches of node {0}; if that lasts, \
+         raise storage.disk_budget"
+    )]
+    RecoveryExceedsQuota(NodeId),
     #[error("{0}")]
     Limit(LimitUsage),
 }

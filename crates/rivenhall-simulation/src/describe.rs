@@ -50,9 +50,9 @@ pub(crate) fn describe_heights(heights: &[Height]) -> String {
     format!("{:?}", Vec::from_iter(heights.iter().map(|height| height.0)))
 }
 
-/// `HEIGHT.INCARNATION#DIGEST`
+/// `HEIGHT.ROUND#DIGEST`
 pub(crate) fn describe_tip(tip: &Tip) -> String {
-    format!("{}.{}#{:.4}", tip.height, tip.incarnation.count(), tip.digest)
+    format!("{}.{}#{:.4}", tip.height, tip.incarnation.round(), tip.digest)
 }
 
 fn describe_tips(tips: &[Tip]) -> String {
@@ -60,12 +60,12 @@ fn describe_tips(tips: &[Tip]) -> String {
 }
 
 fn describe_announcement(&Announcement { node, incarnation, .. }: &Announcement) -> String {
-    format!("announcement of {node}.{} ({incarnation})", incarnation.count())
+    format!("announcement of {node}.{} ({incarnation})", incarnation.round())
 }
 
 fn describe_ack(ack: &Ack) -> String {
     let (signer, counter) = (ack.signer(), ack.statement.counter);
-    let incarnation = ack.statement.knowledge.get_incarnation(signer).count();
+    let incarnation = ack.statement.knowledge.get_incarnation(signer).round();
     let tips = describe_tips(&ack.tips);
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);

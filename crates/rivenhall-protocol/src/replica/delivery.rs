@@ -65,7 +65,8 @@ impl Replica {
     fn advance_chain(&mut self, now: Duration, sender: NodeId) {
         self.store_ranges(now, sender);
         self.store_batches(sender);
-        self.tally.certify_chain(sender, &mut self.state, &mut self.outbox);
+        let announcers = self.recovery.recent_announcers();
+        self.tally.certify_chain(sender, announcers, &mut self.state, &mut self.outbox);
         while let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters) {
             self.batcher.handle_delivery(&delivery, &self.state);
             self.outbox.append_record(&mut self.state, Record::Delivery(delivery));

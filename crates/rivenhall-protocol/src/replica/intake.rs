@@ -70,6 +70,10 @@ impl Intake {
         }
     }
 
+    pub(super) fn lineages(&self) -> &[Lineage] {
+        &self.lineages
+    }
+
     pub(super) fn count_buffered(&self, sender: NodeId) -> usize {
         self.buffers[sender.index()].batches.len()
     }

@@ -4,6 +4,7 @@
 //! it to displace the higher one's ancestors as often as they are fetched.
 
 use crate::header::{Evidence, Header, SignedHeader, Slot};
+use crate::ids::Incarnation;
 use crate::opening::Opening;
 use crate::state::Chain;
 
@@ -29,6 +30,10 @@ impl Lineage {
         {
             self.openings.push((header.clone(), opening.get_parent_slot(header)));
         }
+    }
+
+    pub(super) fn get_highest_incarnation(&self) -> Incarnation {
+        self.openings.first().map_or(Incarnation(0), |(opening, _)| opening.incarnation)
     }
 
     /// Whether `header` is of a lower incarnation than an opening, and above its parent. A still

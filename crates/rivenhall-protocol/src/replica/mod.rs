@@ -260,8 +260,7 @@ impl Replica {
             return;
         }
         self.deliver_batches(now);
-        let Self { key, state, outbox, peers, tally, .. } = self;
-        self.recovery.advance(now, key, peers, tally, state, outbox);
+        self.advance_recovery(now);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
             self.pacer.handle_own_ack(now);

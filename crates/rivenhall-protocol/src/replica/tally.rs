@@ -151,6 +151,7 @@ impl Tally {
     pub(super) fn certify_chain(
         &mut self,
         sender: NodeId,
+        recent_announcers: &[NodeId],
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
@@ -161,9 +162,11 @@ impl Tally {
         {
             return;
         }
-        let Some(votes) = self.find_quorum(sender, state) else {
-            return;
-        };
+        let mut votes = self.find_quorum(sender, &[], state);
+        if votes.is_none() && !recent_announcers.is_empty() {
+            votes = self.find_quorum(sender, recent_announcers, state);
+        }
+        let Some(votes) = votes else { return };
         let height = votes[votes.len() - 1].height;
         let batch_count = votes[0].height.count_above(chain.certified_height());
         let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
@@ -187,10 +190,17 @@ impl Tally {
     }
 
     /// The q highest votes of one sender incarnation (B8), highest first.
-    fn find_quorum(&self, sender: NodeId, state: &DurableState) -> Option<Vec<Vote>> {
+    fn find_quorum(
+        &self,
+        sender: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vec<Vote>> {
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
-        votes.extend((0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, state)));
+        votes.extend(
+            (0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, excluded, state)),
+        );
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
@@ -201,7 +211,13 @@ impl Tally {
     }
 
     /// The signer's newest vote for a stored, uncertified batch of `sender`.
-    fn find_vote(&self, signer_index: usize, sender: NodeId, state: &DurableState) -> Option<Vote> {
+    fn find_vote(
+        &self,
+        signer_index: usize,
+        sender: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vote> {
         let certified_height = state.get_chain(sender).certified_height();
         // Saves a cache miss on the ack.
         if self.get_claims(sender).acked[signer_index] <= certified_height {
@@ -209,7 +225,9 @@ impl Tally {
         }
         (self.queues[signer_index].iter().enumerate().rev())
             .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
-            .find_map(|(queue_index, _)| self.get_vote(signer_index, queue_index, sender, state))
+            .find_map(|(queue_index, _)| {
+                self.get_vote(signer_index, queue_index, sender, excluded, state)
+            })
     }
 
     /// `None` unless that ack votes for a stored batch of `sender`.
@@ -218,13 +236,14 @@ impl Tally {
         signer_index: usize,
         queue_index: usize,
         sender: NodeId,
+        excluded: &[NodeId],
         state: &DurableState,
     ) -> Option<Vote> {
         let (chain, ack) = (state.get_chain(sender), &self.queues[signer_index][queue_index].ack);
         let (statement, tip) = (&ack.statement, ack.tips[sender.index()]);
         let is_vote = chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
             && statement.knowledge.is_vote(sender, tip)
-            && state.is_current(statement);
+            && state.is_current_without(statement, excluded);
         let (incarnation, height) = (tip.incarnation, tip.height);
         is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
     }

@@ -125,8 +125,16 @@ impl DurableState {
 
     /// B8: no two acks that pass this test supersede each other, so any q of them are a quorum.
     pub(crate) fn is_current(&self, statement: &AckStatement) -> bool {
-        statement.version().0 == self.get_incarnation(statement.signer)
-            && self.knows_incarnations(&statement.knowledge)
+        self.is_current_without(statement, &[])
+    }
+
+    /// Fails for the acks of the `excluded` nodes, whose incarnations then need no proof.
+    pub(crate) fn is_current_without(&self, statement: &AckStatement, excluded: &[NodeId]) -> bool {
+        !excluded.contains(&statement.signer)
+            && statement.version().0 == self.get_incarnation(statement.signer)
+            && (statement.knowledge.incarnations.iter()).all(|(node, named)| {
+                *named <= self.get_incarnation(*node) || excluded.contains(node)
+            })
     }
 
     /// S5: the adopted tips that are not yet delivered, forked or superseded. This node may have

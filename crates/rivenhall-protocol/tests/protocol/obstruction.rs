@@ -109,6 +109,31 @@ fn s3_flood_of_announcements_keeps_out_none_that_an_honest_peer_proves() {
     assert_eq!(cluster.list_sequences(0)[..5], [1; 5]);
 }
 
+/// No proof of the liars' latest incarnations ever arrives, as if each were outdated by then.
+#[test]
+fn b8_unproven_incarnations_of_recent_announcers_delay_no_quorum() {
+    let fixture = Fixture::with_firms(7, 1);
+    let mut cluster = Cluster::new(&fixture);
+    for node in &mut cluster.nodes[..5] {
+        for liar in [5, 6] {
+            node.receive_frame(liar, &fixture.sign_announcement(liar, 1));
+        }
+    }
+    run_with_lies(&mut cluster, 5, SECOND, |_, _| {});
+    for (node, liar) in cluster.nodes.iter_mut().zip([5, 5, 6, 6, 6]) {
+        node.handle_frame(liar, &fixture.sign_announcement(liar, 2));
+    }
+    cluster.nodes[0].queue_messages(1, &[create_message("p", 1, "a")], Cursor::default());
+    cluster.run_with_network(200 * MILLISECOND, |source, destination, message| {
+        let is_proof = matches!(message, PeerMessage::Recovery(_));
+        (source.max(destination) < 5 && !is_proof).then_some(MILLISECOND)
+    });
+    for node in &cluster.nodes[..5] {
+        let delivery = node.log.list_deliveries().next().unwrap();
+        node.log.load_proof(delivery).verify(&fixture.committee).unwrap();
+    }
+}
+
 #[test]
 fn b4_replayed_opening_does_not_displace_the_ancestors_of_a_higher_one() {
     let fixture = Fixture::new();

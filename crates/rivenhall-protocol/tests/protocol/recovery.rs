@@ -1,5 +1,6 @@
 //! A node's own start-up check (S2) and recovery (S3 to S5).
 
+use std::slice;
 use std::time::Duration;
 
 use crate::harness::*;
@@ -20,13 +21,20 @@ fn run_without_liar(cluster: &mut Cluster, duration: Duration) {
     cluster.run_with_links(duration, |source, destination| source != 3 && destination != 3);
 }
 
-/// Node 3 tells node 0 that it has recorded node 0's incarnation, and has acked only `acked`.
-fn send_lying_reply(fixture: &Fixture, cluster: &mut Cluster, acked: &[&Batch]) {
-    let incarnation = cluster.nodes[0].get_member(0).incarnation;
-    let mut ack = fixture.sign_ack(3, 1000, acked, &[]);
-    fixture
-        .edit_knowledge(&mut ack.statement, |it| it.incarnations = vec![(NodeId(0), incarnation)]);
-    cluster.nodes[0].receive_frame(3, &ack);
+/// Node 3 tells node 0 that it has recorded each of node 0's rounds, and has acked only `acked`.
+fn send_lying_replies(
+    fixture: &Fixture,
+    cluster: &mut Cluster,
+    acked: &[&Batch],
+    run_cluster: impl Fn(&mut Cluster),
+) {
+    for round in 0..Incarnation::ROUNDS_PER_RECOVERY {
+        run_cluster(cluster);
+        let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
+        let mut ack = fixture.sign_ack(3, 1000 + round, acked, &[]);
+        fixture.edit_knowledge(&mut ack.statement, |it| it.incarnations = incarnations);
+        cluster.nodes[0].receive_frame(3, &ack);
+    }
 }
 
 #[test]
@@ -168,9 +176,96 @@ fn s3_repeated_and_interrupted_recoveries_use_rising_incarnations() {
     assert_eq!(cluster.list_sequences(0), [3; 4]);
 }
 
-/// The announcement of an attempt on a lost disk looks like that of a clone.
+/// Node 0 restarts several times, and no peer gets its announcements from `hidden_round` on. It then
+/// loses that disk too.
 #[test]
-fn s3_forgotten_announcement_halts_a_recovered_node_until_its_next_start() {
+fn s3_recovered_incarnation_is_above_every_forgotten_announcement() {
+    for hidden_round in 1..=3 {
+        let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+        cluster.nodes[0].restore_disk(0, true);
+        for _ in 0..4 {
+            cluster.run_with_network(SECOND, |source, _, message| {
+                let announcements = match message {
+                    PeerMessage::Recovery(RecoveryMessage::Announcement(it)) => slice::from_ref(it),
+                    PeerMessage::Recovery(RecoveryMessage::Response { statements, .. }) => {
+                        &statements.announcements
+                    }
+                    _ => &[],
+                };
+                let is_hidden =
+                    announcements.iter().any(|it| it.incarnation.round() >= hidden_round);
+                (source != 0 || !is_hidden).then_some(MILLISECOND)
+            });
+            let record_count = cluster.nodes[0].log.records.len();
+            cluster.nodes[0].restore_disk(record_count, true);
+        }
+        let forgotten = cluster.nodes[0].get_member(0).incarnation;
+        assert!(forgotten > cluster.nodes[1].get_member(0).incarnation);
+
+        cluster.nodes[0].restore_disk(0, true);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+        assert!(cluster.nodes[0].get_member(0).incarnation.round() > forgotten.round());
+    }
+}
+
+/// Node 6 stops during its recovery, and only node 5 has its last batch. Nodes 0 and 1 then lose
+/// their disks, each once the previous one has recovered, while that batch is slow to reach them.
+#[test]
+fn s4_successive_recoveries_do_not_block_an_unfinished_one() {
+    let fixture = Fixture::with_firms(7, 1);
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[6].restore_disk(0, true);
+    cluster.nodes[5].receive_batches(&fixture.create_chain(6, 1, "a"));
+    for node in &mut cluster.nodes[..6] {
+        node.receive_frame(6, &fixture.sign_announcement(6, 1));
+    }
+    for index in [0, 1] {
+        cluster.nodes[index].restore_disk(0, true);
+        cluster.run_with_network(10 * SECOND, |source, destination, message| {
+            let is_delayed = matches!(message, PeerMessage::Batch(it) if it.header().sender.0 == 6);
+            (source.max(destination) < 6 && !is_delayed).then_some(MILLISECOND)
+        });
+        if cluster.nodes[index].replica.phase() != Phase::Active {
+            cluster.run_with_links(20 * SECOND, |source, destination| source.max(destination) < 6);
+        }
+        assert_eq!(cluster.nodes[index].replica.phase(), Phase::Active);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.nodes[6].replica.phase(), Phase::Active);
+}
+
+/// Node 6 lies that it cannot report chain 5, whose sender is recovering. It replies before node 4.
+#[test]
+fn s4_node_waits_for_honest_reports_before_it_leaves_a_chain_unreported() {
+    let fixture = Fixture::with_firms(10, 1);
+    let mut cluster = Cluster::new(&fixture);
+    let announcement = fixture.sign_announcement(5, 1);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[0].receive_frame(5, &announcement);
+    let run_without = |cluster: &mut Cluster, absent: &[usize]| {
+        cluster.run_with_links(SECOND, |source, destination| {
+            !absent.contains(&source) && !absent.contains(&destination)
+        });
+    };
+    for counter in 1000..1003 {
+        run_without(&mut cluster, &[4, 5, 6]);
+        let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
+        let mut ack = fixture.sign_ack(6, counter, &[], &[]);
+        fixture.edit_knowledge(&mut ack.statement, |it| {
+            (it.incarnations, it.unreported_chains) = (incarnations, vec![NodeId(5)]);
+        });
+        cluster.nodes[0].receive_frame(6, &ack);
+    }
+    let phase = Phase::Recovering { covered_count: 7, required_count: 7 };
+    assert_eq!(cluster.nodes[0].replica.phase(), phase);
+    run_without(&mut cluster, &[5, 6]);
+    let status = cluster.nodes[0].replica.get_status();
+    assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
+}
+
+#[test]
+fn s3_announcement_of_a_clone_halts_a_recovered_node_until_its_next_start() {
     let fixture = Fixture::new();
     let (mut cluster, _) = create_cluster_with_history(&fixture);
     cluster.nodes[0].restore_disk(0, true);
@@ -198,8 +293,9 @@ fn s4_recovered_node_casts_no_vote_against_a_forgotten_ack() {
     cluster.nodes[0].restore_disk(0, true);
     [0, 2].into_iter().for_each(|index| cluster.nodes[index].receive_batches(&second));
     let is_linked = |source, destination| matches!((source, destination), (0, 1 | 2) | (1 | 2, 0));
-    cluster.run_with_links(100 * MILLISECOND, is_linked);
-    send_lying_reply(&fixture, &mut cluster, &[&second[1]]);
+    send_lying_replies(&fixture, &mut cluster, &[&second[1]], |cluster| {
+        cluster.run_with_links(100 * MILLISECOND, is_linked);
+    });
     cluster.run_with_network(10 * SECOND, |source, destination, message| {
         if let (0, PeerMessage::Ack(ack)) = (source, message) {
             assert!(!ack.statement.knowledge.is_vote(NodeId(3), ack.tips[3]));
@@ -221,8 +317,9 @@ fn s5_node_publishes_only_after_what_it_may_have_delivered() {
         let is_withheld = matches!(message, PeerMessage::Batch(it) if it.header().sender.0 == 3);
         (source != 3 && destination != 3 && !is_withheld).then_some(MILLISECOND)
     };
-    cluster.run_with_network(100 * MILLISECOND, withhold_batch);
-    send_lying_reply(&fixture, &mut cluster, &[]);
+    send_lying_replies(&fixture, &mut cluster, &[], |cluster| {
+        cluster.run_with_network(100 * MILLISECOND, withhold_batch);
+    });
     cluster.run_with_network(SECOND, withhold_batch);
     assert_eq!(cluster.nodes[0].replica.phase(), Phase::Settling { chain_count: 1 });
 

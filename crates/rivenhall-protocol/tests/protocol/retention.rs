@@ -142,6 +142,10 @@ fn recovering_node_stores_its_own_batches_beyond_the_quota() {
     node.receive_batches(&fixture.create_chain(1, 40, &payload));
     fixture.create_chain(0, 6, &payload).iter().for_each(|batch| node.receive_frame(1, batch));
     assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 9]);
+
+    assert_eq!(node.replica.get_status().warnings, []);
+    node.receive_acks([2], &fixture.create_chain(1, 10, &payload)[9]);
+    assert_eq!(node.replica.get_status().warnings, [Warning::RecoveryExceedsQuota(NodeId(1))]);
 }
 
 #[test]

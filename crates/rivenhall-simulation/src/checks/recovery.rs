@@ -28,15 +28,8 @@ pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
             || response_count + 1 >= world.history.compute_quorum(),
         "S2: node {index} is in the phase {phase:?} after {response_count} responses"
     );
-    let node = world.machines[index].node;
-    let incarnation = world.get_process(id).replica.durable_state().get_incarnation(node);
     let machine = &mut world.machines[index];
     match (&machine.disk_loss, phase) {
-        // A documented limit: a peer has just revealed an announcement from a lost disk.
-        (_, Phase::Halted) if incarnation > machine.log.replayed_state.get_incarnation(node) => {
-            machine.disk_loss = Some(DiskLoss::Declared);
-            machine::stop_process(world, index);
-        }
         (_, Phase::Halted) => panic!("S2: node {index} halts, although it has no clone"),
         (None, Phase::Recovering { .. }) => panic!("S2: node {index} recovers an intact disk"),
         (Some(DiskLoss::Silent(_)), _) if machine.log.replayed_state.is_recovering() => {

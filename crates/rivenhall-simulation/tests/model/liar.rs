@@ -105,7 +105,8 @@ impl Liar {
                 Tip::default(),
                 &reports,
                 |liar, options| {
-                    let lies = sign_acks(nodes, Tip::default(), vec![(CHAIN, NEW_INCARNATION)]);
+                    let lies =
+                        sign_acks(nodes.len(), Tip::default(), vec![(CHAIN, NEW_INCARNATION)]);
                     liar.add_openings(&reports, &lies, options);
                 },
             ));
@@ -120,7 +121,7 @@ impl Liar {
                 |liar, options| {
                     options.add_announcement(announcement.clone());
                     let lies = sign_acks(
-                        nodes,
+                        nodes.len(),
                         Tip::default(),
                         vec![(NodeId(0), announcement.incarnation)],
                     );
@@ -139,7 +140,7 @@ impl Liar {
             self.build_once(Kind::Proof, tip, &votes, |liar, options| {
                 // B8: no vote supersedes the liar's.
                 let named = votes.iter().map(|ack| ack.statement.knowledge.get_incarnation(CHAIN));
-                let lies = sign_acks(nodes, tip, vec![(CHAIN, named.max().unwrap())]);
+                let lies = sign_acks(nodes.len(), tip, vec![(CHAIN, named.max().unwrap())]);
                 liar.add_proofs(tip, &votes, &lies, options);
             })
         };
@@ -248,8 +249,12 @@ fn find_acks(nodes: &[Arc<Node>], is_matching: impl Fn(&Ack) -> bool) -> Vec<&Ac
     acks
 }
 
-/// One ack of each liar.
-fn sign_acks(nodes: &[Arc<Node>], tip: Tip, incarnations: Vec<(NodeId, Incarnation)>) -> Vec<Ack> {
+/// One ack of each node from `first_index` on.
+pub(crate) fn sign_acks(
+    first_index: usize,
+    tip: Tip,
+    incarnations: Vec<(NodeId, Incarnation)>,
+) -> Vec<Ack> {
     let sign_ack = |liar| {
         let knowledge = Knowledge { incarnations: incarnations.clone(), ..Knowledge::default() };
         let mut tips = vec![Tip::default(); COMMITTEE.size()];
@@ -258,7 +263,7 @@ fn sign_acks(nodes: &[Arc<Node>], tip: Tip, incarnations: Vec<(NodeId, Incarnati
         let progress = Progress { delivered: heights.clone(), released: heights };
         Ack::sign(liar, tip.height.0, knowledge, tips, progress, &COMMITTEE, &create_key(liar))
     };
-    COMMITTEE.node_ids().skip(nodes.len()).map(sign_ack).collect()
+    COMMITTEE.node_ids().skip(first_index).map(sign_ack).collect()
 }
 
 /// `lies` together with each subset of `honest_acks`.

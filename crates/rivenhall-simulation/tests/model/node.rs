@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use rivenhall_protocol::*;
 
-use crate::liar::{CHAIN, COMMITTEE, create_key};
+use crate::liar::{CHAIN, COMMITTEE, create_key, sign_acks};
 
 /// Ends a search that does not converge, before it exhausts the memory.
 const MAX_NODE_STATES: usize = 100_000;
+const REPLY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
@@ -64,14 +65,14 @@ impl Node {
     }
 
     pub(crate) fn is_awaiting_replies(&self) -> bool {
-        self.disk.is_recovering() && self.now.is_zero()
+        self.disk.is_recovering() && self.now < REPLY_TIME
     }
 
     fn apply_input(mut self, input: &Input) -> Self {
         match input {
             Input::Messages(messages) => self.receive_messages(messages),
             Input::Replies(messages) => {
-                self.now = Duration::from_secs(1);
+                self.now = REPLY_TIME;
                 self.receive_messages(messages);
             }
             Input::Sync => {}
@@ -85,6 +86,7 @@ impl Node {
                 (self.unsynced, self.stored) = (vec![Record::DiskLoss], Vec::new());
                 self.sync_records();
                 self.replica = start_replica(&self.disk);
+                self.confirm_first_round();
             }
         }
         self.replica.advance(self.now);
@@ -98,6 +100,18 @@ impl Node {
         });
         self.collect_outputs();
         self
+    }
+
+    /// S3: no safety rule reads the acks of a round that is never opened, so they are made up.
+    fn confirm_first_round(&mut self) {
+        self.replica.advance(self.now);
+        self.now = REPLY_TIME / 10;
+        let node = self.disk.node();
+        let incarnations = vec![(node, self.replica.durable_state().get_incarnation(node))];
+        for ack in sign_acks(1, Tip::default(), incarnations) {
+            let frame = encode_ack(&ack).to_frame();
+            self.receive_messages(&[PeerMessage::decode(frame, &COMMITTEE).unwrap()]);
+        }
     }
 
     fn receive_messages(&mut self, messages: &[PeerMessage]) {

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Committee, Hashed, Height, Member, NodeId, Progress, SnapshotOffer};
+use rivenhall_protocol::{
+    CommitId, Committee, Hashed, Height, Holder, Member, NodeId, Progress, Settings, SnapshotOffer,
+    Warning,
+};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, create_key};
@@ -141,6 +144,45 @@ fn g5_node_recovers_although_no_two_peers_agree_on_what_is_stable() {
     };
     replace_disk(&mut cluster, RECOVERING);
     assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+}
+
+/// `LIAR` sends `node` nothing. Of the two other peers, only node 0 calls its floor stable.
+fn assert_rejoin_succeeds_with_two_offers(cluster: &mut Cluster, node: NodeId) {
+    cluster.blocked_link = Some((LIAR, node));
+    cluster.falsify_offer = |sender, offer| {
+        offer.floor[0] = Height(if sender == NodeId(0) { 30 } else { 29 });
+        offer.stable.clone_from(&offer.floor);
+    };
+    let list_warnings = |it: &Cluster| it.nodes[node.index()].replica.get_status().warnings;
+    cluster.run_until(|it| list_warnings(it).contains(&Warning::RejoinNeeded));
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(node, cluster.nodes[node.index()].file_system.clone(), settings);
+    cluster.run_until_delivered();
+    assert!(!list_warnings(cluster).contains(&Warning::RejoinNeeded));
+}
+
+#[test]
+fn g5_abandoned_node_rejoins_although_f_peers_are_silent() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.isolate_node(ABSENT);
+    for index in [0, 1, 3] {
+        cluster.nodes[index]
+            .replica
+            .set_abandoned(CommitId(0), &Holder::Node(ABSENT), true)
+            .unwrap();
+    }
+    publish_batches(&mut cluster, 1..=30);
+    cluster.reconnect_node();
+    assert_rejoin_succeeds_with_two_offers(&mut cluster, ABSENT);
+}
+
+#[test]
+fn g5_node_that_too_few_offers_block_asks_for_a_rejoin() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.nodes[RECOVERING.index()].file_system = MemoryFileSystem::new();
+    cluster.reopen_node(RECOVERING, None);
+    assert_rejoin_succeeds_with_two_offers(&mut cluster, RECOVERING);
 }
 
 /// Returns whether `RECOVERING` catches up after a disk loss during which every peer restarts.

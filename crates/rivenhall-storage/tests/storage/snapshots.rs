@@ -207,7 +207,10 @@ fn skip_past_unconfirmed_release(settings: Settings) -> bool {
     };
     cluster.reconnect_node();
     run_for(&mut cluster, 15);
-    cluster.nodes[SIBLING.index()].reader.get_earliest_cursor().covers(create_id(0, 30))
+    let node = &cluster.nodes[SIBLING.index()];
+    let has_skipped = node.reader.get_earliest_cursor().covers(create_id(0, 30));
+    assert_eq!(node.replica.get_status().warnings.contains(&Warning::RejoinNeeded), !has_skipped);
+    has_skipped
 }
 
 #[test]

@@ -4,15 +4,18 @@
 //! Whatever this node helped to certify before it lost its disk, an honest member of that quorum
 //! has acked too. So tips that cover the quorum's contradict no forgotten ack that matters.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::coverage::{
+    View, is_covered, is_current_reply, is_reply, list_unreported_chains, store_unreported_chains,
+};
 use super::exchange::{Exchange, send_message};
 use crate::ack::VerifiedAck;
 use crate::crypto::SigningKey;
 use crate::header::HeaderFields;
-use crate::ids::NodeId;
+use crate::ids::{Incarnation, NodeId};
 use crate::incarnation::{Announcement, SignedAnnouncement};
 use crate::opening::Opening;
 use crate::output::{Outgoing, Output};
@@ -28,6 +31,9 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(600);
 /// Longer than a repair takes. An ack that is still not covered may be on a dead branch.
 const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node that could finish with an unreported chain waits for further reports. Only a
+/// fault withholds them for longer.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The ack of one peer that this node catches up with. Under load the newest is always ahead.
 #[derive(Clone, Debug)]
@@ -39,17 +45,24 @@ struct Target {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoption {
     nonce: u128,
-    /// Never taken from the disk, which may be older than that incarnation's statements.
+    /// S3: the lowest round that is above every forgotten announcement.
+    min_round: u64,
+    /// The one to open. Never taken from the disk, which may be older than that incarnation's
+    /// statements.
     announcement: Option<SignedAnnouncement>,
     announce_at: Duration,
     scan_at: Duration,
     targets: BTreeMap<NodeId, Target>,
     covered_count: usize,
+    /// When this node first covered q acks.
+    covered_at: Option<Duration>,
 }
 
 impl Adoption {
-    pub(super) fn new(nonce: u128) -> Self {
-        Self { nonce, ..Self::default() }
+    /// `state` has the announcements in the responses of S2.
+    pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
+        let round = state.get_incarnation(state.node()).round();
+        Self { nonce, min_round: round + Incarnation::ROUNDS_PER_RECOVERY, ..Self::default() }
     }
 
     pub(super) fn timeout(&self) -> Duration {
@@ -60,60 +73,75 @@ impl Adoption {
         self.covered_count
     }
 
+    /// One ack of each peer that has recorded this node's incarnation. If that is the one to open,
+    /// only covered acks count.
+    pub(super) fn collect_acks(
+        &mut self,
+        now: Duration,
+        view: View,
+        exchange: &mut Exchange,
+    ) -> Vec<Arc<VerifiedAck>> {
+        self.scan_at = now + SCAN_INTERVAL;
+        let highest = view.state.get_incarnation(view.state.node());
+        self.announcement.take_if(|announcement| announcement.incarnation < highest);
+        let peers = view.state.committee().node_ids();
+        peers.filter_map(|peer| self.find_ack(now, peer, view, exchange)).collect()
+    }
+
     pub(super) fn advance(
         &mut self,
         now: Duration,
+        acks: &[Arc<VerifiedAck>],
         key: &SigningKey,
         tally: &Tally,
-        exchange: &mut Exchange,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        if now < self.scan_at {
-            return;
+        let quorum = acks.get(..state.committee().quorum());
+        self.covered_count = self.announcement.as_ref().map_or(0, |_| quorum.unwrap_or(acks).len());
+        if let Some((announcement, quorum)) = self.announcement.clone().zip(quorum) {
+            let unreported = list_unreported_chains(acks, state);
+            if unreported.is_empty() || now >= *self.covered_at.get_or_insert(now) + REPORT_TIMEOUT
+            {
+                store_unreported_chains(unreported, state, outbox);
+                return open_incarnation(announcement, quorum, key, state, outbox);
+            }
+        } else if quorum.is_some() || state.get_incarnation(state.node()) == Incarnation(0) {
+            self.start_round(now, key, state, outbox);
         }
-        self.scan_at = now + SCAN_INTERVAL;
-        let announcement = self.announce_incarnation(now, key, tally, state, outbox);
-        if state.extend_acked_tips(&mut outbox.counters) {
-            let record = RecoveryRecord::Adoption(state.acked_tips().collect());
-            outbox.append_record(state, Record::Recovery(record));
-        }
-        let acks: Vec<_> = (state.committee().node_ids())
-            .filter_map(|peer| self.find_covered_ack(now, peer, tally, exchange, state))
-            .take(state.committee().quorum())
-            .collect();
-        self.covered_count = acks.len();
-        if acks.len() == state.committee().quorum() {
-            let is_unreported = |&chain: &NodeId| !is_reportable(chain, acks.iter(), state);
-            let chains = state.committee().node_ids().filter(is_unreported).collect();
-            store_unreported_chains(chains, state, outbox);
-            open_incarnation(announcement, &acks, key, state, outbox);
-        }
+        self.send_announcement(now, tally, state, outbox);
     }
 
-    /// S3: announces an incarnation above all that this node is known to have announced, and
-    /// repeats it to the peers whose acks do not name it.
-    fn announce_incarnation(
+    /// S3: a round starts only once q peers have recorded the previous one. So no announcement is
+    /// more than one round above what S2 reveals, even if it has reached only a liar.
+    fn start_round(
         &mut self,
         now: Duration,
         key: &SigningKey,
-        tally: &Tally,
         state: &mut DurableState,
         outbox: &mut Outbox,
-    ) -> SignedAnnouncement {
-        let (node, highest) = (state.node(), state.get_incarnation(state.node()));
-        self.announcement.take_if(|announcement| announcement.incarnation < highest);
-        let announcement = self.announcement.get_or_insert_with(|| {
-            let (epoch, incarnation) =
-                (state.committee().epoch(), highest.create_successor(self.nonce));
-            SignedAnnouncement::new(
-                Announcement { epoch, node, incarnation },
-                state.committee(),
-                key,
-            )
-        });
-        intake::store_announcement(announcement, state, outbox);
-        if now >= self.announce_at {
+    ) {
+        let (committee, node) = (state.committee(), state.node());
+        let incarnation = state.get_incarnation(node).create_successor(self.nonce);
+        let content = Announcement { epoch: committee.epoch(), node, incarnation };
+        let announcement = SignedAnnouncement::new(content, committee, key);
+        intake::store_announcement(&announcement, state, outbox);
+        self.announcement = (incarnation.round() >= self.min_round).then_some(announcement);
+        self.announce_at = now;
+    }
+
+    /// Repeats this node's highest announcement to the peers whose acks do not name it.
+    fn send_announcement(
+        &mut self,
+        now: Duration,
+        tally: &Tally,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let node = state.node();
+        if now >= self.announce_at
+            && let Some(announcement) = state.announcements().find(|it| it.node == node)
+        {
             self.announce_at = now + ANNOUNCEMENT_INTERVAL;
             for peer in state.committee().node_ids().filter(|&peer| peer != node) {
                 if tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state)) {
@@ -121,24 +149,26 @@ impl Adoption {
                 }
             }
         }
-        announcement.clone()
     }
 
-    fn find_covered_ack(
+    fn find_ack(
         &mut self,
         now: Duration,
         peer: NodeId,
-        tally: &Tally,
+        view: View,
         exchange: &mut Exchange,
-        state: &DurableState,
     ) -> Option<Arc<VerifiedAck>> {
-        let newest = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state))?;
+        let newest = view.tally.get_newest_ack(peer).filter(|ack| is_reply(ack, view.state))?;
         let newest = Target { ack: Arc::clone(newest), chosen_at: now };
         let target = self.targets.entry(peer).or_insert_with(|| newest.clone());
-        if let Some(covered) = [&newest, target].into_iter().find(|it| is_covered(&it.ack, state)) {
-            return Some(Arc::clone(&covered.ack));
+        let is_sufficient = |it: &&Target| match self.announcement {
+            Some(_) => is_covered(&it.ack, view),
+            None => is_current_reply(&it.ack, view.state),
+        };
+        if let Some(sufficient) = [&newest, target].into_iter().find(is_sufficient) {
+            return Some(Arc::clone(&sufficient.ack));
         }
-        if !is_reply(&target.ack, state) || now >= target.chosen_at + TARGET_TIMEOUT {
+        if !is_reply(&target.ack, view.state) || now >= target.chosen_at + TARGET_TIMEOUT {
             *target = newest;
             exchange.schedule_request(peer);
         }
@@ -146,79 +176,11 @@ impl Adoption {
     }
 }
 
-/// S3: whether the signer had recorded this node's incarnation.
-fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
-    ack.statement.knowledge.get_incarnation(state.node()) == state.get_incarnation(state.node())
-}
-
-/// B8: whether, in addition, the signer is not superseded and this node knows every incarnation
-/// that it does.
-fn is_current_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
-    is_reply(ack, state) && state.is_current(&ack.statement)
-}
-
-/// S4: whether `ack` counts towards the end of the recovery.
-fn is_covered(ack: &VerifiedAck, state: &DurableState) -> bool {
-    is_current_reply(ack, state)
-        && (ack.statement.knowledge.is_reported(state.node())
-            || state.own_chain().evidence.is_some())
-        && (state.committee().node_ids())
-            .all(|chain| is_tip_covered(ack, chain, state) || is_deferrable(ack, chain, state))
-}
-
-/// S4: whether this node's tip of `sender` covers the ack's, or the chain is forked.
-fn is_tip_covered(ack: &VerifiedAck, sender: NodeId, state: &DurableState) -> bool {
-    let chain = state.get_chain(sender);
-    let tip = ack.tips[sender.index()];
-    chain.evidence.is_some() || (chain.covers(tip) && !ack.statement.knowledge.is_forked(sender))
-}
-
-/// S4: whether the ack's tip of `sender` is superseded, so that this node cannot vote against it.
-/// A lying sender can keep such a tip from being covered, but not what is delivered below it.
-fn is_deferrable(ack: &VerifiedAck, sender: NodeId, state: &DurableState) -> bool {
-    sender != state.node()
-        && ack.tips[sender.index()].incarnation < state.get_incarnation(sender)
-        && ack.progress.delivered[sender.index()] <= state.get_chain(sender).delivered_height()
-        && !ack.statement.knowledge.is_forked(sender)
-}
-
-/// S4: whether this node's acks need not list `sender` as unreported. The opening of a current
-/// incarnation has covered all lower ones.
-fn is_reportable<'a>(
-    sender: NodeId,
-    acks: impl Iterator<Item = &'a Arc<VerifiedAck>>,
-    state: &DurableState,
-) -> bool {
-    let chain = state.get_chain(sender);
-    let covered_acks = acks.filter(|ack| {
-        ack.statement.knowledge.is_reported(sender)
-            && is_tip_covered(ack, sender, state)
-            && is_current_reply(ack, state)
-    });
-    chain.evidence.is_some()
-        || chain.acked_tip().incarnation >= state.get_incarnation(sender)
-        || covered_acks.count() >= state.committee().quorum()
-}
-
-/// S4: finishes what a recovery has deferred.
-pub(super) fn cover_unreported_chains(
-    tally: &Tally,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) {
-    let mut chains = state.unreported_chains().clone();
-    let acks = state.committee().node_ids().filter_map(|peer| tally.get_newest_ack(peer));
-    chains.retain(|&chain| !is_reportable(chain, acks.clone(), state));
-    store_unreported_chains(chains, state, outbox);
-}
-
-fn store_unreported_chains(
-    chains: BTreeSet<NodeId>,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) {
-    if chains != *state.unreported_chains() {
-        outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported(chains)));
+/// S4: moves the tips as an ack would.
+pub(super) fn adopt_tips(state: &mut DurableState, outbox: &mut Outbox) {
+    if state.extend_acked_tips(&mut outbox.counters) {
+        let record = RecoveryRecord::Adoption(state.acked_tips().collect());
+        outbox.append_record(state, Record::Recovery(record));
     }
 }
 

@@ -2,26 +2,29 @@
 //! recovers if the disk lacks something (S3 to S5).
 
 mod adoption;
+mod announcers;
+mod coverage;
 mod exchange;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::adoption::Adoption;
+use self::announcers::Announcers;
+use self::coverage::View;
 use self::exchange::Exchange;
-use super::intake;
 use super::outbox::Outbox;
-use super::peers::Peers;
 use super::tally::Tally;
+use super::{Replica, intake};
 use crate::ack::{Ack, AckStatement};
-use crate::crypto::SigningKey;
 use crate::header::{Header, Tip};
 use crate::ids::NodeId;
 use crate::incarnation::SignedAnnouncement;
-use crate::output::Phase;
+use crate::output::{Outgoing, Output, Phase};
 use crate::record::Record;
 use crate::recovery_message::{RecoveryMessage, Statements};
 use crate::state::DurableState;
+use crate::warning::Warning;
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Debug)]
@@ -38,11 +41,21 @@ pub(super) struct Recovery {
     nonce: u128,
     mode: Mode,
     exchange: Exchange,
+    announcers: Announcers,
 }
 
 impl Recovery {
     pub(super) fn new(nonce: u128) -> Self {
-        Self { nonce, mode: Mode::Checking(BTreeSet::new()), exchange: Exchange::default() }
+        Self {
+            nonce,
+            mode: Mode::Checking(BTreeSet::new()),
+            exchange: Exchange::default(),
+            announcers: Announcers::default(),
+        }
+    }
+
+    pub(super) fn recent_announcers(&self) -> &[NodeId] {
+        self.announcers.recent()
     }
 
     pub(super) fn can_sign(&self) -> bool {
@@ -94,6 +107,14 @@ impl Recovery {
     ) {
         match message {
             RecoveryMessage::Announcement(announcement) => {
+                // A node repeats its announcement only if it lacks the ack that names it.
+                if announcement.node == peer
+                    && announcement.incarnation == state.get_incarnation(peer)
+                    && let Some(ack) = tally.get_newest_ack(state.node()).cloned()
+                {
+                    outbox
+                        .push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack))));
+                }
                 self.handle_announcement(now, peer, &announcement, state, outbox);
             }
             RecoveryMessage::Request { nonce } => {
@@ -171,36 +192,51 @@ impl Recovery {
             self.mode = Mode::Halted;
         }
     }
+}
 
-    pub(super) fn advance(
-        &mut self,
-        now: Duration,
-        key: &SigningKey,
-        peers: &Peers,
-        tally: &Tally,
-        state: &mut DurableState,
-        outbox: &mut Outbox,
-    ) {
-        if let Mode::Checking(responders) = &self.mode {
+impl Replica {
+    pub(super) fn advance_recovery(&mut self, now: Duration) {
+        let Self { recovery, key, peers, tally, intake, state, outbox, .. } = self;
+        let Recovery { nonce, mode, exchange, announcers } = recovery;
+        announcers.advance(now, state);
+        if let Mode::Checking(responders) = mode {
             if responders.len() + 1 < state.committee().quorum() {
                 let silent_peers = peers.connected_ids().filter(|peer| !responders.contains(peer));
-                silent_peers.for_each(|peer| self.exchange.schedule_request(peer));
+                silent_peers.for_each(|peer| exchange.schedule_request(peer));
             } else if state.is_recovering() {
-                self.mode = Mode::Recovering(Adoption::new(self.nonce));
+                *mode = Mode::Recovering(Adoption::new(*nonce, state));
             } else {
-                self.mode = Mode::Signing;
+                *mode = Mode::Signing;
             }
         }
-        if let Mode::Recovering(adoption) = &mut self.mode {
-            adoption.advance(now, key, tally, &mut self.exchange, state, outbox);
+        if let Mode::Recovering(adoption) = mode
+            && now >= adoption.timeout()
+        {
+            adoption::adopt_tips(state, outbox);
+            let view = View { tally, lineages: intake.lineages(), space: &outbox.space, state };
+            let acks = adoption.collect_acks(now, view, exchange);
+            adoption.advance(now, &acks, key, tally, state, outbox);
             if !state.is_recovering() {
-                self.mode = Mode::Signing;
+                *mode = Mode::Signing;
             }
         }
-        if self.can_sign() {
-            adoption::cover_unreported_chains(tally, state, outbox);
+        if matches!(mode, Mode::Signing) {
+            coverage::cover_unreported_chains(tally, state, outbox);
         }
-        self.exchange.send_requests(now, self.nonce, outbox);
+        exchange.send_requests(now, *nonce, outbox);
+    }
+
+    pub(super) fn list_recovery_warnings(&self) -> impl Iterator<Item = Warning> {
+        let Self { state, tally, outbox, .. } = self;
+        let exceeds_quota = |&chain: &NodeId| {
+            let stored_height = state.get_chain(chain).stored_height();
+            state.is_recovering()
+                && !outbox.space.can_fetch_batches(chain, state)
+                && tally.get_claims(chain).acked.iter().any(|&height| height > stored_height)
+        };
+        let blocked = state.committee().node_ids().find(exceeds_quota);
+        (state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
+            .chain(blocked.map(Warning::RecoveryExceedsQuota))
     }
 }
 

@@ -7,15 +7,11 @@ mod attester;
 mod selection;
 mod transfer;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use self::attester::{Attester, Request};
-use self::selection::{
-    find_proven_height, find_proven_release, find_proven_stable, has_honest_floor_beyond,
-    select_position,
-};
+use self::selection::{Selection, find_proven_height};
 use self::transfer::Transfer;
 use super::Replica;
 use super::intake::Intake;
@@ -25,7 +21,7 @@ use crate::ack::Ack;
 use crate::copies::{Copies, CopySearch};
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
-use crate::position::{compute_intersection, compute_union, is_within, raise_heights};
+use crate::position::is_within;
 use crate::query::Query;
 use crate::record::Record;
 use crate::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer, SnapshotPart};
@@ -37,30 +33,19 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer without progress for this long gives way to one of a later position. The timeout
 /// doubles each time, so liars that change their offers cannot keep a slow transfer from ending.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many ticks the peers get to agree on what is stable. Their offers differ in age, and each
-/// follows a maintenance step, which an idle node runs once a second.
-const MAX_DISAGREEMENT_TICKS: u32 = 6;
-/// A stable position that peers do not attest for this long counts as a disagreement too, since
-/// one of its floors may be that of a peer that lags. It is far above the time for one chunk.
-const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// D4: the use of a limit from which `status` warns.
 const WARNING_PERCENT: u64 = 25;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Snapshots {
-    /// The operator allows this node to skip what it has not released, until it has caught up.
-    is_rejoining: bool,
-    is_rejoin_needed: bool,
+    selection: Selection,
     /// Deliveries pause while storage links the snapshot to the delivered batches (D3).
     pub(super) is_installing: bool,
     /// What an honest peer had delivered at the last tick.
     target: Vec<Height>,
-    /// The most that this node has released in the acks that peers have returned to it.
-    signed_release: Vec<Height>,
+    /// Whether `2f + 1` peers had acked by then, so that liars could not lower `target`.
+    is_target_reliable: bool,
     tick_at: Option<Duration>,
-    offers: BTreeMap<NodeId, SnapshotOffer>,
-    /// For how many consecutive ticks an honest floor has been beyond the proven stable heights.
-    disagreement_tick_count: u32,
     transfer: Option<Transfer>,
     progressed_at: Duration,
     stall_timeout: Duration,
@@ -70,16 +55,11 @@ pub(super) struct Snapshots {
 
 impl Snapshots {
     pub(super) fn new(is_rejoining: bool) -> Self {
-        Self { is_rejoining, ..Self::default() }
+        Self { selection: Selection::new(is_rejoining), ..Self::default() }
     }
 
     pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
-        self.raise_signed_release(&ack.progress.released);
-    }
-
-    fn raise_signed_release(&mut self, released: &[Height]) {
-        self.signed_release.resize(released.len(), Height(0));
-        raise_heights(&mut self.signed_release, released);
+        self.selection.raise_signed_release(&ack.progress.released);
     }
 
     /// Notes that claims may have changed. An idle node has no tick.
@@ -110,15 +90,7 @@ impl Replica {
                     send_message(peer, SnapshotMessage::Offer(offer), &mut self.outbox);
                 }
             }
-            SnapshotMessage::Offer(offer) => {
-                if let Some(proof) = &offer.release_proof
-                    && !is_within(&proof.progress.released, &state.get_position())
-                    && proof.is_signed_by(state.node(), state.committee())
-                {
-                    snapshots.raise_signed_release(&proof.progress.released);
-                }
-                snapshots.offers.insert(peer, offer.clone());
-            }
+            SnapshotMessage::Offer(offer) => snapshots.selection.handle_offer(peer, offer, state),
             &SnapshotMessage::Request { ref chunk, is_body_needed } => {
                 if is_within(&chunk.position, &state.get_position()) {
                     let request = Request { peer, chunk: chunk.clone(), is_body_needed };
@@ -130,6 +102,7 @@ impl Replica {
                     && transfer.handle_attestation(peer, attestation, state, peers, outbox)
                 {
                     snapshots.progressed_at = now;
+                    snapshots.selection.handle_progress();
                 }
             }
         }
@@ -195,13 +168,12 @@ impl Replica {
     pub(super) fn list_warnings(&self) -> Vec<Warning> {
         let chains = self.state.committee().node_ids();
         let limits = chains.flat_map(|chain| self.state.list_limit_usage(chain, WARNING_PERCENT));
-        let rejoin = self.snapshots.is_rejoin_needed.then_some(Warning::RejoinNeeded);
+        let rejoin = self.snapshots.selection.is_rejoin_needed().then_some(Warning::RejoinNeeded);
         let floor = self.retention.report.snapshot_floor.as_deref().unwrap_or_default();
         let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = self.retention.report.is_missing_shards.then_some(Warning::MissingShards);
-        let unreported = self.state.unreported_chains().iter().copied();
         (rejoin.into_iter().chain(shards).chain(holders))
-            .chain(unreported.map(Warning::UnreportedChain))
+            .chain(self.list_recovery_warnings())
             .chain(limits.map(Warning::Limit))
             .collect()
     }
@@ -218,8 +190,11 @@ impl Replica {
         let (committee, delivered) =
             (Arc::clone(self.state.committee()), self.state.get_position());
         let is_lagging = !is_within(&self.snapshots.target, &delivered);
-        let has_target = self.snapshots.target.iter().any(|&height| height > Height(0));
-        self.snapshots.is_rejoining &= is_lagging || !has_target;
+        self.snapshots.selection.is_rejoining &= is_lagging || !self.snapshots.is_target_reliable;
+        let peers = committee.node_ids().filter(|&peer| peer != self.state.node());
+        self.snapshots.is_target_reliable =
+            peers.filter_map(|peer| self.tally.get_newest_ack(peer)).count()
+                > 2 * committee.max_faulty();
         let list_claims = |chain| self.tally.get_claims(chain).delivered.iter().copied();
         self.snapshots.target = committee
             .node_ids()
@@ -229,9 +204,10 @@ impl Replica {
             let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
             self.outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
         } else {
-            self.snapshots.offers.clear();
+            self.snapshots.selection.clear_offers();
         }
-        let position = self.evaluate_offers(now, &delivered);
+        let Snapshots { selection, target, transfer, .. } = &mut self.snapshots;
+        let position = selection.select_position(now, target, transfer.is_some(), &self.state);
         self.update_transfer(now, position, &delivered);
 
         let Self { snapshots, peers, outbox, .. } = self;
@@ -244,40 +220,6 @@ impl Replica {
         if snapshots.transfer.is_some() || !is_within(&snapshots.target, &delivered) {
             snapshots.activate(now);
         }
-    }
-
-    /// Returns the position of the snapshot that this node needs, if it needs one and may take it.
-    fn evaluate_offers(&mut self, now: Duration, delivered: &[Height]) -> Option<Vec<Height>> {
-        let (snapshots, committee) = (&mut self.snapshots, self.state.committee());
-        let offers: Vec<_> = snapshots.offers.values().collect();
-        // Beyond the target, a liar could name a height that nobody will ever deliver.
-        let mut limit = snapshots.target.clone();
-        snapshots.is_rejoin_needed = false;
-        if !snapshots.is_rejoining {
-            let mut released = find_proven_release(&offers, committee);
-            raise_heights(&mut released, &snapshots.signed_release);
-            // A recovering node signs no ack, so no peer knows what it has released since.
-            raise_heights(&mut released, self.state.released_heights());
-            let reachable = compute_union(&released, delivered);
-            snapshots.is_rejoin_needed = has_honest_floor_beyond(&offers, &reachable, committee);
-            limit = compute_intersection(&limit, &released);
-        }
-        // P1: an absent node may need this node's copy of an unstable batch. But a liar that tells
-        // each peer another release can keep every honest floor unproven, and must not block the
-        // recovery. With at most f faults, 2f + 1 peers respond.
-        let stable = compute_union(&find_proven_stable(&offers, committee), delivered);
-        let is_unattested =
-            snapshots.transfer.is_some() && now >= snapshots.progressed_at + ATTESTATION_TIMEOUT;
-        let is_disagreeing = offers.len() > 2 * committee.max_faulty()
-            && (is_unattested || has_honest_floor_beyond(&offers, &stable, committee));
-        snapshots.disagreement_tick_count =
-            if is_disagreeing { snapshots.disagreement_tick_count.saturating_add(1) } else { 0 };
-        if snapshots.disagreement_tick_count <= MAX_DISAGREEMENT_TICKS {
-            limit = compute_intersection(&limit, &stable);
-        }
-        let is_needed = has_honest_floor_beyond(&offers, delivered, committee);
-        select_position(&offers, &limit, committee)
-            .filter(|it| is_needed && !is_within(it, delivered))
     }
 
     fn update_transfer(
