@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use rivenhall_protocol::{NodeId, Settings};
 use rivenhall_simulation::liar::{Behavior, Coalition};
-use rivenhall_simulation::{LatencyRun, Measurement, Outage, compute_p99};
+use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, compute_p99};
 use serde::Deserialize;
 
 /// What 64 nodes use.
@@ -21,9 +21,32 @@ struct Arguments {
     seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How many of the regions to use
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=8))]
+    regions: u8,
     /// What node 0 publishes per interval
     #[arg(long, default_value_t = 20_000)]
     hot_payload_bytes: usize,
+    /// Node k publishes 1/(k+1) of what node 0 does, instead of one byte
+    #[arg(long)]
+    zipf: bool,
+    /// Double the payloads after 1.5 s, for this long
+    #[arg(long, default_value_t = 0)]
+    burst_seconds: u64,
+    /// The nodes whose ingress is `--slow-percent` of the load after 1.5 s
+    #[arg(long, value_delimiter = ',')]
+    slow_nodes: Vec<u16>,
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    slow_percent: u32,
+    /// How long they are slow. Without this they stay slow, and are not measured
+    #[arg(long, requires = "capacity_percent")]
+    slow_seconds: Option<u64>,
+    /// The ingress of a node that is not slow, in percent of the load
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    capacity_percent: Option<u32>,
+    /// Cut these two regions off from each other after 1.5 s
+    #[arg(long, num_args = 2, conflicts_with = "outage_seconds")]
+    cut_regions: Vec<String>,
     /// Use no regional relays
     #[arg(long)]
     direct: bool,
@@ -44,18 +67,22 @@ struct Regions {
 fn main() {
     let regions = toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML");
     let run = create_run(&Arguments::parse(), &regions);
-    let Measurement { completions, traffic } = run.measure_load();
+    let Measurement { completions, traffic, max_backlogs } = run.measure_load();
+    let node_count = run.round_trips.len();
     println!(
-        "second  p99 ms  max ms  writes/node  fetches  batch copies  ack copies across regions"
+        "second  p99 ms  max ms  backlog  writes/node  fetches  certificates  copies/node  \
+         batch copies  ack copies across regions"
     );
-    for (second, traffic) in (0..).zip(traffic) {
+    for ((second, traffic), max_backlog) in (0..).zip(traffic).zip(max_backlogs) {
         let completions = completions.iter().filter(|it| it.published_at.as_secs() == second);
         println!(
-            "{second:>6} {:>7} {:>7} {:>12} {:>8} {:>13.1} {:>11.1}",
+            "{second:>6} {:>7} {:>7} {max_backlog:>8} {:>12} {:>8} {:>13} {:>12.2} {:>13.1} {:>11.1}",
             compute_p99(completions.clone()).as_millis(),
             completions.map(|it| it.latency).max().unwrap_or_default().as_millis(),
-            traffic.write_count / run.round_trips.len(),
+            traffic.write_count / node_count,
             traffic.fetch_count,
+            traffic.certificate_count,
+            traffic.sent_body_bytes as f64 / (traffic.signed_batch_bytes * (node_count - 1)) as f64,
             traffic.cross_region_batch_bytes as f64 / traffic.signed_batch_bytes as f64,
             traffic.cross_region_ack_count as f64 / traffic.signed_ack_count as f64,
         );
@@ -64,12 +91,14 @@ fn main() {
 
 fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Regions) -> LatencyRun {
     let nodes = (0..arguments.nodes).map(NodeId);
+    let region_count = usize::from(arguments.regions);
     // The hot sender is in the last region, which is the most remote.
-    let get_region = |node: NodeId| (node.index() + regions.len() - 1) % regions.len();
+    let get_region = |node: NodeId| (node.index() + region_count - 1) % region_count;
     let list_round_trips = |source| {
         let row = &round_trip_ms[get_region(source)];
         nodes.clone().map(|target| Duration::from_millis(row[get_region(target)])).collect()
     };
+    let sender_count = if arguments.zipf { arguments.nodes.into() } else { 1 };
     let mut run = LatencyRun {
         settings: Settings {
             batch_interval: Some(INTERVAL),
@@ -79,23 +108,54 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         round_trips: nodes.clone().map(list_round_trips).collect(),
         coalition: Coalition { seed: arguments.seed, ..Coalition::default() },
         message_interval: INTERVAL,
-        hot_payload_bytes: arguments.hot_payload_bytes,
-        outage: Outage::default(),
-        ingress_limits: Vec::new(),
+        payload_sizes: (1..=sender_count).map(|rank| arguments.hot_payload_bytes / rank).collect(),
+        burst_period: FAULT_START..FAULT_START + Duration::from_secs(arguments.burst_seconds),
         duration: Duration::from_secs(arguments.seconds),
+        ..LatencyRun::default()
     };
+    limit_ingresses(&mut run, arguments);
     if !arguments.direct {
         run.settings.regions = nodes.clone().map(|it| regions[get_region(it)].clone()).collect();
     }
     let every_third = nodes.clone().step_by(3).skip(1);
+    let links = nodes.clone().flat_map(|source| nodes.clone().map(move |it| (source, it)));
     if let Some(seconds) = arguments.outage_seconds {
         let others = every_third.clone().filter(|&node| get_region(node) != 0);
-        let silent = nodes.filter(|&node| get_region(node) == 0).chain(others);
-        run.outage.nodes = silent.take(every_third.count()).collect();
-        run.outage.period = FAULT_START..FAULT_START + Duration::from_secs(seconds);
+        let silent = nodes.clone().filter(|&node| get_region(node) == 0).chain(others);
+        let silent = Vec::from_iter(silent.take(every_third.count()));
+        run.outage = Outage {
+            links: links.clone().filter(|link| silent.contains(&link.0)).collect(),
+            period: FAULT_START..FAULT_START + Duration::from_secs(seconds),
+        };
+        run.unmeasured_nodes.extend(silent);
     } else if !arguments.liars.is_empty() {
         run.coalition.members = every_third.collect();
         run.coalition.behaviors = arguments.liars.iter().map(|&it| (it, FAULT_START)).collect();
     }
+    let is_cut = |&(source, destination): &(NodeId, NodeId)| {
+        arguments.cut_regions == [source, destination].map(|it| regions[get_region(it)].as_str())
+    };
+    if !arguments.cut_regions.is_empty() {
+        run.outage = Outage { links: links.filter(is_cut).collect(), period: FAULT_START..run.duration };
+        assert!(!run.outage.links.is_empty(), "--cut-regions expects two of {regions:?}");
+    }
     run
+}
+
+fn limit_ingresses(run: &mut LatencyRun, arguments: &Arguments) {
+    let load_bytes_per_second = run.payload_sizes.iter().sum::<usize>() as f64 / INTERVAL.as_secs_f64();
+    let mut add_limit = |node, starts_at, percent| {
+        let bytes_per_second = (load_bytes_per_second * f64::from(percent) / 100.0).ceil() as u32;
+        run.ingress_limits.push(IngressLimit { node: NodeId(node), starts_at, bytes_per_second });
+    };
+    if let Some(percent) = arguments.capacity_percent {
+        (0..arguments.nodes).for_each(|node| add_limit(node, Duration::ZERO, percent));
+    }
+    for &node in &arguments.slow_nodes {
+        add_limit(node, FAULT_START, arguments.slow_percent);
+        match arguments.slow_seconds.zip(arguments.capacity_percent) {
+            Some((seconds, percent)) => add_limit(node, FAULT_START + Duration::from_secs(seconds), percent),
+            None => run.unmeasured_nodes.push(NodeId(node)),
+        }
+    }
 }

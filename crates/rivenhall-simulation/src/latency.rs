@@ -3,7 +3,7 @@
 //!
 //! Links have a delay, only an [`IngressLimit`] bounds bandwidth, and computation takes no time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,17 +33,21 @@ pub struct LatencyRun {
     pub coalition: Coalition,
     /// The mean time between two messages of each node, lying or not.
     pub message_interval: Duration,
-    /// The size of node 0's payloads. The others have one byte.
-    pub hot_payload_bytes: usize,
+    /// The size of each node's payloads. The nodes beyond its end send one byte.
+    pub payload_sizes: Vec<usize>,
+    /// Payloads are twice as large during this time since the start of the load.
+    pub burst_period: Range<Duration>,
+    /// Their messages and deliveries do not count.
+    pub unmeasured_nodes: Vec<NodeId>,
     pub outage: Outage,
     pub ingress_limits: Vec<IngressLimit>,
     pub duration: Duration,
 }
 
-/// Nodes that are cut off from all others. Their messages and deliveries are not measured.
+/// Pairs of nodes that cannot reach each other.
 #[derive(Clone, Default)]
 pub struct Outage {
-    pub nodes: Vec<NodeId>,
+    pub links: Vec<(NodeId, NodeId)>,
     /// Since the start of the load.
     pub period: Range<Duration>,
 }
@@ -61,6 +65,8 @@ pub struct Measurement {
     pub completions: Vec<Completion>,
     /// Of all nodes, for each second of the load.
     pub traffic: Vec<Traffic>,
+    /// After each second of the load, the most messages of node 0 that a node has not delivered.
+    pub max_backlogs: Vec<u64>,
 }
 
 /// One message of an honest sender.
@@ -85,7 +91,7 @@ impl LatencyRun {
         let world = &mut self.create_world();
         let load_end = LOAD_START + self.duration;
         let mut publishers: Vec<_> = world.committee.node_ids().map(Publisher::new).collect();
-        let (mut completions, mut traffic) = (Vec::new(), Vec::new());
+        let (mut completions, mut traffic, mut max_backlogs) = (Vec::new(), Vec::new(), Vec::new());
         world.run_for(LOAD_START);
         while world.now < load_end || publishers.iter().any(|it| !it.publish_times.is_empty()) {
             assert!(world.now < load_end + DRAIN_TIMEOUT, "an honest chain is stalled");
@@ -93,14 +99,15 @@ impl LatencyRun {
                 if (publisher.next_publish_at..load_end).contains(&world.now) {
                     publisher.publish_message(world, self);
                 }
-                publisher.collect_completions(world, &self.outage, &mut completions);
+                publisher.collect_completions(world, self, &mut completions);
             }
             world.run_for(MILLISECOND);
             if world.now <= load_end && world.now.subsec_millis() == 0 {
                 traffic.push(std::mem::take(&mut world.network.traffic));
+                max_backlogs.push(publishers[0].count_incomplete(world, &[]));
             }
         }
-        Measurement { completions, traffic }
+        Measurement { completions, traffic, max_backlogs }
     }
 
     fn create_world(&self) -> World {
@@ -128,8 +135,8 @@ impl LatencyRun {
         self.outage.schedule_events(&mut world);
         for &IngressLimit { node, starts_at, bytes_per_second } in &self.ingress_limits {
             world.schedule(LOAD_START + starts_at, move |world| {
-                let queue = world.network.ingress_queues.entry(node.index()).or_default();
-                queue.bytes_per_second = bytes_per_second;
+                let ingress = world.network.ingresses.entry(node.index()).or_default();
+                ingress.bytes_per_second = bytes_per_second;
             });
         }
         world
@@ -139,15 +146,15 @@ impl LatencyRun {
 impl Outage {
     fn schedule_events(&self, world: &mut World) {
         let Range { start, end } = self.period;
-        for machine in self.nodes.iter().map(|node| node.index()) {
+        for (machine, other) in self.links.iter().map(|link| (link.0.index(), link.1.index())) {
             for (time, partition_count) in [(start, 1), (end, 0)] {
                 world.schedule(LOAD_START + time, move |world| {
-                    for other in 0..world.machines.len() {
-                        world.network.links[machine][other].partition_count = partition_count;
-                        world.network.links[other][machine].partition_count = partition_count;
-                    }
+                    world.network.links[machine][other].partition_count = partition_count;
+                    world.network.links[other][machine].partition_count = partition_count;
                 });
             }
+        }
+        for machine in BTreeSet::from_iter(self.links.iter().map(|link| link.0.index())) {
             for time in [start + DISCONNECT_DELAY, end + MILLISECOND] {
                 world.schedule(LOAD_START + time, move |world| {
                     network::schedule_reconnection(world, machine, 100 * MILLISECOND);
@@ -180,9 +187,11 @@ impl Publisher {
         self.next_publish_at += world.random.random_range(Duration::ZERO..2 * run.message_interval);
         self.published_count += 1;
         let machine = &world.machines[self.node.index()];
-        let is_measured = !machine.is_faulty && !run.outage.nodes.contains(&self.node);
+        let is_measured = !machine.is_faulty && !run.unmeasured_nodes.contains(&self.node);
         self.publish_times.extend(is_measured.then_some(world.now));
-        let payload = vec![0; if self.node == NodeId(0) { run.hot_payload_bytes } else { 1 }];
+        let size_bytes = run.payload_sizes.get(self.node.index()).unwrap_or(&1);
+        let factor = if run.burst_period.contains(&(world.now - LOAD_START)) { 2 } else { 1 };
+        let payload = vec![0; factor * size_bytes];
         let process = machine.process_id().expect("no process stops");
         let message = Message {
             producer: "load",
@@ -209,16 +218,21 @@ impl Publisher {
         world.pass_input(process, |replica, _| replica.handle_submission(SessionId(0), submission));
     }
 
+    /// The messages that an honest node outside `ignored_nodes` has not delivered.
+    fn count_incomplete(&self, world: &World, ignored_nodes: &[NodeId]) -> u64 {
+        let machines = world.list_honest_machines().filter(|it| !ignored_nodes.contains(&it.node));
+        let processes = machines.filter_map(|it| it.process.as_ref());
+        let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
+        self.published_count - sequences.min().unwrap_or(0)
+    }
+
     fn collect_completions(
         &mut self,
         world: &World,
-        outage: &Outage,
+        run: &LatencyRun,
         completions: &mut Vec<Completion>,
     ) {
-        let machines = world.list_honest_machines().filter(|it| !outage.nodes.contains(&it.node));
-        let processes = machines.filter_map(|it| it.process.as_ref());
-        let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
-        let incomplete_count = (self.published_count - sequences.min().unwrap_or(0)) as usize;
+        let incomplete_count = self.count_incomplete(world, &run.unmeasured_nodes) as usize;
         let complete_count = self.publish_times.len().saturating_sub(incomplete_count);
         completions.extend(
             self.publish_times.drain(..complete_count).map(|time| Completion {

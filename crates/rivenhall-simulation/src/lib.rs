@@ -11,6 +11,7 @@ mod config;
 mod coverage;
 mod describe;
 mod faults;
+mod ingress;
 mod latency;
 pub mod liar;
 mod machine;

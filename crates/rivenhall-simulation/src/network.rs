@@ -12,11 +12,13 @@ use crate::checks;
 use crate::config::Config;
 use crate::describe::describe_message;
 use crate::faults::liars;
+use crate::ingress::{self, Ingress};
 use crate::process::ProcessId;
 use crate::random::{Draw, MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::world::{World, trace};
 
 const MAX_DECODED_FRAMES: usize = 4096;
+const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A frame as its receiver decodes it.
 pub(crate) type Frame = Result<PeerMessage, PeerFault>;
@@ -31,32 +33,21 @@ pub(crate) struct Network {
     pub(crate) conditions: Conditions,
     pub(crate) traffic: Traffic,
     /// By destination machine. The others receive at any rate.
-    pub(crate) ingress_queues: BTreeMap<usize, IngressQueue>,
+    pub(crate) ingresses: BTreeMap<usize, Ingress>,
     /// By hash, so that all receivers of a frame share its signature checks.
     decoded_frames: BTreeMap<[u8; 32], Frame>,
 }
 
-/// Shared by the batch bodies of all links to one machine. Other frames wait only for their own link.
-#[derive(Default)]
-pub(crate) struct IngressQueue {
-    pub(crate) bytes_per_second: u32,
-    drained_at: Duration,
+/// A frame on its way.
+pub(crate) struct Transmission {
+    pub(crate) source: ProcessId,
+    pub(crate) destination: ProcessId,
+    pub(crate) frame: Frame,
+    /// Its delay so far beyond the link's latency, which a transport measures.
+    pub(crate) queue_delay: Duration,
 }
 
-impl IngressQueue {
-    /// Returns the queueing delay of `frame`.
-    fn enqueue_frame(&mut self, now: Duration, frame: &Frame) -> Duration {
-        let size_bytes = count_body_bytes(frame) as u64;
-        if size_bytes == 0 {
-            return Duration::ZERO;
-        }
-        self.drained_at =
-            self.drained_at.max(now) + Duration::from_secs(size_bytes) / self.bytes_per_second;
-        self.drained_at - now
-    }
-}
-
-fn count_body_bytes(frame: &Frame) -> usize {
+pub(crate) fn count_body_bytes(frame: &Frame) -> usize {
     match frame {
         Ok(PeerMessage::Batch(batch)) => batch.body().len(),
         Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))) => {
@@ -88,6 +79,7 @@ pub struct Traffic {
     pub signed_batch_bytes: usize,
     pub signed_ack_count: usize,
     pub fetch_count: usize,
+    pub certificate_count: usize,
 }
 
 impl Traffic {
@@ -109,6 +101,7 @@ impl Traffic {
             }
             Ok(PeerMessage::Ack(_)) if is_cross_region => self.cross_region_ack_count += 1,
             Ok(PeerMessage::Fetch(_)) => self.fetch_count += 1,
+            Ok(PeerMessage::Certificate(_)) => self.certificate_count += 1,
             _ => {}
         }
     }
@@ -136,7 +129,7 @@ impl Network {
             twin_machines: vec![None; config.node_count],
             conditions: Conditions::default(),
             traffic: Traffic::default(),
-            ingress_queues: BTreeMap::new(),
+            ingresses: BTreeMap::new(),
             decoded_frames: BTreeMap::new(),
         }
     }
@@ -149,6 +142,12 @@ pub(crate) fn send_outgoing(
     peer: Option<NodeId>,
     outgoing: Outgoing,
 ) {
+    if let (Some(peer), Outgoing::Message(PeerMessage::Batch(_))) = (peer, &outgoing)
+        && let Some(ingress) = world.network.ingresses.get(&peer.index())
+        && ingress.is_connection_full(source.machine)
+    {
+        return;
+    }
     for message in load_messages(world, source, outgoing) {
         trace!(
             world,
@@ -208,38 +207,38 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     let node = world.machines[source.machine].node;
     traffic.count_frame(&frame, regions.get(node.index()) != regions.get(peer.index()));
     traffic.write_count += usize::from(link.last_arrival_at != world.now + link.latency);
-    let queue = world.network.ingress_queues.get_mut(&destination.machine);
-    let queueing_delay = queue.map_or(Duration::ZERO, |it| it.enqueue_frame(world.now, &frame));
-    link.last_arrival_at = link.last_arrival_at.max(world.now + queueing_delay + link.latency);
-    let delay = link.last_arrival_at - world.now;
+    link.last_arrival_at = link.last_arrival_at.max(world.now + link.latency);
+    let (delay, latency) = (link.last_arrival_at - world.now, link.latency);
     let copy_count = 1 + usize::from(world.random.random_bool(conditions.duplication_probability));
     for (copy_index, frame) in std::iter::repeat_n(frame, copy_count).enumerate() {
         let mut delay = delay;
         if copy_index > 0 || world.random.random_bool(conditions.reordering_probability) {
             delay += world.random.draw_duration(MILLISECOND..=2 * SECOND);
         }
-        schedule_arrival(world, source, destination, delay, frame);
+        let queue_delay = delay - latency;
+        schedule_arrival(world, delay, Transmission { source, destination, frame, queue_delay });
     }
 }
 
-fn schedule_arrival(
-    world: &mut World,
-    source: ProcessId,
-    destination: ProcessId,
-    delay: Duration,
-    frame: Frame,
-) {
-    world.schedule_task(destination, delay, move |world| {
-        if world.get_process(destination).replica.is_backlogged() {
-            return schedule_arrival(world, source, destination, 50 * MILLISECOND, frame);
+fn schedule_arrival(world: &mut World, delay: Duration, mut transmission: Transmission) {
+    world.schedule_task(transmission.destination, delay, move |world| {
+        if world.get_process(transmission.destination).replica.is_backlogged() {
+            transmission.queue_delay += BACKLOG_RETRY_DELAY;
+            return schedule_arrival(world, BACKLOG_RETRY_DELAY, transmission);
         }
-        let peer = world.machines[source.machine].node;
-        if world.get_process(destination).peers[peer.index()] == Some(source)
-            || update_connection(world, destination, peer) == Some(source)
-        {
-            receive_frame(world, destination, peer, frame);
-        }
+        ingress::enqueue_frame(world, transmission);
     });
+}
+
+pub(crate) fn deliver_frame(world: &mut World, transmission: Transmission) {
+    let Transmission { source, destination, frame, queue_delay } = transmission;
+    let peer = world.machines[source.machine].node;
+    if world.get_process(destination).peers[peer.index()] == Some(source)
+        || update_connection(world, destination, peer) == Some(source)
+    {
+        let _ = queue_delay;
+        receive_frame(world, destination, peer, frame);
+    }
 }
 
 fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
