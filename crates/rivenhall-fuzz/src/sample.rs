@@ -80,7 +80,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         let chunk = ChunkId { position, part };
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Request { chunk, is_body_needed: true }))
     };
-    let fetch = Fetch { kind: FetchKind::Batches, chain: LIAR, first: Height(5), last: Height(8) };
+    let fetch = Fetch::new(FetchKind::Batches, LIAR, Height(5), Height(8));
     let id = RangeId { chain: LIAR, number: 0 };
     [
         PeerMessage::Fetch(fetch),

@@ -36,6 +36,7 @@ define_counters! {
     RangeRebuilt => "G2: range rebuilt from shards",
     RebuildFailed => "G2: decoding exposes a liar",
     RangeUsed => "R5: range passed to the intake",
+    Congested => "R6: check finds this node congested",
     RelayTried => "R6: relay tried",
     RelaySuspended => "R6: relay suspended for a signer",
     SourceReplaced => "R6: source replaced",

@@ -103,6 +103,6 @@ pub use summary::ProducerRun;
 pub use tip_dictionary::TipDictionary;
 pub use warning::{LimitKind, LimitUsage, Warning};
 pub use wire::{
-    Fetch, FetchKind, PeerMessage, UnverifiedMessage, WIRE_VERSION, encode_ack, encode_batch,
-    encode_certificate, encode_range, encode_shard,
+    Fetch, FetchKind, HeightMask, PeerMessage, UnverifiedMessage, WIRE_VERSION, encode_ack,
+    encode_batch, encode_certificate, encode_range, encode_shard,
 };

@@ -41,8 +41,8 @@ pub enum Outgoing {
 /// The answer to `request`, which storage turns into messages.
 ///
 /// - [`FetchKind::Batches`](crate::FetchKind): the delivered batches
-///   `request.first..=last_delivered`, then the `undelivered` ones, stopping once their bodies
-///   reach [`Self::MAX_BYTES`].
+///   `request.first..=last_delivered` that it does not exclude, then the `undelivered` ones,
+///   stopping once their bodies reach [`Self::MAX_BYTES`].
 /// - [`FetchKind::Certificate`](crate::FetchKind): one certificate with the headers of that
 ///   delivered range, continued by the proof of `last_delivered`.
 ///

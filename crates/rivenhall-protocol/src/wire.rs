@@ -55,6 +55,25 @@ pub struct Fetch {
     pub chain: NodeId,
     pub first: Height,
     pub last: Height,
+    /// The batches in that range that the requester holds already.
+    pub excluded: HeightMask,
+}
+
+/// One bit for each height from [`Fetch::first`] on, for a default window of batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightMask([u64; 4]);
+
+impl HeightMask {
+    pub(crate) const LENGTH: usize = 8 * size_of::<Self>();
+
+    /// Panics unless `offset` is below 256.
+    pub fn insert(&mut self, offset: usize) {
+        self.0[offset / 64] |= 1 << (offset % 64);
+    }
+
+    fn contains(&self, offset: usize) -> bool {
+        self.0.get(offset / 64).is_some_and(|word| word >> (offset % 64) & 1 == 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -220,6 +239,16 @@ impl PeerMessage {
 }
 
 impl Fetch {
+    /// Requests every height from `first` to `last`.
+    pub fn new(kind: FetchKind, chain: NodeId, first: Height, last: Height) -> Self {
+        Self { kind, chain, first, last, excluded: HeightMask::default() }
+    }
+
+    /// `height` must be in the requested range. A certificate cannot omit a header.
+    pub fn is_excluded(&self, height: Height) -> bool {
+        self.kind == FetchKind::Batches && self.excluded.contains(height.count_above(self.first))
+    }
+
     fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
         committee.check_member(self.chain)?;
         ensure((Height(1)..=self.last).contains(&self.first), PeerFault::Fetch)?;

@@ -136,14 +136,16 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         arguments.cut_regions == [source, destination].map(|it| regions[get_region(it)].as_str())
     };
     if !arguments.cut_regions.is_empty() {
-        run.outage = Outage { links: links.filter(is_cut).collect(), period: FAULT_START..run.duration };
+        run.outage =
+            Outage { links: links.filter(is_cut).collect(), period: FAULT_START..run.duration };
         assert!(!run.outage.links.is_empty(), "--cut-regions expects two of {regions:?}");
     }
     run
 }
 
 fn limit_ingresses(run: &mut LatencyRun, arguments: &Arguments) {
-    let load_bytes_per_second = run.payload_sizes.iter().sum::<usize>() as f64 / INTERVAL.as_secs_f64();
+    let load_bytes_per_second =
+        run.payload_sizes.iter().sum::<usize>() as f64 / INTERVAL.as_secs_f64();
     let mut add_limit = |node, starts_at, percent| {
         let bytes_per_second = (load_bytes_per_second * f64::from(percent) / 100.0).ceil() as u32;
         run.ingress_limits.push(IngressLimit { node: NodeId(node), starts_at, bytes_per_second });
@@ -154,7 +156,9 @@ fn limit_ingresses(run: &mut LatencyRun, arguments: &Arguments) {
     for &node in &arguments.slow_nodes {
         add_limit(node, FAULT_START, arguments.slow_percent);
         match arguments.slow_seconds.zip(arguments.capacity_percent) {
-            Some((seconds, percent)) => add_limit(node, FAULT_START + Duration::from_secs(seconds), percent),
+            Some((seconds, percent)) => {
+                add_limit(node, FAULT_START + Duration::from_secs(seconds), percent)
+            }
             None => run.unmeasured_nodes.push(NodeId(node)),
         }
     }

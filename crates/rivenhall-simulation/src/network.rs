@@ -236,7 +236,7 @@ pub(crate) fn deliver_frame(world: &mut World, transmission: Transmission) {
     if world.get_process(destination).peers[peer.index()] == Some(source)
         || update_connection(world, destination, peer) == Some(source)
     {
-        let _ = queue_delay;
+        world.get_process(destination).replica.handle_queue_delay(peer, queue_delay);
         receive_frame(world, destination, peer, frame);
     }
 }

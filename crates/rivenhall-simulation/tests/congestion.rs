@@ -11,7 +11,7 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const LOAD_BYTES_PER_SECOND: u32 = 30_000_000;
 const DURATION_SECONDS: u64 = 7;
 /// From each of these seconds on, a slow node can receive this percentage of the load.
-const CAPACITY_PERCENTAGES: [(u64, u32); 2] = [(1, 70), (2, 130)];
+const CAPACITY_PERCENTAGES: [(u64, u32); 2] = [(1, 40), (2, 130)];
 
 fn create_run(slow_nodes: &[u16]) -> LatencyRun {
     let regions = (0..NODE_COUNT).map(|node| node / REGION_SIZE);
@@ -34,7 +34,7 @@ fn create_run(slow_nodes: &[u16]) -> LatencyRun {
         },
         round_trips: regions.clone().map(list_round_trips).collect(),
         message_interval: INTERVAL,
-        hot_payload_bytes: (INTERVAL * LOAD_BYTES_PER_SECOND).as_secs() as usize,
+        payload_sizes: vec![(INTERVAL * LOAD_BYTES_PER_SECOND).as_secs() as usize],
         ingress_limits: slow_nodes.iter().flat_map(list_limits).collect(),
         duration: Duration::from_secs(DURATION_SECONDS),
         ..LatencyRun::default()
@@ -42,7 +42,7 @@ fn create_run(slow_nodes: &[u16]) -> LatencyRun {
 }
 
 fn assert_recovery(slow_nodes: &[u16]) {
-    let Measurement { completions, traffic } = create_run(slow_nodes).measure_load();
+    let Measurement { completions, traffic, .. } = create_run(slow_nodes).measure_load();
     let latencies = Vec::from_iter((0..DURATION_SECONDS).map(|second| {
         compute_p99(completions.iter().filter(|it| it.published_at.as_secs() == second))
     }));
@@ -62,7 +62,6 @@ fn slow_node_recovers_with_little_spare_capacity() {
 }
 
 #[test]
-#[ignore = "fails: the region stays about 3 s behind (see the limits in docs/relays.md)"]
 fn slow_region_recovers_with_little_spare_capacity() {
     assert_recovery(&[3, 4, 5]);
 }

@@ -177,6 +177,8 @@ impl Engine {
             let size_bytes = received.byte_permit.num_permits() as u64;
             self.received_bytes[received.peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
             let old_index = self.replica.durable_state().last_index();
+            self.replica
+                .handle_queue_delay(received.peer, self.clock_origin + now - received.expected_at);
             self.replica.handle_message(now, received.peer, received.message);
             let index = self.replica.durable_state().last_index();
             if index > old_index && self.replica.is_log_busy() {

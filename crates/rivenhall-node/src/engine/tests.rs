@@ -149,8 +149,7 @@ async fn dropped_session_releases_its_queued_messages() {
 async fn backlog_holds_peer_messages_but_not_client_requests() {
     let (fixture, log_thread) = Fixture::start_stalled();
     // The answers wait for the log, and 8,192 of them are a backlog.
-    let request =
-        Fetch { kind: FetchKind::Batches, chain: NODE, first: Height(1), last: Height(1) };
+    let request = Fetch::new(FetchKind::Batches, NODE, Height(1), Height(1));
     let byte_share = Arc::new(Semaphore::new(2));
     for _ in 0..10_000 {
         let byte_permit = byte_share.clone().try_acquire_owned().unwrap();

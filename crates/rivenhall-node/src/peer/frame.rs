@@ -7,12 +7,14 @@
 //! | 2          | pong      | `u32` nonce of the ping                     |
 //! | 3          | keepalive | `u32` zero                                  |
 //! | 4          | ack       | `u32` length, then a compact ack            |
+//! | 5          | timestamp | `u32` milliseconds on the writer's clock    |
 
 use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
 use rivenhall_protocol::{Committee, Encoded, TipDictionary, VerifiedAck};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use super::error::ConnectionError;
 
@@ -27,6 +29,7 @@ pub(super) enum FrameHeader {
     Ping { nonce: u32 },
     Pong { nonce: u32 },
     Keepalive,
+    Timestamp { time_ms: u32 },
 }
 
 pub(super) async fn read_header(
@@ -45,6 +48,7 @@ pub(super) async fn read_header(
         (2, nonce) => Ok(FrameHeader::Pong { nonce }),
         (3, 0) => Ok(FrameHeader::Keepalive),
         (4, size_bytes) => Ok(FrameHeader::CompactAck { size_bytes }),
+        (5, time_ms) => Ok(FrameHeader::Timestamp { time_ms }),
         _ => Err(ConnectionError::FrameKind(kind)),
     }
 }
@@ -72,6 +76,8 @@ pub(super) struct FrameWriter<S> {
     dictionary: TipDictionary,
     frames: Vec<([u8; 5], Encoded)>,
     size_bytes: usize,
+    created_at: Instant,
+    has_timestamp: bool,
 }
 
 impl<S: AsyncWrite + Unpin> FrameWriter<S> {
@@ -81,6 +87,8 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             dictionary: TipDictionary::new(committee),
             frames: Vec::new(),
             size_bytes: 0,
+            created_at: Instant::now(),
+            has_timestamp: false,
         }
     }
 
@@ -91,6 +99,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             FrameHeader::Pong { nonce } => (2, nonce),
             FrameHeader::Keepalive => (3, 0),
             FrameHeader::CompactAck { size_bytes } => (4, size_bytes),
+            FrameHeader::Timestamp { time_ms } => (5, time_ms),
         };
         let mut bytes = [kind; 5];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -110,6 +119,10 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
     }
 
     async fn write_frame(&mut self, header: FrameHeader, body: Encoded) -> io::Result<()> {
+        if !std::mem::replace(&mut self.has_timestamp, true) {
+            let time_ms = self.created_at.elapsed().as_millis() as u32;
+            self.push_frame(FrameHeader::Timestamp { time_ms }, Encoded::default());
+        }
         self.push_frame(header, body);
         if self.size_bytes >= MAX_WRITE_BYTES { self.flush().await } else { Ok(()) }
     }
@@ -131,7 +144,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             }
         }
         self.frames.clear();
-        self.size_bytes = 0;
+        (self.size_bytes, self.has_timestamp) = (0, false);
         self.stream.flush().await
     }
 }

@@ -3,6 +3,7 @@
 //! The engine sees only [`PeerInputs`] and [`PeerSender`], so another transport can replace this
 //! module. The transport may drop any message; the protocol's repair fetches it again (R4).
 
+mod arrival;
 mod connection;
 mod error;
 mod frame;
@@ -54,6 +55,8 @@ pub(crate) enum PeerEvent {
 pub(crate) struct ReceivedMessage {
     pub(crate) peer: NodeId,
     pub(crate) message: PeerMessage,
+    /// When it would have arrived without any queue.
+    pub(crate) expected_at: Instant,
     /// Returns the frame's size to the peer's byte share when the engine drops it.
     pub(crate) byte_permit: OwnedSemaphorePermit,
 }

@@ -15,6 +15,7 @@ use tokio::io::ReadHalf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use super::arrival::ArrivalEstimator;
 use super::connection::Connection;
 use super::error::ConnectionError;
 use super::frame::{FrameHeader, read_body, read_header};
@@ -42,8 +43,14 @@ pub(super) async fn read_frames(
         frame.map(|frame| Some((frame, (stream, dictionary))))
     });
     let mut bundles = pin!(frames.ready_chunks(MAX_BUNDLE_LENGTH));
+    let mut arrival = ArrivalEstimator::default();
     loop {
-        handle_bundle(connection, bundles.next().await.ok_or(ConnectionError::Closed)?).await?;
+        handle_bundle(
+            connection,
+            &mut arrival,
+            bundles.next().await.ok_or(ConnectionError::Closed)?,
+        )
+        .await?;
         // Buffered frames involve no socket operation, so a flood of small ones would never yield.
         tokio::task::consume_budget().await;
     }
@@ -75,13 +82,19 @@ async fn read_frame(
 
 async fn handle_bundle(
     connection: &Connection,
+    arrival: &mut ArrivalEstimator,
     bundle: Vec<Result<Frame, ConnectionError>>,
 ) -> Result<(), ConnectionError> {
     let Connection { ref transport, peer, ref live, ref heartbeat } = *connection;
     let (mut frames, mut ping_nonce, mut result) = (Vec::new(), None, Ok(()));
     for frame in bundle {
         match frame {
-            Ok(Frame::Message(frame, byte_permit)) => frames.push((frame, byte_permit)),
+            Ok(Frame::Message(frame, byte_permit)) => {
+                frames.push((frame, (byte_permit, arrival.get_expected_time())))
+            }
+            Ok(Frame::Heartbeat(FrameHeader::Timestamp { time_ms })) => {
+                arrival.handle_timestamp(Instant::now(), time_ms);
+            }
             Ok(Frame::Heartbeat(FrameHeader::Ping { nonce })) => ping_nonce = Some(nonce),
             Ok(Frame::Heartbeat(FrameHeader::Pong { nonce })) => {
                 let round_trip = heartbeat.lock().handle_pong(Instant::now(), nonce);
@@ -103,18 +116,18 @@ async fn handle_bundle(
 
 async fn pass_messages(
     connection: &Connection,
-    frames: Vec<(UnverifiedMessage, OwnedSemaphorePermit)>,
+    frames: Vec<(UnverifiedMessage, (OwnedSemaphorePermit, Instant))>,
 ) -> Result<(), ConnectionError> {
     let Connection { ref transport, peer, .. } = *connection;
-    let (frames, byte_permits): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
+    let (frames, metadata): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
     let messages = PeerMessage::decode_bundle(frames, &transport.config.committee)?;
-    for (message, byte_permit) in messages.into_iter().zip(byte_permits) {
+    for (message, (byte_permit, expected_at)) in messages.into_iter().zip(metadata) {
         let message = match &transport.config.interceptor {
             Some(interceptor) => interceptor.filter_incoming(peer, message),
             None => Some(message),
         };
         if let Some(message) = message {
-            let received = ReceivedMessage { peer, message, byte_permit };
+            let received = ReceivedMessage { peer, message, expected_at, byte_permit };
             wait_for_engine(connection, transport.messages.send(received)).await?;
         }
     }

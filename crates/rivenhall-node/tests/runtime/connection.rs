@@ -14,12 +14,7 @@ use crate::mock_peer::{
 };
 
 fn create_fetch(first: u64, last: u64) -> Fetch {
-    Fetch {
-        kind: FetchKind::Batches,
-        chain: NodeId(TESTED_NODE),
-        first: Height(first),
-        last: Height(last),
-    }
+    Fetch::new(FetchKind::Batches, NodeId(TESTED_NODE), Height(first), Height(last))
 }
 
 #[tokio::test]

@@ -22,9 +22,9 @@ use crate::wire::PeerMessage;
 /// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
 /// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
 const REORDER_BUDGET_BYTES: usize = 128 << 20;
-/// For whichever senders exceed their shares. While the relay of one stripe is replaced (R6), the
-/// other stripes of a hot sender accumulate for about half a second.
-const REORDER_RESERVE_BYTES: usize = 32 << 20;
+/// For whichever senders exceed their shares. Half of it holds the other stripes of 100 MB/s while
+/// a relay is replaced (R6). The rest takes what is on its way when this node unsubscribes.
+const REORDER_RESERVE_BYTES: usize = 96 << 20;
 
 /// One sender's batches that wait for their parents, or for room in the chain.
 #[derive(Clone, Debug, Default)]
@@ -99,15 +99,27 @@ impl Intake {
             || self.buffers[header.sender.index()].batches.contains_key(&header.height)
     }
 
+    /// Whether the buffer of `sender` exceeds its share, while half of the reserve is in use.
+    pub(super) fn is_half_full(&self, sender: NodeId) -> bool {
+        self.count_excess_bytes(&self.buffers[sender.index()]) > 0
+            && self.count_reserved_bytes() > REORDER_RESERVE_BYTES / 2
+    }
+
+    fn count_excess_bytes(&self, buffer: &ReorderBuffer) -> usize {
+        buffer.size_bytes.saturating_sub(self.max_buffer_bytes)
+    }
+
+    fn count_reserved_bytes(&self) -> usize {
+        self.buffers.iter().map(|buffer| self.count_excess_bytes(buffer)).sum()
+    }
+
     /// The share of `sender`, and if `added_bytes` exceed it, what the others leave of the reserve.
     fn get_buffer_limit(&self, sender: NodeId, added_bytes: usize) -> usize {
         let own_buffer = &self.buffers[sender.index()];
         if own_buffer.size_bytes + added_bytes <= self.max_buffer_bytes {
             return self.max_buffer_bytes;
         }
-        let get_excess = |it: &ReorderBuffer| it.size_bytes.saturating_sub(self.max_buffer_bytes);
-        let used_bytes =
-            self.buffers.iter().map(get_excess).sum::<usize>() - get_excess(own_buffer);
+        let used_bytes = self.count_reserved_bytes() - self.count_excess_bytes(own_buffer);
         self.max_buffer_bytes.max(REORDER_RESERVE_BYTES.saturating_sub(used_bytes))
     }
 

@@ -191,6 +191,11 @@ impl Replica {
         self.peers[peer].round_trip = Some(round_trip);
     }
 
+    /// Reports how much longer than on an idle connection the next message from `peer` has taken.
+    pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
+        self.router.congestion.handle_queue_delay(peer, queue_delay);
+    }
+
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
     pub fn handle_fault(&mut self, peer: NodeId) {
         self.peers[peer].fault_count += 1;
@@ -361,9 +366,9 @@ impl Replica {
         step: impl FnOnce(&mut Repair, View, &mut Router, &mut Outbox),
     ) {
         let Self { state, intake, tally, peers, pacer, .. } = self;
-        let congestion_delay = self.router.budget.get_congestion_delay(now);
+        let is_congested = self.router.congestion.is_congested();
         let ack_interval = pacer.ack_interval();
-        let view = View { now, ack_interval, congestion_delay, state, intake, tally, peers };
+        let view = View { now, ack_interval, is_congested, state, intake, tally, peers };
         step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

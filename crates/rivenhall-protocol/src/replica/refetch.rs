@@ -120,7 +120,7 @@ impl Attempt {
         for (kind, last) in
             [(FetchKind::Certificate, id.height + extra_count), (FetchKind::Batches, id.height)]
         {
-            let fetch = Fetch { kind, chain: id.chain, first: id.height, last };
+            let fetch = Fetch::new(kind, id.chain, id.height, last);
             outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
         }
         true

@@ -160,12 +160,7 @@ fn request_needs_a_member_and_a_range_of_heights() {
         (1, 0, 1, PeerFault::Fetch),
         (1, 2, 1, PeerFault::Fetch),
     ] {
-        let request = Fetch {
-            kind: FetchKind::Batches,
-            chain: NodeId(chain),
-            first: Height(first),
-            last: Height(last),
-        };
+        let request = Fetch::new(FetchKind::Batches, NodeId(chain), Height(first), Height(last));
         assert_eq!(PeerMessage::Fetch(request).decode_frame(&fixture).unwrap_err(), expected);
     }
 }

@@ -93,12 +93,7 @@ fn encodings_are_pinned() {
     let chunk =
         ChunkId { position: vec![Height(3); 4], part: SnapshotPart::Producers { offset: 5 } };
     let attestation = Attestation::new(chunk, "body".into(), Vec::new());
-    let fetch = Fetch {
-        kind: FetchKind::Certificate,
-        chain: NodeId(2),
-        first: Height(3),
-        last: Height(300),
-    };
+    let fetch = Fetch::new(FetchKind::Certificate, NodeId(2), Height(3), Height(300));
     let unsigned = [
         ("fetch", PeerMessage::Fetch(fetch)),
         ("fetch_done", PeerMessage::FetchDone(fetch)),

@@ -170,12 +170,7 @@ fn r3_nearest_peer_cannot_throttle_a_catch_up() {
             node.run_for(900 * MILLISECOND);
             node.handle_frame(3, batch);
             if is_response_ended {
-                let request = Fetch {
-                    kind: Batches,
-                    chain: NodeId(1),
-                    first: batch.header.height,
-                    last: Height(100),
-                };
+                let request = Fetch::new(Batches, NodeId(1), batch.header.height, Height(100));
                 node.handle_frame(3, &PeerMessage::FetchDone(request));
             }
         }
@@ -273,12 +268,7 @@ fn r4_stalled_disk_makes_the_replica_report_a_backlog() {
     let mut node = create_node(&Fixture::new());
     node.is_disk_stalled = true;
     node.submit_numbers(1, 1..=1, "a");
-    let request = Fetch {
-        kind: Certificate,
-        chain: NodeId(1),
-        first: Height(u64::MAX),
-        last: Height(u64::MAX),
-    };
+    let request = Fetch::new(Certificate, NodeId(1), Height(u64::MAX), Height(u64::MAX));
     for _ in 0..10_000 {
         node.replica.handle_message(node.now, NodeId(1), PeerMessage::Fetch(request));
     }

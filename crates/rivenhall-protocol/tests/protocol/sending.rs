@@ -14,8 +14,7 @@ fn b1_batch_leaves_only_once_durable() {
     node.submit_numbers(1, 1..=1, "a");
     // Neither a new connection nor a request gets the batch early.
     node.replica.handle_connected(NodeId(1));
-    let request =
-        Fetch { kind: FetchKind::Batches, chain: NodeId(0), first: Height(1), last: Height(1) };
+    let request = Fetch::new(FetchKind::Batches, NodeId(0), Height(1), Height(1));
     node.receive_frame(2, &PeerMessage::Fetch(request));
     node.run_for(10 * SECOND);
     assert!(node.sent.is_empty(), "{:?}", node.sent);

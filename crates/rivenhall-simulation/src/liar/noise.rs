@@ -113,8 +113,7 @@ fn send_flood(peer: NodeId, own_height: Height, context: &mut Context) {
         context.send_batch(peer, &sign_batch(fields, &messages, 0, context));
     }
     let kind = if context.rng.random() { FetchKind::Batches } else { FetchKind::Certificate };
-    let request =
-        Fetch { kind, chain: context.draw_node(), first: Height(1), last: Height(u64::MAX) };
+    let request = Fetch::new(kind, context.draw_node(), Height(1), Height(u64::MAX));
     context.send_frame(peer, PeerMessage::Fetch(request).encode());
 }
 

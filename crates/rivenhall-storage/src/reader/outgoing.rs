@@ -91,8 +91,9 @@ impl StoreReader {
         response: &FetchResponse,
     ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
         let request = response.request;
-        (request.first.0..=response.last_delivered.0).map_while(move |height| {
-            self.locate_delivery(request.chain, |chain| chain.height >= Height(height)).transpose()
+        let heights = (request.first.0..=response.last_delivered.0).map(Height);
+        heights.filter(move |&height| !request.is_excluded(height)).map_while(move |height| {
+            self.locate_delivery(request.chain, |chain| chain.height >= height).transpose()
         })
     }
 }

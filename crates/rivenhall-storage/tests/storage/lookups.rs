@@ -51,7 +51,7 @@ fn node_catches_up_from_its_peers_stores_and_serves_their_certificates() {
 }
 
 fn create_response(kind: FetchKind, first: u64, last_delivered: u64) -> FetchResponse {
-    let request = Fetch { kind, chain: NODE, first: Height(first), last: Height(u64::MAX) };
+    let request = Fetch::new(kind, NODE, Height(first), Height(u64::MAX));
     FetchResponse { request, last_delivered: Height(last_delivered), undelivered: Vec::new() }
 }
 

@@ -110,7 +110,7 @@ impl Forwarder {
     }
 
     /// Sends a new subscriber what its previous source may have withheld: the undelivered batches
-    /// and the newest ack. A fetch would take another round trip, and return all lanes.
+    /// and the newest ack. A fetch would take another round trip.
     fn replay_feeds(
         &mut self,
         peer: NodeId,
@@ -148,6 +148,7 @@ impl Forwarder {
         &mut self,
         source: NodeId,
         batch: &Arc<VerifiedBatch>,
+        tally: &Tally,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -157,8 +158,10 @@ impl Forwarder {
         heights.extract_if(..=stored_height, |_| true).for_each(drop);
         if header.height <= stored_height || heights.insert(header.height) {
             let message = PeerMessage::Batch(Arc::clone(batch));
+            // The subscribers of a relay that is behind may have fetched the batch elsewhere.
+            let acked_heights = &tally.get_claims(header.sender).acked;
             self.forward_message(
-                source,
+                |peer| peer != source && acked_heights[peer.index()] < header.height,
                 header.sender,
                 Lane::from_header(header),
                 &message,
@@ -182,20 +185,21 @@ impl Forwarder {
         if feeds.ack_count < MAX_ACK_COUNT {
             feeds.ack_count += 1;
             let message = PeerMessage::Ack(Arc::clone(ack));
-            self.forward_message(source, ack.signer(), Lane::Acks, &message, outbox);
+            self.forward_message(|peer| peer != source, ack.signer(), Lane::Acks, &message, outbox);
         }
     }
 
     fn forward_message(
         &mut self,
-        source: NodeId,
+        is_recipient: impl Fn(NodeId) -> bool,
         signer: NodeId,
         lane: Lane,
         message: &PeerMessage,
         outbox: &mut Outbox,
     ) {
         let counter = if lane == Lane::Acks { Counter::AckRelayed } else { Counter::BatchRelayed };
-        for peer in self.feeds[signer.index()].list_subscribers(lane).filter(|&it| it != source) {
+        for peer in self.feeds[signer.index()].list_subscribers(lane).filter(|&it| is_recipient(it))
+        {
             outbox.counters.increment(counter);
             if self.topology.has_relays() && self.topology.is_local(peer) {
                 self.coalesced.push((peer, message.clone()));

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Topology;
 use super::route::get_failure_timeout;
 use crate::ack::VerifiedAck;
 use crate::ids::NodeId;
@@ -54,23 +53,18 @@ impl HealthMonitor {
         self.own_acks.iter_mut().for_each(|(time, _)| *time = now);
     }
 
-    pub(super) fn check_peers(&mut self, topology: &Topology, view: View) {
+    pub(super) fn check_peers(&mut self, view: View) {
         let own_ack = view.tally.get_newest_ack(view.state.node());
         self.own_acks.extend(own_ack.map(|ack| (view.now, Arc::clone(ack))));
         let max_age = 2 * (MAX_ROUND_TRIP + get_failure_timeout(view));
         while self.own_acks.get(1).is_some_and(|&(time, _)| time + max_age <= view.now) {
             self.own_acks.pop_front();
         }
-        let local_acks = (view.peers.connected_ids())
-            .filter(|&peer| topology.is_local(peer) && !self.is_silent(peer))
-            .filter_map(|peer| view.tally.get_newest_ack(peer));
-        let lag_flags = Vec::from_iter(local_acks.map(|ack| self.detect_lag(ack, view)));
-        // If most of the region seems to lag, its acks are probably queued at this node.
-        let is_lag_common = 2 * lag_flags.iter().filter(|&&it| it).count() > lag_flags.len().max(2);
         for peer in view.state.committee().node_ids() {
             let ack = view.tally.get_newest_ack(peer);
             let is_silent = ack.is_some_and(|ack| self.detect_silence(ack, view));
-            let is_exempt = is_lag_common && self.is_healthy(peer);
+            // The acks of a peer that seems to lag may be queued for this node.
+            let is_exempt = view.is_congested && self.is_healthy(peer);
             let has_failed =
                 is_silent || (!is_exempt && ack.is_some_and(|ack| self.detect_lag(ack, view)));
             let health = &mut self.peers[peer.index()];

@@ -4,9 +4,10 @@
 //! The [`Router`] chooses this node's source for each feed and subscribes to it. The [`Forwarder`]
 //! serves the subscriptions of peers.
 
-mod budget;
+mod congestion;
 mod forwarder;
 mod health;
+mod mode;
 mod route;
 mod router;
 mod topology;
@@ -32,15 +33,6 @@ fn get_position(header: &Header) -> Position {
     (header.incarnation, header.height.0)
 }
 
-/// What this node did with a message from a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Reception {
-    New,
-    Duplicate,
-    /// R4: there was no room for it.
-    Dropped,
-}
-
 impl Replica {
     pub(super) fn handle_peer_batch(
         &mut self,
@@ -53,34 +45,27 @@ impl Replica {
         self.tally.insert_delivered(header.sender, &header.dependencies);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
         self.store_batches(header.sender);
-        let reception = if was_held {
-            Reception::Duplicate
-        } else if self.intake.holds_height(header, &self.state) {
-            self.forwarder.forward_batch(peer, batch, &self.state, &mut self.outbox);
-            Reception::New
-        } else {
-            Reception::Dropped
-        };
-        let is_stored = header.height <= self.state.get_chain(header.sender).stored_height();
-        self.router.handle_batch(now, peer, header, reception, is_stored);
+        let is_new = !was_held && self.intake.holds_height(header, &self.state);
+        if is_new {
+            self.forwarder.forward_batch(peer, batch, &self.tally, &self.state, &mut self.outbox);
+        }
+        self.router.handle_batch(now, peer, header, is_new);
     }
 
     pub(super) fn handle_peer_ack(&mut self, now: Duration, peer: NodeId, ack: &Arc<VerifiedAck>) {
         self.recovery.handle_peer_ack(ack, &self.state);
-        let reception = if self.tally.insert_ack(Arc::clone(ack), None) {
+        let is_new = self.tally.insert_ack(Arc::clone(ack), None);
+        if is_new {
             self.forwarder.forward_ack(now, peer, ack, &mut self.outbox);
-            Reception::New
-        } else {
-            Reception::Duplicate
-        };
-        self.router.handle_ack(now, peer, ack, reception);
+        }
+        self.router.handle_ack(now, peer, ack, is_new);
     }
 
     pub(super) fn advance_relay(&mut self, now: Duration) {
         let Self { state, intake, tally, peers, pacer, outbox, .. } = self;
-        let congestion_delay = self.router.budget.get_congestion_delay(now);
+        let is_congested = self.router.congestion.is_congested();
         let ack_interval = pacer.ack_interval();
-        let view = View { now, ack_interval, congestion_delay, state, intake, tally, peers };
+        let view = View { now, ack_interval, is_congested, state, intake, tally, peers };
         self.forwarder.advance(view, outbox);
         self.router.advance(view, outbox);
     }

@@ -6,19 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::budget::WasteBudget;
+use super::congestion::CongestionDetector;
 use super::health::{HealthMonitor, PROBATION};
-use super::route::{Failure, LEASE_DURATION, Route, get_failure_timeout};
-use super::{Position, Reception, Topology, get_position};
+use super::mode::Mode;
+use super::route::{LEASE_DURATION, Route, get_failure_timeout};
+use super::{Position, Topology, get_position};
 use crate::ack::Ack;
 use crate::counters::Counter;
 use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 use crate::header::Header;
-use crate::ids::{Height, NodeId};
-use crate::output::{Outgoing, Output};
+use crate::ids::NodeId;
 use crate::replica::outbox::Outbox;
 use crate::replica::repair::{View, get_stall_timeout};
-use crate::wire::{Fetch, FetchKind, PeerMessage};
+use crate::wire::PeerMessage;
 
 const CHECKS_PER_STALL_TIMEOUT: u32 = 3;
 /// Requests are repeated, because a transport may drop any frame.
@@ -61,47 +61,10 @@ struct SignerRoutes {
     batch_suspensions: BTreeMap<NodeId, Suspension>,
     /// A direct ack overtakes any queue of batches, so it is no reason to move their feeds.
     ack_suspensions: BTreeMap<NodeId, Suspension>,
-    /// The highest batch that this node had no room for. Its source will not send it again.
-    dropped_position: Position,
-    /// While this node is too far behind to keep new batches, it requests none.
-    is_catching_up: bool,
-    /// Whether an honest peer has delivered a batch that this node has not stored.
-    is_behind: bool,
-    /// When a batch from its feed's source last extended the stored chain.
-    extended_at: Option<Duration>,
-    /// By peer: the last height of the newest fetch of batches.
-    fetched_heights: BTreeMap<NodeId, Height>,
-}
-
-impl SignerRoutes {
-    fn lacks_dropped_batch(&self, view: View) -> bool {
-        let stored_header = view.state.get_chain(self.signer).stored_header();
-        self.dropped_position > stored_header.map(get_position).unwrap_or_default()
-    }
-
-    /// Returns whether `is_catching_up` has changed.
-    fn update_catch_up(&mut self, view: View) -> bool {
-        let committee = view.state.committee();
-        let mut max_distance = committee.max_pending_batches();
-        if self.is_catching_up {
-            max_distance = committee.limits().window_batches;
-            let routes = Lane::list_all().zip(&mut self.routes).filter(|it| it.0 != Lane::Acks);
-            routes.for_each(|(_, route)| route.restart_source(self.signer, view));
-        }
-        // The reorder buffer is full, so further batches would be dropped too.
-        if (view.is_congested() || self.is_catching_up) && self.lacks_dropped_batch(view) {
-            max_distance = 0;
-        }
-        let stored_height = view.state.get_chain(self.signer).stored_height();
-        let claims = &view.tally.get_claims(self.signer).delivered;
-        // R3
-        let is_exceeded = |height| {
-            claims.iter().filter(|&&claim| claim > height).count() > committee.max_faulty()
-        };
-        self.is_behind = is_exceeded(stored_height);
-        let is_far_behind = self.is_behind && is_exceeded(stored_height + max_distance);
-        std::mem::replace(&mut self.is_catching_up, is_far_behind) != is_far_behind
-    }
+    mode: Mode,
+    /// The highest batch that arrived while this node was congested or catching up. Relays drop
+    /// batches for a slow subscriber, so gaps below it are not their failure.
+    excused_position: Position,
 }
 
 /// The lanes of each signer that one peer is to send.
@@ -120,9 +83,7 @@ pub(crate) struct Router {
     next_repeat_at: Duration,
     /// An idle node runs no checks.
     last_activity_at: Duration,
-    /// A queue at this node makes all sources slow at once, so they are suspended one at a time.
-    next_slow_suspension_at: Duration,
-    pub(crate) budget: WasteBudget,
+    pub(crate) congestion: CongestionDetector,
 }
 
 impl Router {
@@ -135,23 +96,19 @@ impl Router {
             ],
             batch_suspensions: BTreeMap::new(),
             ack_suspensions: BTreeMap::new(),
-            dropped_position: Position::default(),
-            is_catching_up: false,
-            is_behind: false,
-            extended_at: None,
-            fetched_heights: BTreeMap::new(),
+            mode: Mode::default(),
+            excused_position: Position::default(),
         };
         Self {
             health: HealthMonitor::new(topology.node_count()),
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
+            congestion: CongestionDetector::new(topology.node_count()),
             topology,
             has_changed: false,
             next_check_at: Duration::ZERO,
             next_repeat_at: Duration::ZERO,
             last_activity_at: Duration::ZERO,
-            next_slow_suspension_at: Duration::ZERO,
-            budget: WasteBudget::default(),
         }
     }
 
@@ -165,54 +122,38 @@ impl Router {
         now: Duration,
         peer: NodeId,
         header: &Header,
-        reception: Reception,
-        is_stored: bool,
+        is_new: bool,
     ) {
         self.last_activity_at = now;
         self.health.record_activity(now, peer);
-        let SignerRoutes {
-            routes, dropped_position, is_behind, extended_at, fetched_heights, ..
-        } = &mut self.signers[header.sender.index()];
+        let SignerRoutes { routes, mode, excused_position, .. } =
+            &mut self.signers[header.sender.index()];
         let Some(route) = routes.get_mut(Lane::from_header(header).index()) else { return };
         let position = get_position(header);
-        let mut is_requested = route.has_lease(peer)
-            || fetched_heights.get(&peer).is_some_and(|&last| header.height <= last);
+        if is_new && (self.congestion.is_congested() || *mode != Mode::Pushed) {
+            *excused_position = position.max(*excused_position);
+        }
         if peer == route.source {
-            is_requested |= route.handle_source_message(now, position, false);
-            if reception == Reception::New && is_stored {
-                *extended_at = Some(now);
+            route.handle_source_message(position, false);
+            if is_new && !mode.is_pulled() {
+                mode.handle_pushed_batch(now);
+                self.congestion.count_batch(peer, header.body_bytes);
             }
-        } else if reception == Reception::New && position > *dropped_position {
+        } else if is_new && position > *excused_position {
             route.record_sample(now, peer, position);
-        }
-        if reception == Reception::Dropped {
-            *dropped_position = position.max(*dropped_position);
-            routes.iter_mut().for_each(Route::discard_sample);
-        }
-        // R3: a signer that floods its own chain causes drops at a node that is not behind.
-        let is_wasted =
-            reception == Reception::Duplicate || (reception == Reception::Dropped && *is_behind);
-        if is_requested && is_wasted {
-            self.budget.charge_bytes(now, header.body_bytes.into());
         }
     }
 
-    pub(super) fn handle_ack(
-        &mut self,
-        now: Duration,
-        peer: NodeId,
-        ack: &Ack,
-        reception: Reception,
-    ) {
+    pub(super) fn handle_ack(&mut self, now: Duration, peer: NodeId, ack: &Ack, is_new: bool) {
         self.health.record_activity(now, peer);
-        if reception == Reception::New {
+        if is_new {
             self.last_activity_at = now;
             self.health.record_activity(now, ack.signer());
         }
         let route = &mut self.signers[ack.signer().index()].routes[Lane::Acks.index()];
         if peer == route.source {
-            route.handle_source_message(now, ack.statement.version(), true);
-        } else if reception == Reception::New {
+            route.handle_source_message(ack.statement.version(), true);
+        } else if is_new {
             route.record_sample(now, peer, ack.statement.version());
         }
     }
@@ -246,25 +187,18 @@ impl Router {
         self.has_changed = true;
     }
 
-    /// Whether this node requests the batches of `chain`, and lacks none that it has dropped.
-    pub(crate) fn has_intact_feeds(&self, chain: NodeId, view: View) -> bool {
-        let routes = &self.signers[chain.index()];
-        !routes.is_catching_up && !routes.lacks_dropped_batch(view)
+    /// Whether the sources of `chain` are responsible if it is late, and not this node.
+    pub(crate) fn is_keeping_up(&self, chain: NodeId, view: View) -> bool {
+        let SignerRoutes { mode, excused_position, .. } = self.signers[chain.index()];
+        let stored_position = view.state.get_chain(chain).stored_header().map(get_position);
+        !view.is_congested
+            && mode == Mode::Pushed
+            && excused_position <= stored_position.unwrap_or_default()
     }
 
-    /// Whether the sources keep extending `chain`. Its gap is then probably in flight.
-    pub(crate) fn is_streaming(&self, chain: NodeId, view: View) -> bool {
-        self.has_intact_feeds(chain, view)
-            && (self.signers[chain.index()].extended_at)
-                .is_some_and(|time| view.now < time + get_failure_timeout(view))
-    }
-
-    /// The duplicates in the response are charged to the budget.
-    pub(crate) fn send_fetch(&mut self, peer: NodeId, fetch: Fetch, outbox: &mut Outbox) {
-        if fetch.kind == FetchKind::Batches {
-            self.signers[fetch.chain.index()].fetched_heights.insert(peer, fetch.last);
-        }
-        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
+    /// Whether no batch of `chain` arrives unless this node requests it.
+    pub(crate) fn is_pulling(&self, chain: NodeId) -> bool {
+        self.signers[chain.index()].mode.is_pulled()
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
@@ -275,17 +209,24 @@ impl Router {
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         if let Some(lateness) = view.now.checked_sub(self.next_check_at) {
-            let stall_timeout = get_stall_timeout(view.without_congestion());
+            let stall_timeout = get_stall_timeout(view);
             self.next_check_at = view.now + stall_timeout / CHECKS_PER_STALL_TIMEOUT;
-            if outbox.is_backlogged() || lateness > stall_timeout {
+            self.congestion.advance(view.now);
+            let is_paused = outbox.is_backlogged() || lateness > stall_timeout;
+            if is_paused {
                 self.health.handle_local_pause(view.now);
+            }
+            if view.is_congested {
+                outbox.counters.increment(Counter::Congested);
+            }
+            if is_paused || view.is_congested {
                 self.signers
                     .iter_mut()
                     .flat_map(|it| &mut it.routes)
                     .for_each(Route::discard_sample);
             }
             if self.topology.has_relays() {
-                self.health.check_peers(&self.topology, view);
+                self.health.check_peers(view);
             }
             self.update_routes(view, outbox);
         }
@@ -299,14 +240,16 @@ impl Router {
     }
 
     fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
-        for routes in &mut self.signers {
-            self.has_changed |= routes.update_catch_up(view);
-        }
-        for SignerRoutes { signer, routes, batch_suspensions, ack_suspensions, .. } in
+        for SignerRoutes { signer, routes, batch_suspensions, ack_suspensions, mode, .. } in
             &mut self.signers
         {
-            let signer = *signer;
+            let (signer, was_subscribed) = (*signer, mode.is_subscribed());
+            mode.advance(signer, view);
+            self.has_changed |= mode.is_subscribed() != was_subscribed;
             for (lane, route) in Lane::list_all().zip(routes) {
+                if !was_subscribed && lane != Lane::Acks {
+                    route.restart_source(signer, view);
+                }
                 if route.renew_lease(view) {
                     outbox.counters.increment(Counter::LeaseRenewed);
                 }
@@ -315,13 +258,7 @@ impl Router {
                 } else {
                     &mut *batch_suspensions
                 };
-                if let Some(failure) = route.expire_sample(view)
-                    && route.source != signer
-                    && (failure == Failure::Omission || view.now >= self.next_slow_suspension_at)
-                {
-                    if failure == Failure::Slow {
-                        self.next_slow_suspension_at = view.now + get_stall_timeout(view);
-                    }
+                if route.expire_sample(view) && route.source != signer {
                     outbox.counters.increment(Counter::RelaySuspended);
                     suspensions.entry(route.source).or_default().record_failure(view.now);
                 }
@@ -332,24 +269,23 @@ impl Router {
                 let source =
                     self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
                 let is_optional = route.source == signer || is_usable(&route.source);
-                if source != route.source
-                    && (!is_optional || route.reserve_overlap(signer, lane, &mut self.budget, view))
-                {
+                if source != route.source && !(is_optional && view.is_congested) {
+                    if is_optional {
+                        route.lease_source(signer, view);
+                    }
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
                 }
-                let is_wasteful = lane != Lane::Acks && view.is_congested();
-                self.has_changed |=
-                    route.expire_leases(if is_wasteful { Duration::MAX } else { view.now });
+                self.has_changed |= route.expire_leases(view.now);
             }
         }
     }
 
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
         let mut requests = vec![Selections::new(); self.signers.len()];
-        for SignerRoutes { signer, routes, is_catching_up, .. } in &self.signers {
-            let lanes = if *is_catching_up { LaneSet::ACKS } else { LaneSet::ALL };
+        for SignerRoutes { signer, routes, mode, .. } in &self.signers {
+            let lanes = if mode.is_subscribed() { LaneSet::ALL } else { LaneSet::ACKS };
             for (lane, route) in Lane::list_all().zip(routes).filter(|it| lanes.contains(it.0)) {
                 for peer in route.list_peers() {
                     requests[peer.index()].entry(*signer).or_default().insert(lane);

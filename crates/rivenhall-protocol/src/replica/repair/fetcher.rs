@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::bulk::Bulk;
 use super::gap::{GapDetector, get_stall_timeout};
 use super::source::{Backoff, Sources};
-use super::{Offer, View, retain_usable_offers};
+use super::{Offer, View, retain_usable_offers, send_fetch};
 use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::FetchResponse;
@@ -66,7 +66,7 @@ impl Fetcher {
         &mut self,
         view: View,
         bulk: &Bulk,
-        router: &mut Router,
+        router: &Router,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) -> bool {
@@ -76,7 +76,8 @@ impl Fetcher {
             if router.is_silent(request.peer) {
                 timeout -= REQUEST_TIMEOUT;
             }
-            let deadline = (self.detector.progressed_at + timeout)
+            let started_at = sources.estimate_response_start(request.peer, request.sent_at);
+            let deadline = (self.detector.progressed_at.max(started_at) + timeout)
                 .min(request.sent_at + timeout * MAX_REQUEST_TIMEOUTS);
             if view.peers[request.peer].is_connected && view.now < deadline {
                 return true;
@@ -92,15 +93,10 @@ impl Fetcher {
         let has_claim = !offers.is_empty();
         self.next_fork_check_at = if has_claim { view.now } else { view.now + FORK_CHECK_INTERVAL };
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
-        // A longer timeout helps only if the missing data may be in flight.
-        let gap_view = if router.has_intact_feeds(self.chain, view) {
-            view
-        } else {
-            view.without_congestion()
-        };
-        if let Some(opened_at) = self.detector.update_gap(self.chain, self.kind, &offers, gap_view)
+        let is_pulling = router.is_pulling(self.chain);
+        if let Some(opened_at) =
+            self.detector.update_gap(self.chain, self.kind, &offers, is_pulling, view)
             && !bulk.is_covering_gap(self.chain, view)
-            && !(self.kind == FetchKind::Batches && router.is_streaming(self.chain, view))
         {
             retain_usable_offers(&mut offers, opened_at, router, view);
             self.send_request(&offers, view, router, sources, outbox);
@@ -134,7 +130,7 @@ impl Fetcher {
             FetchKind::Batches if self.has_other_branch(peer, acked, view) => (acked, acked),
             FetchKind::Batches => (self.detector.height.next(), acked.max(delivered)),
         };
-        let fetch = Fetch { kind: self.kind, chain: self.chain, first, last };
+        let fetch = Fetch::new(self.kind, self.chain, first, last);
         (first <= last).then_some(Offer { peer, fetch })
     }
 
@@ -152,7 +148,7 @@ impl Fetcher {
         &mut self,
         offers: &[Offer],
         view: View,
-        router: &mut Router,
+        router: &Router,
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) {
@@ -167,21 +163,18 @@ impl Fetcher {
         {
             return;
         }
-        let nearest = sources.acquire_nearest(offers, &self.backoffs, view);
+        let nearest = sources.acquire_nearest(offers, &self.backoffs, &router.topology, view);
         let Some(Offer { peer, mut fetch }) = nearest else { return };
-        fetch.last = fetch.last.min(view.state.get_max_pending_height(self.chain));
-        if let Some(height) = view.find_last_missing(self.chain, self.kind) {
-            fetch.last = fetch.last.min(height);
-        }
         let first_needed = fetch.first;
         if self.is_fork_suspected(peer, chain) {
             outbox.counters.increment(Counter::ForkProbed);
             fetch.first = fetch.first.min(self.detector.height);
         }
+        let fetch = view.narrow_fetch(fetch);
         let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
         self.request = Some(Request { peer, fetch, first_needed, sent_at, stored_bytes });
         self.detector.progressed_at = sent_at;
-        router.send_fetch(peer, fetch, outbox);
+        send_fetch(peer, fetch, outbox);
     }
 
     /// R1: a request may have failed because the peer's batches extend another branch than the
@@ -196,13 +189,14 @@ impl Fetcher {
 
     /// Whether a response came in time, with as much as an honest peer sends. Otherwise the
     /// nearest peer could limit a catch-up to one batch per request.
-    fn is_response_adequate(&self, request: Request, view: View) -> bool {
+    fn is_response_adequate(&self, request: Request, sources: &Sources, view: View) -> bool {
         let window_batches = view.state.committee().limits().window_batches;
         let stored_bytes = view.state.get_chain(self.chain).stored_bytes();
         let is_complete = self.detector.height
             >= request.fetch.last.min(request.fetch.first + (window_batches - 1))
             || stored_bytes >= request.stored_bytes + FetchResponse::MAX_BYTES as u64;
-        is_complete && view.now < request.sent_at + get_request_timeout(request.peer, view)
+        let started_at = sources.estimate_response_start(request.peer, request.sent_at);
+        is_complete && view.now < started_at + get_request_timeout(request.peer, view)
     }
 
     /// R3: a claim that its peer does not back up costs one request, with backoff. Returns
@@ -219,7 +213,9 @@ impl Fetcher {
         } else {
             self.backoffs.entry(peer).or_default().record_failure(view.now);
         }
-        if !(has_progressed && self.is_response_adequate(request, view)) {
+        if has_progressed && self.is_response_adequate(request, sources, view) {
+            sources.record_response(peer, request.sent_at, view.now);
+        } else {
             sources.demote_peer(peer, view.now);
         }
         has_progressed

@@ -11,17 +11,20 @@ use crate::wire::FetchKind;
 
 /// An urgent gap is repaired once it has not shrunk for this long, plus a few ack intervals.
 /// That is above the jitter of a WAN path and of a sync.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(40);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(40);
 const STALL_TIMEOUT_INTERVALS: u32 = 3;
 /// Any gap is repaired once it is this much older still: three of the longest round trips.
 const AGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for batches that may be queued for this node. It exceeds the time to drain the queues
+/// at a quarter of 100 MB/s, and bounds the delay from liars that fake congestion.
+const CONGESTED_AGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Only whole batches count as progress, so a gap in large batches gets the time to transfer one at
 /// this rate. A saturated node would otherwise fetch what is already queued for it.
 const MIN_BYTES_PER_SECOND: u32 = 12 << 20;
 
 pub(crate) fn get_stall_timeout(view: View) -> Duration {
-    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS + view.congestion_delay
+    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
 }
 
 /// Follows one kind of data of one chain.
@@ -55,6 +58,7 @@ impl GapDetector {
         chain: NodeId,
         kind: FetchKind,
         offers: &[Offer],
+        is_pulling: bool,
         view: View,
     ) -> Option<Duration> {
         self.gap.take_if(|gap| offers.is_empty() || gap.target <= self.height);
@@ -85,9 +89,28 @@ impl GapDetector {
             view.state.get_chain(chain).stored_header().filter(|_| kind == FetchKind::Batches);
         let body_bytes = header.map_or(0, |header| header.body_bytes);
         let transfer_time = Duration::from_secs(body_bytes.into()) / MIN_BYTES_PER_SECOND;
-        gap.is_due |=
-            is_urgent && view.now >= self.progressed_at + get_stall_timeout(view) + transfer_time;
-        gap.is_due |= view.now >= gap.opened_at + get_stall_timeout(view) + AGE_TIMEOUT;
-        gap.is_due.then_some(gap.opened_at)
+        let may_be_queued = view.is_congested && !is_pulling;
+        let (can_wait, age_timeout) = match kind {
+            FetchKind::Batches if may_be_queued => (true, CONGESTED_AGE_TIMEOUT),
+            FetchKind::Batches => (false, AGE_TIMEOUT),
+            FetchKind::Certificate => {
+                (may_be_queued || lacks_only_batches(chain, view), AGE_TIMEOUT)
+            }
+        };
+        let is_stalled = view.now >= self.progressed_at + get_stall_timeout(view) + transfer_time;
+        // Congestion also interrupts the repair of a long gap.
+        gap.is_due = !can_wait && (gap.is_due || (is_urgent && (is_stalled || is_pulling)));
+        let is_old = view.now >= gap.opened_at + get_stall_timeout(view) + age_timeout;
+        (gap.is_due || is_old).then_some(gap.opened_at)
     }
+}
+
+/// Whether the next batch of `chain` is missing, and this node has its certificate or the acks for
+/// one. Another certificate would cost q signature verifications and deliver nothing.
+fn lacks_only_batches(chain: NodeId, view: View) -> bool {
+    let (stored, claims) = (view.state.get_chain(chain), view.tally.get_claims(chain));
+    let (stored_height, certified_height) = (stored.stored_height(), stored.certified_height());
+    let acker_count = claims.acked.iter().filter(|&&height| height > stored_height).count();
+    certified_height > stored_height
+        || (certified_height == stored_height && acker_count >= view.state.committee().quorum())
 }

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::gap::get_stall_timeout;
 use super::source::Sources;
-use super::{Offer, View, retain_usable_offers};
+use super::{Offer, View, retain_usable_offers, send_fetch};
 use crate::counters::Counter;
-use crate::feed::LaneSet;
+use crate::feed::{Lane, LaneSet};
 use crate::ids::{Height, NodeId};
 use crate::replica::outbox::Outbox;
 use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router};
@@ -60,17 +60,17 @@ impl LatenessDetector {
 
         let mut late_certificates = Vec::new();
         for (chain, Claims { acked, delivered, .. }) in chains.clone().zip(&old_claims) {
+            if !router.is_keeping_up(chain, view) {
+                continue;
+            }
             // A batch delays others only once it is certified, and then f + 1 honest nodes have
             // acked it. A certificate may have formed at a single one.
             let min_count = view.state.committee().max_faulty() + 1;
             let late_batches =
                 self.find_late_claims(chain, FetchKind::Batches, acked, min_count, router, view);
-            if !view.is_congested()
-                && let Some(trial) =
-                    self.start_trial(Some(chain), &late_batches, sources, view, outbox)
+            if let Some(trial) = self.start_trial(Some(chain), &late_batches, sources, view, outbox)
             {
-                let missing_bytes = estimate_missing_bytes(&late_batches, view);
-                trial.request_batches(missing_bytes, view, router, outbox);
+                trial.request_batches(view, router, outbox);
             }
             late_certificates.extend(self.find_late_claims(
                 chain,
@@ -83,7 +83,7 @@ impl LatenessDetector {
         }
         // Any signer's acks may be the late ones. Only their leases will be renewed.
         if let Some(trial) = self.start_trial(None, &late_certificates, sources, view, outbox) {
-            trial.fetch_backlog(view, router, outbox);
+            trial.fetch_backlog(view, outbox);
             let (relay, ends_at) = (trial.claim.peer, view.now + trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
                 router.request_lease(LeaseRequest { signer, lanes: LaneSet::ACKS, relay, ends_at });
@@ -105,10 +105,7 @@ impl LatenessDetector {
         let height = view.get_height(chain, kind);
         let first = height.next();
         let mut late_claims: Vec<_> = (view.peers.connected_ids())
-            .map(|peer| Offer {
-                peer,
-                fetch: Fetch { kind, chain, first, last: claims[peer.index()] },
-            })
+            .map(|peer| Offer { peer, fetch: Fetch::new(kind, chain, first, claims[peer.index()]) })
             .filter(|it| {
                 (first..=view.state.get_max_pending_height(chain)).contains(&it.fetch.last)
             })
@@ -159,37 +156,25 @@ impl LatenessDetector {
 }
 
 impl Trial {
-    /// While sources send, every byte of a lease arrives twice. If the budget has no room for
-    /// that, one batch is fetched instead, as a sample that shows whether the source is slow.
-    fn request_batches(
-        &self,
-        missing_bytes: u64,
-        view: View,
-        router: &mut Router,
-        outbox: &mut Outbox,
-    ) {
-        let Offer { peer, fetch } = self.claim;
-        let mut cost_bytes = missing_bytes;
-        if router.is_streaming(fetch.chain, view) || view.intake.count_buffered(fetch.chain) > 0 {
-            cost_bytes += view.estimate_chain_bytes(fetch.chain, LEASE_DURATION);
+    /// Leases only the lanes that are late, because every byte of the others would arrive twice.
+    fn request_batches(&self, view: View, router: &mut Router, outbox: &mut Outbox) {
+        self.fetch_backlog(view, outbox);
+        let (fetch, mut lanes) = (view.narrow_fetch(self.claim.fetch), LaneSet::default());
+        lanes.insert(Lane::SmallBatches);
+        for height in (fetch.first.0..=fetch.last.0).map(Height) {
+            if !fetch.is_excluded(height) {
+                lanes.insert(Lane::from_batch(height, u32::MAX));
+            }
         }
-        if !router.budget.reserve_bytes(view.now, cost_bytes) {
-            return router.send_fetch(peer, Fetch { first: fetch.last, ..fetch }, outbox);
-        }
-        self.fetch_backlog(view, router, outbox);
-        router.request_lease(LeaseRequest {
-            signer: fetch.chain,
-            lanes: LaneSet::BATCHES,
-            relay: peer,
-            ends_at: view.now + LEASE_DURATION,
-        });
+        let (relay, ends_at) = (self.claim.peer, view.now + self.get_duration(view));
+        router.request_lease(LeaseRequest { signer: fetch.chain, lanes, relay, ends_at });
     }
 
     /// Fetches what the peer will not forward because it already has it. That also hedges a
     /// fetcher's unanswered request.
-    fn fetch_backlog(&self, view: View, router: &mut Router, outbox: &mut Outbox) {
+    fn fetch_backlog(&self, view: View, outbox: &mut Outbox) {
         let last = view.state.get_max_pending_height(self.claim.fetch.chain);
-        router.send_fetch(self.claim.peer, Fetch { last, ..self.claim.fetch }, outbox);
+        send_fetch(self.claim.peer, view.narrow_fetch(Fetch { last, ..self.claim.fetch }), outbox);
     }
 
     fn get_duration(&self, view: View) -> Duration {
@@ -214,13 +199,4 @@ impl Trial {
         let Fetch { kind, chain, last, .. } = self.claim.fetch;
         last <= view.get_height(chain, kind)
     }
-}
-
-/// From the lowest of f + 1 claims, which no liar can inflate, and the size of the last batch.
-fn estimate_missing_bytes(claims: &[Offer], view: View) -> u64 {
-    let estimate_bytes = |&Offer { fetch, .. }: &Offer| {
-        let header = view.state.get_chain(fetch.chain).stored_header()?;
-        Some((fetch.last.0 - fetch.first.0 + 1) * u64::from(header.body_bytes))
-    };
-    claims.iter().filter_map(estimate_bytes).min().unwrap_or(0)
 }

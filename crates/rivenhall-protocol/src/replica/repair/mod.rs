@@ -13,8 +13,7 @@ use std::time::Duration;
 
 use self::bulk::Bulk;
 use self::fetcher::Fetcher;
-use self::gap::STALL_TIMEOUT;
-pub(super) use self::gap::get_stall_timeout;
+pub(super) use self::gap::{STALL_TIMEOUT, get_stall_timeout};
 use self::lateness::LatenessDetector;
 pub(super) use self::response::build_response;
 use self::source::Sources;
@@ -24,16 +23,17 @@ use super::peers::Peers;
 use super::relay::Router;
 use super::tally::Tally;
 use crate::ids::{Height, NodeId};
+use crate::output::{Outgoing, Output};
 use crate::state::DurableState;
-use crate::wire::{Fetch, FetchKind};
+use crate::wire::{Fetch, FetchKind, HeightMask, PeerMessage};
 
 /// What repair reads of the rest of the replica.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
     pub(super) now: Duration,
     pub(super) ack_interval: Duration,
-    /// Zero unless this node is congested.
-    pub(super) congestion_delay: Duration,
+    /// Whether most pushed batches wait in a queue before they reach this node.
+    pub(super) is_congested: bool,
     pub(super) state: &'a DurableState,
     pub(super) intake: &'a Intake,
     pub(super) tally: &'a Tally,
@@ -41,19 +41,19 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
-    pub(super) fn is_congested(&self) -> bool {
-        !self.congestion_delay.is_zero()
-    }
-
-    /// What `chain` sends in `duration`, if every interval has a batch as large as the last one.
-    pub(super) fn estimate_chain_bytes(&self, chain: NodeId, duration: Duration) -> u64 {
-        let body_bytes = self.state.get_chain(chain).stored_header().map_or(0, |it| it.body_bytes);
-        let interval_count = duration.as_millis() / self.ack_interval.as_millis().max(1);
-        interval_count as u64 * u64::from(body_bytes)
-    }
-
-    pub(super) fn without_congestion(self) -> Self {
-        Self { congestion_delay: Duration::ZERO, ..self }
+    /// Narrows `fetch` to what this node lacks and has room for.
+    fn narrow_fetch(&self, mut fetch: Fetch) -> Fetch {
+        fetch.last = fetch.last.min(self.state.get_max_pending_height(fetch.chain));
+        let Some(last_missing) = self.find_last_missing(fetch.chain, fetch.kind) else {
+            return fetch;
+        };
+        fetch.last = fetch.last.min(last_missing).min(fetch.first + (HeightMask::LENGTH - 1));
+        for height in self.intake.list_buffered(fetch.chain).map(|batch| batch.header().height) {
+            if (fetch.first..=fetch.last).contains(&height) {
+                fetch.excluded.insert(height.count_above(fetch.first));
+            }
+        }
+        fetch
     }
 
     /// The highest batch that is missing below one that has arrived.
@@ -87,6 +87,10 @@ pub(super) struct Repair {
 struct Offer {
     peer: NodeId,
     fetch: Fetch,
+}
+
+fn send_fetch(peer: NodeId, fetch: Fetch, outbox: &mut Outbox) {
+    outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
 }
 
 /// R6: keeps the offers that may be used for a gap that opened at `opened_at`. Those of silent peers

@@ -16,7 +16,9 @@ pub(crate) fn build_response(
     let undelivered = match request.kind {
         FetchKind::Certificate => Vec::new(),
         FetchKind::Batches => (first_undelivered.0..=last.0)
-            .map_while(|height| Some(chain.get_pending(Height(height))?.index))
+            .map(Height)
+            .filter(|&height| !request.is_excluded(height))
+            .map_while(|height| Some(chain.get_pending(height)?.index))
             .collect(),
     };
     FetchResponse { request, last_delivered: last.min(chain.delivered_height()), undelivered }

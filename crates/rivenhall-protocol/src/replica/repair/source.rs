@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Offer, View};
 use crate::ids::NodeId;
+use crate::replica::relay::Topology;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
@@ -17,6 +18,8 @@ struct Source {
     request_count: usize,
     /// After a failed, short or slow response, the peer is the last choice for every chain.
     demoted_until: Duration,
+    /// When the request of its last adequate response was sent, and when that response ended.
+    last_response: (Duration, Duration),
 }
 
 /// R3: how long one peer is not asked again for one chain's data.
@@ -46,20 +49,22 @@ impl Sources {
     }
 
     /// Takes the offer of the nearest peer that has room for a request. Peers that have failed
-    /// come last.
+    /// come last. Waiting for room in this region is cheaper than asking another one.
     pub(super) fn acquire_nearest(
         &mut self,
         offers: &[Offer],
         backoffs: &BTreeMap<NodeId, Backoff>,
+        topology: &Topology,
         view: View,
     ) -> Option<Offer> {
-        let nearest = (offers.iter())
-            .filter(|offer| self.0[offer.peer.index()].request_count < MAX_REQUESTS_PER_PEER)
-            .min_by_key(|offer| {
-                let is_demoted = view.now < self.0[offer.peer.index()].demoted_until;
-                let backoff = backoffs.get(&offer.peer).map(|backoff| backoff.until);
-                (is_demoted, backoff, view.peers[offer.peer].round_trip.unwrap_or(Duration::MAX))
-            })?;
+        let is_full = |peer: NodeId| self.0[peer.index()].request_count >= MAX_REQUESTS_PER_PEER;
+        let nearest = offers.iter().min_by_key(|&&Offer { peer, .. }| {
+            let is_demoted = view.now < self.0[peer.index()].demoted_until;
+            let backoff = backoffs.get(&peer).map(|backoff| backoff.until);
+            let round_trip = view.peers[peer].round_trip.unwrap_or(Duration::MAX);
+            (is_demoted, backoff, !topology.is_local(peer), is_full(peer), round_trip)
+        });
+        let nearest = nearest.filter(|offer| !is_full(offer.peer))?;
         self.0[nearest.peer.index()].request_count += 1;
         Some(*nearest)
     }
@@ -70,6 +75,16 @@ impl Sources {
 
     pub(super) fn release_peer(&mut self, peer: NodeId) {
         self.0[peer.index()].request_count -= 1;
+    }
+
+    pub(super) fn record_response(&mut self, peer: NodeId, sent_at: Duration, now: Duration) {
+        self.0[peer.index()].last_response = (sent_at, now);
+    }
+
+    /// A peer answers in order, so a request that was sent at `sent_at` waits for earlier ones.
+    pub(super) fn estimate_response_start(&self, peer: NodeId, sent_at: Duration) -> Duration {
+        let (last_sent_at, last_ended_at) = self.0[peer.index()].last_response;
+        if last_sent_at <= sent_at { last_ended_at.max(sent_at) } else { sent_at }
     }
 
     pub(super) fn demote_peer(&mut self, peer: NodeId, now: Duration) {

@@ -10,6 +10,7 @@ use crate::range::{RangeId, RangePosition, VerifiedRange};
 use crate::replica::outbox::Outbox;
 use crate::replica::relay::Router;
 use crate::replica::repair::View;
+use crate::wire::FetchKind;
 
 /// With default ranges and 200 ms per response, one chain catches up at 80 MB/s.
 const MAX_DOWNLOADS: usize = 8;
@@ -72,13 +73,14 @@ impl Stream {
             && self.downloads.front().is_none_or(|download| !download.is_denied())
     }
 
-    /// R6: whether further ranges would probably duplicate batches that are queued for this node.
+    /// R6: whether further ranges would duplicate batches that this node holds, or that are queued
+    /// for it. A fetch can leave those out.
     pub(super) fn is_redundant(&self, view: View, router: &Router) -> bool {
-        let may_be_queued = view.is_congested() || view.intake.count_buffered(self.chain) > 0;
-        router.is_streaming(self.chain, view)
-            || (may_be_queued
-                && !self.may_be_compacted
-                && router.has_intact_feeds(self.chain, view))
+        let chain = view.state.get_chain(self.chain);
+        let has_overlap = (view.is_congested && !router.is_pulling(self.chain))
+            || view.find_last_missing(self.chain, FetchKind::Batches).is_some()
+            || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
+        has_overlap && !self.may_be_compacted
     }
 
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.

@@ -1,0 +1,91 @@
+//! Whether this node is the bottleneck of its own feeds.
+//!
+//! A batch that is queued behind a saturated link or CPU looks withheld, and requesting it again
+//! would lengthen the queue. The transport measures each connection's queueing delay. One delayed
+//! connection points to its peer, but if most bytes are delayed, the cause is at this end.
+
+use std::time::Duration;
+
+use crate::ids::NodeId;
+use crate::replica::repair::STALL_TIMEOUT;
+
+/// Shorter than any timeout that leads to a second copy of a chain that is still advancing.
+const HALF_LIFE: Duration = Duration::from_millis(50);
+/// About 1 MB/s. Below that, second copies are harmless.
+const MIN_DELAYED_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Connection {
+    /// Of its latest frame. A retransmission delays many frames, but they arrive together with a
+    /// timely one.
+    queue_delay: Duration,
+    /// The new batches of its feeds, with exponential decay.
+    recent_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CongestionDetector {
+    /// Indexed by peer.
+    connections: Vec<Connection>,
+    /// In half-lives since the clock's origin.
+    decay_count: u128,
+    is_congested: bool,
+}
+
+impl CongestionDetector {
+    pub(super) fn new(node_count: usize) -> Self {
+        let connections = vec![Connection::default(); node_count];
+        Self { connections, decay_count: 0, is_congested: false }
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    pub(crate) fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
+        self.connections[peer.index()].queue_delay = queue_delay;
+    }
+
+    pub(super) fn count_batch(&mut self, peer: NodeId, body_bytes: u32) {
+        self.connections[peer.index()].recent_bytes += u64::from(body_bytes);
+    }
+
+    pub(super) fn advance(&mut self, now: Duration) {
+        let decay_count = now.as_millis() / HALF_LIFE.as_millis();
+        let shift = (decay_count - std::mem::replace(&mut self.decay_count, decay_count)).min(63);
+        let (mut total_bytes, mut delayed_bytes) = (0, 0);
+        for Connection { queue_delay, recent_bytes } in &mut self.connections {
+            total_bytes += *recent_bytes;
+            delayed_bytes += if *queue_delay >= STALL_TIMEOUT { *recent_bytes } else { 0 };
+            *recent_bytes >>= shift;
+        }
+        // The busiest connections drain last, so congestion ends at a lower share than it starts.
+        let min_delayed_bytes = total_bytes / if self.is_congested { 4 } else { 2 };
+        self.is_congested = delayed_bytes > min_delayed_bytes.max(MIN_DELAYED_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn congestion_starts_above_half_of_the_bytes_and_ends_at_a_quarter_or_without_input() {
+        let (mut detector, mut now) = (CongestionDetector::new(8), Duration::ZERO);
+        let mut run_second = |(delayed_count, body_bytes)| {
+            for _ in 0..20 {
+                for peer in (0..8).map(NodeId) {
+                    let queue_delay = STALL_TIMEOUT * u32::from(peer.0 < delayed_count);
+                    detector.handle_queue_delay(peer, queue_delay);
+                    detector.count_batch(peer, body_bytes);
+                }
+                now += HALF_LIFE;
+                detector.advance(now);
+            }
+            detector.is_congested()
+        };
+        let results = [4, 5, 3, 2, 8].map(|delayed_count| run_second((delayed_count, 100_000)));
+        assert_eq!(results, [false, true, true, false, true]);
+        assert!(!run_second((8, 0)));
+    }
+}
