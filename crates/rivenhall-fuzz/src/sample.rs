@@ -91,6 +91,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             signer: NodeId(2),
             lanes: LaneSet::ALL,
             stored_height: Height(0),
+            buffered: HeightMask::default(),
         }])),
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),

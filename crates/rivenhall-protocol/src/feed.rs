@@ -9,6 +9,7 @@ use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
 use crate::header::Header;
 use crate::ids::{Height, NodeId};
+use crate::wire::HeightMask;
 
 pub(crate) const STRIPE_COUNT: u8 = 8;
 /// A striped batch takes one more hop inside its sender's region. At 10 ms intervals, a chain below
@@ -84,6 +85,8 @@ pub struct FeedSelection {
     pub lanes: LaneSet,
     /// The requester's stored height. A newly selected lane starts above it.
     pub stored_height: Height,
+    /// The batches that the requester holds above that.
+    pub buffered: HeightMask,
 }
 
 /// All feeds that a node requests from one peer, in ascending order of signers. It replaces the

@@ -59,7 +59,7 @@ pub struct Fetch {
     pub excluded: HeightMask,
 }
 
-/// One bit for each height from [`Fetch::first`] on, for a default window of batches.
+/// One bit for each of as many consecutive heights as a default window has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightMask([u64; 4]);
 
@@ -71,7 +71,7 @@ impl HeightMask {
         self.0[offset / 64] |= 1 << (offset % 64);
     }
 
-    fn contains(&self, offset: usize) -> bool {
+    pub(crate) fn contains(&self, offset: usize) -> bool {
         self.0.get(offset / 64).is_some_and(|word| word >> (offset % 64) & 1 == 1)
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use crate::network::{self, Transmission, count_body_bytes};
 use crate::world::World;
 
-/// The socket buffers of one connection, and its sender's queue of forwarded batches.
-const CONNECTION_CAPACITY_BYTES: usize = 8 << 20;
+/// The socket buffers of one connection, and what its sender's queue and cache hold for it.
+const CONNECTION_CAPACITY_BYTES: usize = 24 << 20;
 
 #[derive(Default)]
 pub(crate) struct Ingress {

@@ -1,20 +1,36 @@
 //! The queues from the engine to one connection's writer. They hold references to the log and a
 //! bounded amount of forwarded payloads, and drop what does not fit (R4).
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{NodeId, Outgoing, PeerMessage};
+use rivenhall_protocol::{NodeId, Outgoing, PeerMessage, VerifiedBatch};
 use tokio::sync::{Notify, mpsc};
 
 use super::frame::FrameHeader;
 
-/// Two default windows of batches, which is all that a peer stores ahead of its deliveries, and as
-/// many fetch requests. A peer that is further behind catches up faster by fetching.
-const MAX_LIVE_COUNT: usize = 1024;
+/// What a relay sends to one peer while the senders fill their default windows, at 64 nodes in
+/// regions of 8. If all nodes are overloaded, the windows then slow the senders before relays drop.
+const MAX_LIVE_COUNT: usize = 4096;
 
 /// A third of a second of what a relay forwards to one peer at 100 MB/s in a region of 8.
 const MAX_FORWARDED_BYTES: usize = 4 << 20;
+
+pub(super) enum QueuedMessage {
+    Owned(Outgoing),
+    /// Beyond [`MAX_FORWARDED_BYTES`], a forwarded batch is sent only if the reorder buffer or the
+    /// store's cache still holds it.
+    Evictable(Weak<VerifiedBatch>),
+}
+
+impl QueuedMessage {
+    pub(super) fn into_outgoing(self) -> Option<Outgoing> {
+        match self {
+            Self::Owned(outgoing) => Some(outgoing),
+            Self::Evictable(batch) => Some(Outgoing::Message(PeerMessage::Batch(batch.upgrade()?))),
+        }
+    }
+}
 
 /// Everything that is sent ahead of fetch responses.
 #[derive(Default)]
@@ -22,24 +38,27 @@ pub(super) struct LiveFrames {
     /// A ping or a keepalive.
     pub(super) heartbeat: Option<FrameHeader>,
     pub(super) pong_nonce: Option<u32>,
-    pub(super) messages: Vec<Outgoing>,
+    pub(super) messages: Vec<QueuedMessage>,
     own_ack_index: Option<usize>,
     forwarded_bytes: usize,
+    has_chunk: bool,
 }
 
 impl LiveFrames {
     fn push_message(&mut self, outgoing: Outgoing) {
+        // A chunk is as large as a batch, and an honest peer waits for one at a time.
+        if self.messages.len() >= MAX_LIVE_COUNT
+            || (has_chunk(&outgoing) && std::mem::replace(&mut self.has_chunk, true))
+        {
+            return;
+        }
         if let Outgoing::Message(PeerMessage::Batch(batch)) = &outgoing {
             if self.forwarded_bytes >= MAX_FORWARDED_BYTES {
-                return;
+                return self.messages.push(QueuedMessage::Evictable(Arc::downgrade(batch)));
             }
             self.forwarded_bytes += batch.body().len();
         }
-        // A chunk is as large as a batch, and an honest peer waits for one at a time.
-        let is_excess_chunk = has_chunk(&outgoing) && self.messages.iter().any(has_chunk);
-        if self.messages.len() < MAX_LIVE_COUNT && !is_excess_chunk {
-            self.messages.push(outgoing);
-        }
+        self.messages.push(QueuedMessage::Owned(outgoing));
     }
 
     /// Acks are cumulative, so the new one replaces the queued one. It is exempt from the limit,
@@ -49,7 +68,7 @@ impl LiveFrames {
             self.messages.remove(index);
         }
         self.own_ack_index = Some(self.messages.len());
-        self.messages.push(ack);
+        self.messages.push(QueuedMessage::Owned(ack));
     }
 }
 
@@ -137,9 +156,9 @@ mod tests {
     }
 
     fn get_labels(frames: &LiveFrames) -> Vec<u64> {
-        let get_label = |message: &Outgoing| match message {
-            Outgoing::Batch(index) => index.0,
-            other => panic!("unexpected message {other:?}"),
+        let get_label = |message: &QueuedMessage| match message {
+            QueuedMessage::Owned(Outgoing::Batch(index)) => index.0,
+            _ => panic!("expected a log index"),
         };
         frames.messages.iter().map(get_label).collect()
     }

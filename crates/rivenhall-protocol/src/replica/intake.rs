@@ -17,7 +17,7 @@ use crate::opening::Opening;
 use crate::output::{Outgoing, Output};
 use crate::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
-use crate::wire::PeerMessage;
+use crate::wire::{HeightMask, PeerMessage};
 
 /// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
 /// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
@@ -91,6 +91,14 @@ impl Intake {
         let mut parents = batches.keys().rev().map(|height| Height(height.0 - 1));
         let height = parents.find(|parent| !batches.contains_key(parent))?;
         (height > state.get_chain(sender).stored_height()).then_some(height)
+    }
+
+    /// The buffered heights of `sender` from `first` on.
+    pub(super) fn build_mask(&self, sender: NodeId, first: Height) -> HeightMask {
+        let mut mask = HeightMask::default();
+        let batches = self.buffers[sender.index()].batches.range(first..first + HeightMask::LENGTH);
+        batches.for_each(|(height, _)| mask.insert(height.count_above(first)));
+        mask
     }
 
     /// Whether a batch with the sender and height of `header` is stored or buffered.

@@ -104,6 +104,7 @@ fn encodings_are_pinned() {
                 signer: NodeId(1),
                 lanes: LaneSet::ALL,
                 stored_height: Height(2),
+                buffered: HeightMask::default(),
             }])),
         ),
     ];

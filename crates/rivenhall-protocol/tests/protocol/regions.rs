@@ -177,8 +177,12 @@ fn r6_relay_replays_and_forwards_each_batch_once_without_waiting_for_parent_or_d
     for index in [0, 1, 3] {
         node.handle_frame(1, &batches[index]);
     }
-    let selection =
-        FeedSelection { signer: NodeId(1), lanes: LaneSet::BATCHES, stored_height: Height(1) };
+    let selection = FeedSelection {
+        signer: NodeId(1),
+        lanes: LaneSet::BATCHES,
+        stored_height: Height(1),
+        buffered: HeightMask::default(),
+    };
     for selections in [vec![selection], vec![], vec![selection]] {
         node.handle_frame(2, &PeerMessage::RelayRequest(RelayRequest(selections)));
     }

@@ -132,8 +132,12 @@ fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_subscription_ends() {
         counters.for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
         node.sent.iter().filter(|(peer, _)| *peer == Some(NodeId(2))).count()
     };
-    let selection =
-        FeedSelection { signer: NodeId(1), lanes: LaneSet::ACKS, stored_height: Height(0) };
+    let selection = FeedSelection {
+        signer: NodeId(1),
+        lanes: LaneSet::ACKS,
+        stored_height: Height(0),
+        buffered: HeightMask::default(),
+    };
     let create_request = |selections| PeerMessage::RelayRequest(RelayRequest(selections));
     node.handle_frame(2, &create_request(vec![selection]));
     let counts = [1..=3, 1..=3, 4..=200].map(|it| count_forwarded(&mut node, it));

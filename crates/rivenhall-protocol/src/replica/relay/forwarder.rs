@@ -114,7 +114,7 @@ impl Forwarder {
     fn replay_feeds(
         &mut self,
         peer: NodeId,
-        FeedSelection { signer, lanes, stored_height }: FeedSelection,
+        FeedSelection { signer, lanes, stored_height, buffered: held }: FeedSelection,
         intake: &Intake,
         tally: &Tally,
         state: &DurableState,
@@ -129,6 +129,7 @@ impl Forwarder {
         });
         let batches = (stored.chain(buffered))
             .filter(|(header, _)| heights.contains(&header.height))
+            .filter(|(header, _)| !held.contains(header.height.count_above(*heights.start())))
             .map(|(header, outgoing)| (Lane::from_header(header), get_position(header), outgoing));
         let ack = tally.get_newest_ack(signer).map(|ack| {
             let outgoing = Outgoing::Message(PeerMessage::Ack(Arc::clone(ack)));

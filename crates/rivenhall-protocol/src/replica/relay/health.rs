@@ -92,14 +92,17 @@ impl HealthMonitor {
                 || is_behind(view.peers.get_bounded_round_trip(peer) + timeout))
     }
 
-    /// Whether `ack` is behind on every active chain, or on more chains than liars can withhold.
+    /// Whether `ack` is behind this node's deliveries on every active chain, or on more chains
+    /// than liars can withhold. Those are a quorum's pace, so under common overload few peers lag.
     fn detect_lag(&self, ack: &VerifiedAck, view: View) -> bool {
-        let age = view.peers.get_bounded_round_trip(ack.signer()) + 2 * get_failure_timeout(view);
+        let age = view.peers.get_bounded_round_trip(ack.signer()) + get_failure_timeout(view);
         let Some(own_ack) = self.find_own_ack(age, view) else { return false };
-        let mut active_chains = list_lower_chains(&self.own_acks[0].1, own_ack).peekable();
-        let is_behind = |index: usize| ack.tips[index].height < own_ack.tips[index].height;
-        (active_chains.peek().is_some() && active_chains.all(is_behind))
-            || list_lower_chains(ack, own_ack).count() > view.state.committee().max_faulty()
+        let (delivered, oldest) = (&own_ack.progress.delivered, &self.own_acks[0].1);
+        let is_active = |&index: &usize| oldest.progress.delivered[index] < delivered[index];
+        let is_behind = |&index: &usize| ack.tips[index].height < delivered[index];
+        let mut active_chains = (0..delivered.len()).filter(is_active).peekable();
+        (active_chains.peek().is_some() && active_chains.all(|index| is_behind(&index)))
+            || (0..delivered.len()).filter(is_behind).count() > view.state.committee().max_faulty()
     }
 
     fn find_own_ack(&self, min_age: Duration, view: View) -> Option<&VerifiedAck> {

@@ -301,7 +301,8 @@ impl Router {
             if is_due {
                 let select_feeds = |(&signer, &lanes)| {
                     let stored_height = view.state.get_chain(signer).stored_height();
-                    FeedSelection { signer, lanes, stored_height }
+                    let buffered = view.intake.build_mask(signer, stored_height.next());
+                    FeedSelection { signer, lanes, stored_height, buffered }
                 };
                 let request = RelayRequest(selections.iter().map(select_feeds).collect());
                 outbox.send_immediately(peer, PeerMessage::RelayRequest(request));

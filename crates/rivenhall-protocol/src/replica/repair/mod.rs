@@ -48,12 +48,7 @@ impl View<'_> {
             return fetch;
         };
         fetch.last = fetch.last.min(last_missing).min(fetch.first + (HeightMask::LENGTH - 1));
-        for height in self.intake.list_buffered(fetch.chain).map(|batch| batch.header().height) {
-            if (fetch.first..=fetch.last).contains(&height) {
-                fetch.excluded.insert(height.count_above(fetch.first));
-            }
-        }
-        fetch
+        Fetch { excluded: self.intake.build_mask(fetch.chain, fetch.first), ..fetch }
     }
 
     /// The highest batch that is missing below one that has arrived.
