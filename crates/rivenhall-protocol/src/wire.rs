@@ -22,7 +22,7 @@ use crate::snapshot_message::SnapshotMessage;
 use crate::verifier::SignatureBatch;
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 /// A message that has passed every check that needs no state.
 #[derive(Clone, Debug)]

@@ -98,28 +98,28 @@ fn r6_relay_that_forwards_late_is_replaced() {
     }
 }
 
-/// A relay would add 25 MB/s to a link that may be late because it is full.
+/// A relay would add 25 MB/s to a link that is late because it is full.
 #[test]
-fn r6_late_chain_above_the_budget_is_sampled_without_a_lease() {
+fn r6_chain_that_is_queued_for_this_node_is_not_requested_again() {
     let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
-    // The delay grows gradually, as that of a queue does.
-    for number in 1..=10 {
-        run_load(cluster, number..=number, &payload, delay_sender(Some(2 * number as u32 * DELAY)));
+    for number in 1..=60 {
+        let queue_delay = 2 * number.min(10) as u32 * DELAY;
+        cluster.nodes[0].replica.handle_queue_delay(NodeId(3), queue_delay);
+        let late = run_load(cluster, number..=number, &payload, delay_sender(Some(queue_delay)));
+        assert_eq!((late.fetch_count, late.relayed_batch_count), (0, 0), "{late:?}");
     }
-    let late = run_load(cluster, 11..=60, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(!late.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))), "{late:?}");
-    assert!((1..10).contains(&late.relayed_batch_count), "{late:?}");
 }
 
 #[test]
-fn r6_lease_is_not_renewed_while_many_bytes_arrive_twice() {
+fn r6_lease_ends_when_this_node_is_congested() {
     let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
-    let first = run_load(cluster, 1..=50, "a", delay_sender(Some(20 * DELAY)));
-    assert!(first.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
-    run_load(cluster, 51..=90, &payload, delay_sender(Some(20 * DELAY)));
-    let later = run_load(cluster, 91..=130, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(later.relayed_batch_count < 5, "{later:?}");
-    assert!(!later.relay_requests.iter().any(|it| it.1.contains(Lane::Stripe(0))));
+    run_load(cluster, 1..=50, &payload, delay_sender(Some(20 * DELAY)));
+    let first = run_load(cluster, 51..=70, &payload, delay_sender(Some(20 * DELAY)));
+    assert_eq!(first.relayed_batch_count, 20);
+    (1..4).for_each(|peer| cluster.nodes[0].replica.handle_queue_delay(NodeId(peer), 5 * DELAY));
+    run_load(cluster, 71..=110, &payload, delay_sender(Some(20 * DELAY)));
+    let later = run_load(cluster, 111..=150, &payload, delay_sender(Some(20 * DELAY)));
+    assert!(later.relayed_batch_count == 0 && later.relay_requests.is_empty(), "{later:?}");
 }
 
 #[test]

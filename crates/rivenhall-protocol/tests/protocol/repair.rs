@@ -34,6 +34,25 @@ fn r1_batch_acked_by_more_than_f_is_fetched_promptly_from_the_nearest_acker() {
 }
 
 #[test]
+fn r1_fetch_returns_only_the_batches_that_the_requester_lacks() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(3, 9, "a");
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes.truncate(2);
+    cluster.nodes[0].receive_batches([1, 2, 4, 5, 7, 8].map(|index| &chain[index]));
+    cluster.nodes[1].receive_certified_batches(&chain[..5]);
+    cluster.nodes[1].receive_batches(&chain[5..]);
+    let mut heights = Vec::new();
+    cluster.run_with_network(SECOND, |_, _, message| {
+        if let PeerMessage::Batch(batch) = message {
+            heights.push(batch.header().height.0);
+        }
+        Some(MILLISECOND)
+    });
+    assert_eq!(heights, [1, 4, 7]);
+}
+
+#[test]
 fn r1_batch_acked_by_one_peer_is_fetched_after_a_long_timeout() {
     let fixture = Fixture::new();
     let mut node = create_node(&fixture);
@@ -259,7 +278,7 @@ fn r4_batches_without_a_parent_hold_bounded_memory_lowest_heights_first() {
     // The first sender takes the reserve. With 64 nodes, a share holds two of these batches.
     let fixture = &Fixture::with_firms(64, 1);
     let node = &mut create_node(fixture);
-    assert_eq!(list_held_heights(node, fixture, 1, 36, 1_000_000), Vec::from_iter(2..=34));
+    assert_eq!(list_held_heights(node, fixture, 1, 103, 1_000_000), Vec::from_iter(2..=101));
     assert_eq!(list_held_heights(node, fixture, 2, 7, 1_000_000), [2, 3]);
 }
 

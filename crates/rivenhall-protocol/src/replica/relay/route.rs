@@ -104,9 +104,9 @@ impl Route {
         peer.inspect(|&peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
     }
 
-    /// Returns whether a lease has ended.
-    pub(super) fn expire_leases(&mut self, now: Duration) -> bool {
-        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= now).count() > 0
+    /// Removes the leases that end by `deadline`, and returns whether there was one.
+    pub(super) fn expire_leases(&mut self, deadline: Duration) -> bool {
+        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= deadline).count() > 0
     }
 
     /// Ends the sample if the source has failed to follow it, and returns whether it has.

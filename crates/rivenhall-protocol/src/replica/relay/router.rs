@@ -133,12 +133,12 @@ impl Router {
         if is_new && (self.congestion.is_congested() || *mode != Mode::Pushed) {
             *excused_position = position.max(*excused_position);
         }
+        if is_new && !mode.is_pulled() && route.list_peers().any(|it| it == peer) {
+            mode.handle_pushed_batch(now);
+            self.congestion.count_batch(peer, header.body_bytes);
+        }
         if peer == route.source {
             route.handle_source_message(position, false);
-            if is_new && !mode.is_pulled() {
-                mode.handle_pushed_batch(now);
-                self.congestion.count_batch(peer, header.body_bytes);
-            }
         } else if is_new && position > *excused_position {
             route.record_sample(now, peer, position);
         }
@@ -277,7 +277,8 @@ impl Router {
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
                 }
-                self.has_changed |= route.expire_leases(view.now);
+                let deadline = if view.is_congested { Duration::MAX } else { view.now };
+                self.has_changed |= route.expire_leases(deadline);
             }
         }
     }
