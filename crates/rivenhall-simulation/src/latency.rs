@@ -123,6 +123,7 @@ impl LatencyRun {
             ..Config::draw(&mut random, Some(self.round_trips.len()))
         };
         let mut world = World::new(config, random, false);
+        world.network.has_false_timestamps = false;
         for (links, round_trips) in world.network.links.iter_mut().zip(&self.round_trips) {
             for (link, &round_trip) in links.iter_mut().zip(round_trips) {
                 link.latency = round_trip / 2;

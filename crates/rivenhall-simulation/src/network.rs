@@ -34,6 +34,8 @@ pub(crate) struct Network {
     pub(crate) traffic: Traffic,
     /// By destination machine. The others receive at any rate.
     pub(crate) ingresses: BTreeMap<usize, Ingress>,
+    /// Whether faulty nodes make their connections look congested, also after the fault phase.
+    pub(crate) has_false_timestamps: bool,
     /// By hash, so that all receivers of a frame share its signature checks.
     decoded_frames: BTreeMap<[u8; 32], Frame>,
 }
@@ -130,6 +132,7 @@ impl Network {
             conditions: Conditions::default(),
             traffic: Traffic::default(),
             ingresses: BTreeMap::new(),
+            has_false_timestamps: random.random(),
             decoded_frames: BTreeMap::new(),
         }
     }
@@ -231,7 +234,10 @@ fn schedule_arrival(world: &mut World, delay: Duration, mut transmission: Transm
 }
 
 pub(crate) fn deliver_frame(world: &mut World, transmission: Transmission) {
-    let Transmission { source, destination, frame, queue_delay } = transmission;
+    let Transmission { source, destination, frame, mut queue_delay } = transmission;
+    if world.network.has_false_timestamps && world.machines[source.machine].is_faulty {
+        queue_delay += SECOND;
+    }
     let peer = world.machines[source.machine].node;
     if world.get_process(destination).peers[peer.index()] == Some(source)
         || update_connection(world, destination, peer) == Some(source)

@@ -105,7 +105,7 @@ impl Replica {
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             repair: Repair::new(committee.node_ids()),
-            router: Router::new(topology.clone()),
+            router: Router::new(topology.clone(), committee.limits()),
             forwarder: Forwarder::new(topology),
             refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),

@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
+use crate::committee::Limits;
 use crate::ids::NodeId;
 use crate::replica::repair::STALL_TIMEOUT;
 
 /// Shorter than any timeout that leads to a second copy of a chain that is still advancing.
 const HALF_LIFE: Duration = Duration::from_millis(50);
-/// About 1 MB/s. Below that, second copies are harmless.
-const MIN_DELAYED_BYTES: u64 = 64 << 10;
+/// With less than this fraction of a window in the sum, second copies are harmless. By default that
+/// is about 1 MB/s.
+const MIN_WINDOW_DIVISOR: usize = 512;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Connection {
@@ -29,13 +31,18 @@ pub(crate) struct CongestionDetector {
     connections: Vec<Connection>,
     /// In half-lives since the clock's origin.
     decay_count: u128,
+    min_delayed_bytes: u64,
     is_congested: bool,
 }
 
 impl CongestionDetector {
-    pub(super) fn new(node_count: usize) -> Self {
-        let connections = vec![Connection::default(); node_count];
-        Self { connections, decay_count: 0, is_congested: false }
+    pub(super) fn new(node_count: usize, limits: &Limits) -> Self {
+        Self {
+            connections: vec![Connection::default(); node_count],
+            decay_count: 0,
+            min_delayed_bytes: (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64,
+            is_congested: false,
+        }
     }
 
     pub(crate) fn is_congested(&self) -> bool {
@@ -60,8 +67,8 @@ impl CongestionDetector {
             *recent_bytes >>= shift;
         }
         // The busiest connections drain last, so congestion ends at a lower share than it starts.
-        let min_delayed_bytes = total_bytes / if self.is_congested { 4 } else { 2 };
-        self.is_congested = delayed_bytes > min_delayed_bytes.max(MIN_DELAYED_BYTES);
+        let share_bytes = total_bytes / if self.is_congested { 4 } else { 2 };
+        self.is_congested = delayed_bytes > share_bytes.max(self.min_delayed_bytes);
     }
 }
 
@@ -71,7 +78,8 @@ mod tests {
 
     #[test]
     fn congestion_starts_above_half_of_the_bytes_and_ends_at_a_quarter_or_without_input() {
-        let (mut detector, mut now) = (CongestionDetector::new(8), Duration::ZERO);
+        let (mut detector, mut now) =
+            (CongestionDetector::new(8, &Limits::default()), Duration::ZERO);
         let mut run_second = |(delayed_count, body_bytes)| {
             for _ in 0..20 {
                 for peer in (0..8).map(NodeId) {

@@ -12,6 +12,7 @@ use super::mode::Mode;
 use super::route::{LEASE_DURATION, Route, get_failure_timeout};
 use super::{Position, Topology, get_position};
 use crate::ack::Ack;
+use crate::committee::Limits;
 use crate::counters::Counter;
 use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 use crate::header::Header;
@@ -87,7 +88,7 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub(crate) fn new(topology: Topology) -> Self {
+    pub(crate) fn new(topology: Topology, limits: &Limits) -> Self {
         let create_routes = |signer| SignerRoutes {
             signer,
             routes: vec![
@@ -103,7 +104,7 @@ impl Router {
             health: HealthMonitor::new(topology.node_count()),
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
-            congestion: CongestionDetector::new(topology.node_count()),
+            congestion: CongestionDetector::new(topology.node_count(), limits),
             topology,
             has_changed: false,
             next_check_at: Duration::ZERO,
