@@ -81,7 +81,8 @@ impl Fixture {
 
     async fn send_peer_message(&self, message: PeerMessage) {
         let byte_permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let message = ReceivedMessage { peer: NodeId(1), message, byte_permit };
+        let message =
+            ReceivedMessage { peer: NodeId(1), message, expected_at: Instant::now(), byte_permit };
         self.peer_messages.send(message).await.unwrap();
     }
 
@@ -153,8 +154,12 @@ async fn backlog_holds_peer_messages_but_not_client_requests() {
     let byte_share = Arc::new(Semaphore::new(2));
     for _ in 0..10_000 {
         let byte_permit = byte_share.clone().try_acquire_owned().unwrap();
-        let message =
-            ReceivedMessage { peer: NodeId(1), message: PeerMessage::Fetch(request), byte_permit };
+        let message = ReceivedMessage {
+            peer: NodeId(1),
+            message: PeerMessage::Fetch(request),
+            expected_at: Instant::now(),
+            byte_permit,
+        };
         let _ = fixture.peer_messages.try_send(message);
         fixture.engine.get_status().await.unwrap();
     }
@@ -194,7 +199,7 @@ async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
             let byte_permit = run_with_timeout(byte_share.clone().acquire_owned()).await.unwrap();
             fixture
                 .peer_messages
-                .send(ReceivedMessage { peer, message, byte_permit })
+                .send(ReceivedMessage { peer, message, expected_at: Instant::now(), byte_permit })
                 .await
                 .unwrap();
         }
