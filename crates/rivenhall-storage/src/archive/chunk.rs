@@ -70,7 +70,7 @@ impl ChunkHeader {
 }
 
 impl Chunk {
-    pub(crate) fn number(&self) -> u64 {
+    pub(super) fn number(&self) -> u64 {
         self.header.generation.last_number
     }
 

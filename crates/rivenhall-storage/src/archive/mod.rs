@@ -21,7 +21,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Committee, Cursor, Encoded, Height, LogIndex, NodeId, Patch, Refetched,
+    ArchiveStatus, BatchId, Committee, Cursor, Encoded, Height, LogIndex, NodeId, Patch, Record,
+    Refetched,
 };
 
 pub use self::archiver::Archiver;
@@ -36,6 +37,7 @@ pub(crate) use self::search::Replay;
 use crate::cache::Cache;
 use crate::damage::{DamageQueue, decode_patch};
 use crate::error::{Result, StorageError};
+use crate::reader::Extent;
 
 /// While the archive is unreachable, further patches are dropped and fetched again later.
 const MAX_UNWRITTEN_PATCHES: usize = 8;
@@ -136,7 +138,12 @@ impl Archive {
         Ok(chunk)
     }
 
-    pub(crate) fn read_record(&self, chunk: &Chunk, index: LogIndex) -> Result<Encoded> {
+    pub(crate) fn read_record(
+        &self,
+        chunk: &Chunk,
+        index: LogIndex,
+        extent: Extent,
+    ) -> Result<Encoded> {
         let number = chunk.number();
         // A chunk lacks the records that were already damaged in the log.
         let location =
@@ -153,7 +160,9 @@ impl Archive {
                 part
             }
         };
-        location.read_record(&part).ok_or_else(|| StorageError::DamagedObject { key: get_key() })
+        (location.read_record(&part))
+            .filter(|record| extent == Extent::Metadata || !is_body_missing(record))
+            .ok_or_else(|| StorageError::DamagedObject { key: get_key() })
     }
 
     pub(crate) fn read_patch(&self, id: BatchId) -> Result<Option<Patch>> {
@@ -215,8 +224,14 @@ impl Archive {
         keys.iter().find_map(|key| self.objects.read_body(key).transpose()).transpose()
     }
 
-    pub(crate) fn describe_damage(&self, number: u64) -> StorageError {
+    fn describe_damage(&self, number: u64) -> StorageError {
         let [key, _] = self.objects.get_index_keys(number);
         StorageError::DamagedObject { key }
     }
+}
+
+/// For a certificate, a chunk holds the header of a batch even if its body was damaged in the log.
+fn is_body_missing(record: &Encoded) -> bool {
+    record.payload.is_empty()
+        && Record::decode_header(&record.metadata).is_ok_and(|header| header.body_bytes > 0)
 }

@@ -199,15 +199,10 @@ impl StoredDelivery<'_> {
     }
 
     fn read_batch(&self, index: LogIndex, extent: Extent) -> Result<Batch> {
-        let Some((archive, chunk)) = &self.chunk else {
-            return self.reader.load_raw_batch(index, extent);
-        };
-        let batch = decode_raw_batch(index, archive.read_record(chunk, index)?)?;
-        // If the body was damaged in the log, the chunk may hold only the header, for a certificate.
-        if extent == Extent::Whole && batch.body.len() != batch.header.body_bytes as usize {
-            return Err(archive.describe_damage(chunk.number()));
+        match self.chunk {
+            None => self.reader.load_raw_batch(index, extent),
+            Some(_) => decode_raw_batch(index, self.read_encoded(index, extent)?),
         }
-        Ok(batch)
     }
 
     fn load_record(&self, index: LogIndex) -> Result<Record> {
@@ -217,7 +212,7 @@ impl StoredDelivery<'_> {
     pub(super) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
         match &self.chunk {
             None => self.reader.read_encoded(index, extent),
-            Some((archive, chunk)) => archive.read_record(chunk, index),
+            Some((archive, chunk)) => archive.read_record(chunk, index, extent),
         }
     }
 }

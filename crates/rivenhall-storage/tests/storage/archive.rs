@@ -14,9 +14,9 @@ use rivenhall_storage::{
 
 use crate::cluster::{Cluster, Node, create_payload};
 use crate::fixture::{
-    HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, audit_messages, create_id,
-    format_node, get_record_bytes, list_delivered_ids, open_node, read_from_cursor,
-    read_visible_ids,
+    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
+    audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
+    open_node, read_file, read_from_cursor, read_visible_ids,
 };
 
 const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
@@ -27,6 +27,11 @@ fn create_cluster() -> (Cluster, MemoryArchive) {
     cluster.reopen_node(NODE, Some(&archive));
     cluster.run_until_ready();
     (cluster, archive)
+}
+
+/// Node 3 deletes nothing.
+fn create_cluster_with_retaining_peer() -> Cluster {
+    Cluster::with_options(|node| if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS })
 }
 
 impl Cluster {
@@ -263,9 +268,7 @@ fn corrupted_upload_never_replaces_a_part_of_a_committed_chunk() {
 
 #[test]
 fn scrub_restores_damaged_and_missing_objects_from_a_peer() {
-    let mut cluster =
-        Cluster::with_options(|node| if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS });
-    let archive = MemoryArchive::default();
+    let (mut cluster, archive) = (create_cluster_with_retaining_peer(), MemoryArchive::default());
     cluster.reopen_node(NODE, Some(&archive));
     cluster.publish_rounds(2);
     let (keys, published) = (list_keys(&archive, "/node-0/"), cluster.published.clone());
@@ -286,6 +289,43 @@ fn scrub_restores_damaged_and_missing_objects_from_a_peer() {
     assert!(cluster.get_damage_status().repaired_count > 0);
     list_keys(&archive, ".copy").iter().for_each(|key| archive.remove_object(key));
     cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn batch_of_which_a_chunk_holds_only_the_header_is_read_from_its_patch_or_fetched_again() {
+    let (mut cluster, archive) = (create_cluster_with_retaining_peer(), MemoryArchive::default());
+    cluster.nodes[0].options = SMALL_OPTIONS;
+    cluster.reopen_node(NODE, None);
+    cluster.run_until_ready();
+    // One quorum certifies batches 2 and 3, so the certificate of 2 has the header of 3.
+    for (number, payload) in [(1, "acked at once"), (2, "intact"), (3, "damaged")] {
+        cluster.publish(NODE, "producer-0", number..=number, |_| payload.into());
+        cluster.now += Duration::from_millis(20);
+        cluster.nodes[0].replica.advance(cluster.now);
+    }
+    cluster.run_until_delivered();
+    cluster.publish_rounds(2);
+    let node = &mut cluster.nodes[0];
+    let mut records = node.groups.iter().flatten();
+    assert!(records.any(|it| matches!(&it.1, Record::Quorum(quorum) if quorum.batches.len() > 1)));
+    node.write_checkpoint();
+    let content = read_file(&node.file_system, FIRST_SEGMENT);
+    let offset = content.windows(7).position(|window| window == b"damaged").unwrap();
+    node.file_system.flip_bit(FIRST_SEGMENT, 8 * offset as u64).unwrap();
+    cluster.run_until(|it| it.get_damage_status().repaired_count > 0);
+    cluster.nodes[0].options = OPTIONS;
+    cluster.reopen_node(NODE, Some(&archive));
+    // The batches of an open range outlive their segment.
+    cluster.publish_rounds(20);
+    cluster.run_until(|it| list_files(&it.nodes[0].file_system, ".patch").is_empty());
+    cluster.assert_history_is_complete();
+
+    let key = &list_keys(&archive, "/patches/0-3")[0];
+    archive.remove_object(key);
+    assert!(cluster.reader().get_certificate(create_id(0, 3)).unwrap_err().is_damage());
+    assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    cluster.run_until(|_| archive.list_keys().contains(key));
     cluster.assert_history_is_complete();
 }
 
