@@ -1,4 +1,5 @@
-//! A file system that keeps the total size of its files, so that none escapes the disk budget.
+//! A file system that keeps the total size of its files, and refuses a write that would take it
+//! above the disk budget. The store handles that like a full disk.
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
@@ -13,24 +14,41 @@ use super::{File, FileSystem};
 pub(crate) struct MeteredFileSystem {
     inner: Arc<dyn FileSystem>,
     sizes: Mutex<BTreeMap<String, Arc<FileSize>>>,
-    total_bytes: Arc<AtomicU64>,
+    total: Arc<TotalSize>,
+}
+
+struct TotalSize {
+    size_bytes: AtomicU64,
+    limit_bytes: AtomicU64,
 }
 
 /// One file's part of the total, for as long as the file has a name.
 struct FileSize {
     size_bytes: AtomicU64,
-    total_bytes: Arc<AtomicU64>,
+    total: Arc<TotalSize>,
 }
 
 impl FileSize {
     fn set_bytes(&self, size_bytes: u64) {
         let old_bytes = self.size_bytes.swap(size_bytes, Relaxed);
-        self.total_bytes.fetch_add(size_bytes.wrapping_sub(old_bytes), Relaxed);
+        self.total.size_bytes.fetch_add(size_bytes.wrapping_sub(old_bytes), Relaxed);
     }
 
-    fn extend_to(&self, end_offset: u64) {
-        let old_bytes = self.size_bytes.fetch_max(end_offset, Relaxed);
-        self.total_bytes.fetch_add(end_offset.saturating_sub(old_bytes), Relaxed);
+    /// Precedes the write, so that concurrent writes cannot pass the limit together. Each file has
+    /// one writer.
+    fn extend_to(&self, end_offset: u64) -> io::Result<()> {
+        let growth_bytes = end_offset.saturating_sub(self.size_bytes.load(Relaxed));
+        let limit_bytes = self.total.limit_bytes.load(Relaxed);
+        let add_growth = |total_bytes| {
+            Some(total_bytes + growth_bytes).filter(|&it| growth_bytes == 0 || it <= limit_bytes)
+        };
+        self.total.size_bytes.fetch_update(Relaxed, Relaxed, add_growth).map_err(|_| {
+            let message =
+                format!("storage.disk_budget of {limit_bytes} bytes is used up; raise it");
+            io::Error::new(io::ErrorKind::QuotaExceeded, message)
+        })?;
+        self.size_bytes.fetch_add(growth_bytes, Relaxed);
+        Ok(())
     }
 }
 
@@ -42,7 +60,8 @@ impl Drop for FileSize {
 
 impl MeteredFileSystem {
     pub(crate) fn new(inner: Arc<dyn FileSystem>) -> io::Result<Self> {
-        let file_system = Self { inner, sizes: Mutex::default(), total_bytes: Arc::default() };
+        let total = Arc::new(TotalSize { size_bytes: 0.into(), limit_bytes: u64::MAX.into() });
+        let file_system = Self { inner, sizes: Mutex::default(), total };
         for name in file_system.inner.list_files()? {
             // An entry such as `lost+found` cannot be opened as a file.
             if let Ok(file) = file_system.inner.open_file(&name) {
@@ -53,7 +72,11 @@ impl MeteredFileSystem {
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.total_bytes.load(Relaxed)
+        self.total.size_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn set_limit(&self, limit_bytes: u64) {
+        self.total.limit_bytes.store(limit_bytes, Relaxed);
     }
 
     fn wrap_file(&self, name: &str, inner: Box<dyn File>) -> Box<dyn File> {
@@ -62,8 +85,7 @@ impl MeteredFileSystem {
     }
 
     fn insert_size(&self, name: &str) -> Arc<FileSize> {
-        let size =
-            Arc::new(FileSize { size_bytes: 0.into(), total_bytes: self.total_bytes.clone() });
+        let size = Arc::new(FileSize { size_bytes: 0.into(), total: self.total.clone() });
         self.sizes.lock().insert(name.to_owned(), size.clone());
         size
     }
@@ -130,9 +152,13 @@ impl File for MeteredFile {
 
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()> {
         let end_offset = offset + slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
+        let Some(size) = self.size.upgrade() else {
+            return self.inner.write_all_at(slices, offset);
+        };
+        size.extend_to(end_offset)?;
         let result = self.inner.write_all_at(slices, offset);
-        if let Some(size) = self.size.upgrade() {
-            size.extend_to(if result.is_ok() { end_offset } else { self.get_size_bytes()? });
+        if result.is_err() {
+            size.set_bytes(self.get_size_bytes()?);
         }
         result
     }

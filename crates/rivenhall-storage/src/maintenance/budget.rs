@@ -61,6 +61,10 @@ impl Maintainer {
                 + self.get_carry_reserve_bytes(budget_bytes)
                 + RESERVED_CHECKPOINT_COUNT * checkpoint_bytes,
         );
+        // P7. After the budget is lowered, a store must write before it can delete.
+        if used_bytes <= capacity_bytes {
+            store.files.set_limit(store.options.disk_budget_bytes);
+        }
         let free_bytes =
             capacity_bytes.saturating_sub(used_bytes.saturating_sub(preallocated_bytes));
         Ok(DiskUsage { budget_bytes, used_bytes, capacity_bytes, free_bytes })

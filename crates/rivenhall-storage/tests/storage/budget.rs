@@ -4,7 +4,7 @@ use rivenhall_protocol::{CommitId, Holder, LimitKind, Limits, NodeId, RefusalRea
 use rivenhall_storage::StoreOptions;
 
 use crate::cluster::Cluster;
-use crate::fixture::{list_files, read_from_cursor};
+use crate::fixture::{HistoryStore, NODE, format_node, list_files, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 1 << 20;
 const PAYLOAD_BYTES: u64 = 4 << 10;
@@ -166,4 +166,31 @@ fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
     let settings = Settings { is_rejoining: true, ..Settings::default() };
     cluster.restart_node(sibling, cluster.nodes[sibling.index()].file_system.clone(), settings);
     cluster.run_until_ready();
+}
+
+#[test]
+fn write_above_the_budget_fails_like_a_full_disk_whatever_the_replica_logs() {
+    const SMALL_BUDGET_BYTES: u64 = 12 << 10;
+    let file_system = format_node(NODE);
+    let open_store =
+        |bytes| HistoryStore::open(file_system.clone(), create_options(bytes)).unwrap();
+    let error = open_store(SMALL_BUDGET_BYTES).commit_groups(usize::MAX).unwrap_err();
+    assert!(error.is_disk_full() && error.to_string().contains("storage.disk_budget"), "{error}");
+    assert!(file_system.get_peak_used_bytes() <= SMALL_BUDGET_BYTES);
+
+    let mut store = open_store(BUDGET_BYTES);
+    store.commit_groups(usize::MAX).unwrap();
+    store.assert_complete();
+}
+
+#[test]
+fn store_shrinks_to_a_lowered_budget() {
+    let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
+    (0..2 * ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+    assert!(cluster.nodes[0].reader.get_size_bytes() > 2 * BUDGET_BYTES);
+    cluster.nodes[0].options = create_options(BUDGET_BYTES);
+    cluster.reopen_node(NODE, None);
+    cluster.run_until(|it| it.nodes[0].reader.get_size_bytes() <= BUDGET_BYTES);
+    cluster.run_until_ready();
+    cluster.run_round();
 }
