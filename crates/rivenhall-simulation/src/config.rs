@@ -9,6 +9,8 @@ use rivenhall_storage::{ArchiveOptions, StoreOptions};
 
 use crate::random::{Draw, MILLISECOND, Random, SECOND};
 
+const MAX_DRAWN_NODE_COUNT: usize = 13;
+
 #[derive(Debug)]
 pub(crate) struct Config {
     pub(crate) node_count: usize,
@@ -38,7 +40,7 @@ impl Config {
     #[allow(clippy::needless_update)]
     pub(crate) fn draw(random: &mut Random, node_count: Option<usize>) -> Self {
         // The cost of a run is quadratic in its size, and most bugs need few nodes.
-        let max_node_count = random.draw_one([4, 5, 7, 7, 13]);
+        let max_node_count = random.draw_one([4, 5, 7, 7, MAX_DRAWN_NODE_COUNT]);
         let node_count = node_count.unwrap_or(random.random_range(4..=max_node_count));
         let max_faulty = (node_count - 1) / 3;
         let any_count = random.random_range(0..=max_faulty);
@@ -100,7 +102,21 @@ impl Config {
             let draw_region = |_| random.random_range(..region_count).to_string();
             config.settings.regions = (0..node_count).map(draw_region).collect();
         }
+        config.scale_file_sizes();
         config
+    }
+
+    /// Keeps the number of files per quorum, whose size grows with the square of the committee's.
+    /// At 64 nodes, a segment would otherwise hold a single ack, and a disk two quorums.
+    fn scale_file_sizes(&mut self) {
+        let ratio = self.node_count.div_ceil(MAX_DRAWN_NODE_COUNT);
+        self.store_options.segment_bytes *= ratio.pow(2) as u64;
+        self.store_options.checkpoint_interval_bytes *= ratio.pow(2) as u64;
+        self.archive_options.chunk_bytes *= ratio.pow(2);
+        self.archive_options.part_bytes *= ratio.pow(2);
+        if self.has_absent_member {
+            self.store_options.disk_budget_bytes *= ratio as u64;
+        }
     }
 
     fn draw_producer_limits(&mut self, random: &mut Random) {
