@@ -33,6 +33,7 @@ mod names;
 mod opening;
 mod outline;
 mod output;
+mod paged_map;
 pub mod position;
 mod producers;
 mod query;

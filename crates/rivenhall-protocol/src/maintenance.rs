@@ -11,6 +11,7 @@ use crate::consumer::ConsumerName;
 use crate::damage::{BatchId, DamageStatus, Refetched};
 use crate::ids::{Height, LogIndex, NodeId};
 use crate::range::{RangeId, VerifiedRange};
+use crate::state::DurableState;
 
 /// The input of one maintenance step. Everything that it states is durable. Heights are indexed
 /// by chain.
@@ -40,8 +41,9 @@ pub struct MaintenanceRequest {
     pub uncertified_batch: Option<LogIndex>,
     /// The records up to `last_index` that later records may refer to.
     pub pinned: Vec<LogIndex>,
-    /// The encoded [`DurableState`](crate::DurableState), if the last report asked for it.
-    pub checkpoint: Option<Vec<u8>>,
+    /// The state after `last_index`, if the last report asked for it. Maintenance encodes it, which
+    /// takes 100 ms for a million producers.
+    pub checkpoint: Option<DurableState>,
 }
 
 /// The result of one maintenance step.

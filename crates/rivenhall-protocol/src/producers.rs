@@ -3,7 +3,7 @@
 //! All of it is a function of the delivered heights: neither the order of deliveries nor a clock
 //! enters. Nodes therefore agree on it at any position, and can attest it (G5).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,7 @@ use crate::committee::Committee;
 use crate::header::Header;
 use crate::ids::{Height, NodeId, Sequence};
 use crate::names::ProducerKey;
+use crate::paged_map::PagedMap;
 use crate::summary::ProducerRun;
 
 /// The count of needed digests is too high by at most this fraction of its limit.
@@ -19,7 +20,7 @@ const SAMPLES_PER_LIMIT: u64 = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Producers {
     /// Each producer's highest number in this chain.
-    numbers: BTreeMap<ProducerKey, u64>,
+    numbers: PagedMap<ProducerKey, u64>,
     /// The last sequence at some heights. Dependencies are heights, and the limit counts messages.
     samples: VecDeque<(Height, Sequence)>,
     /// The last sample whose digests are released.
@@ -57,7 +58,7 @@ impl Horizon {
 
 impl Producers {
     pub(crate) fn get_highest_number(&self, producer: ProducerKey) -> u64 {
-        self.numbers.get(&producer).copied().unwrap_or(0)
+        self.numbers.get(producer).unwrap_or(0)
     }
 
     pub(crate) fn producer_count(&self) -> usize {
@@ -71,8 +72,7 @@ impl Producers {
 
     /// The latest creation time of an unnamed producer that is before `unix_ms`.
     pub(crate) fn find_creation_before(&self, unix_ms: u64) -> Option<u64> {
-        let (producer, _) = self.numbers.range(..ProducerKey::new_lowest(unix_ms)).next_back()?;
-        Some(producer.created_unix_ms())
+        Some(self.numbers.find_key_before(ProducerKey::new_lowest(unix_ms))?.created_unix_ms())
     }
 
     pub(crate) fn insert_batch(
@@ -83,7 +83,7 @@ impl Producers {
     ) {
         let (Some(first), Some(last)) = (runs.first(), runs.last()) else { return };
         for run in runs {
-            let number = self.numbers.entry(run.producer).or_default();
+            let number = self.numbers.get_or_insert_default(run.producer);
             *number = run.last_number().max(*number);
         }
         let interval = committee.limits().max_needed_digests.div_ceil(SAMPLES_PER_LIMIT);
@@ -97,9 +97,6 @@ impl Producers {
         while let Some((_, sequence)) = self.samples.pop_front_if(|it| it.0 <= horizon.height) {
             self.released_sequence = sequence;
         }
-        let lowest = ProducerKey::new_lowest(horizon.expiry_unix_ms);
-        if self.numbers.first_key_value().is_some_and(|(oldest, _)| *oldest < lowest) {
-            self.numbers = self.numbers.split_off(&lowest);
-        }
+        self.numbers.remove_keys_before(ProducerKey::new_lowest(horizon.expiry_unix_ms));
     }
 }

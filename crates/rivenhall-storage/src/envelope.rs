@@ -31,6 +31,15 @@ impl Envelope<'_> {
         prefix
     }
 
+    /// Returns the whole envelope, without a second copy of a large body.
+    pub(crate) fn encode_value(self, value: &impl Serialize) -> Vec<u8> {
+        let mut content = postcard::to_extend(value, vec![0; PREFIX_BYTES as usize])
+            .expect("postcard encodes every collection of known length");
+        let (prefix, body) = content.split_at_mut(PREFIX_BYTES as usize);
+        prefix.copy_from_slice(&self.encode_prefix(body));
+        content
+    }
+
     /// Returns the body of the envelope at `offset`, or `None` if the envelope is damaged.
     pub(crate) fn read_body(self, file: &NamedFile, offset: u64) -> Result<Option<Bytes>> {
         let read = |offset, size_bytes| file.read_at(offset, size_bytes);

@@ -10,7 +10,7 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName};
-use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
+use crate::envelope::{Envelope, PREFIX_BYTES};
 use crate::error::Result;
 use crate::identity::Salt;
 use crate::segment::Position;
@@ -239,12 +239,9 @@ impl SegmentIndex {
     }
 
     pub(crate) fn encode_file(&self, summary: &SegmentSummary) -> Vec<u8> {
-        let parts =
-            [(SUMMARY_MAGIC, encode_body(summary)), (ENTRIES_MAGIC, encode_body(&self.entries))]
-                .map(|(magic, body)| {
-                    [Envelope { magic, salt: &self.salt }.encode_prefix(&body), body]
-                });
-        parts.as_flattened().concat()
+        let salt = &self.salt;
+        let summary = Envelope { magic: SUMMARY_MAGIC, salt }.encode_value(summary);
+        [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&self.entries)].concat()
     }
 
     /// Returns `None` if the file is missing or damaged.

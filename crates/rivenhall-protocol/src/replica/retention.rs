@@ -121,7 +121,7 @@ impl Replica {
             horizon: self.state.list_horizon_heights(),
             uncertified_batch: self.state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),
-            checkpoint: report.is_checkpoint_due.then(|| self.state.encode()),
+            checkpoint: report.is_checkpoint_due.then(|| self.state.clone()),
         };
         self.retention.is_step_running = true;
         self.outbox.space.start_measurement();

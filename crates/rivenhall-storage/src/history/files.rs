@@ -209,8 +209,7 @@ impl Store {
     }
 
     pub(super) fn encode_value(&self, magic: &'static [u8; 8], value: &impl Serialize) -> Vec<u8> {
-        let body = encode_body(value);
-        [Envelope { magic, salt: &self.identity.salt }.encode_prefix(&body), body].concat()
+        Envelope { magic, salt: &self.identity.salt }.encode_value(value)
     }
 
     /// Decodes the last of consecutive envelopes. Returns `None` if the file is missing or damaged.

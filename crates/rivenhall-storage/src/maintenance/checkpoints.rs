@@ -1,7 +1,7 @@
 //! When a checkpoint is taken and written. It bounds the replay at a restart, and must cover a
 //! segment before that is deleted.
 
-use rivenhall_protocol::{LogIndex, MaintenanceRequest};
+use rivenhall_protocol::{DurableState, LogIndex, MaintenanceRequest};
 
 use super::Maintainer;
 use crate::checkpoint::write_checkpoint;
@@ -15,8 +15,8 @@ const MAX_INTERVAL_SEGMENTS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// An encoded state that is not written yet, and its last record.
-    unwritten: Option<(LogIndex, Vec<u8>)>,
+    /// It shares most of its memory with the replica's state.
+    unwritten: Option<DurableState>,
     /// The catalog's `logged_bytes` when the last one was taken.
     logged_bytes: u64,
 }
@@ -41,14 +41,15 @@ impl Maintainer {
     pub(super) fn advance_checkpoint(&mut self, request: &MaintenanceRequest) -> Result<()> {
         let catalog = self.store.catalog.read();
         if let Some(state) = &request.checkpoint {
-            let unwritten = Some((request.last_index, state.clone()));
+            let unwritten = Some(state.clone());
             self.checkpoints = Checkpoints { unwritten, logged_bytes: catalog.logged_bytes };
         }
         let finished_index = catalog.list_finished().last().map(|it| it.progress.last_index);
         let is_needed = catalog.retired.last_index > catalog.checkpoint_index;
         drop(catalog);
-        match self.checkpoints.unwritten.take_if(|it| is_needed || Some(it.0) <= finished_index) {
-            Some((last_index, state)) => self.write_checkpoint(last_index, &state),
+        let unwritten = &mut self.checkpoints.unwritten;
+        match unwritten.take_if(|it| is_needed || Some(it.last_index()) <= finished_index) {
+            Some(state) => self.write_checkpoint(state.last_index(), &state.encode()),
             None => Ok(()),
         }
     }

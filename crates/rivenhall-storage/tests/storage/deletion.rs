@@ -49,7 +49,7 @@ impl HistoryStore {
         let mut request = self.create_stable_request();
         loop {
             let report = self.maintainer.run_step(&request, unix_ms)?;
-            request.checkpoint = report.is_checkpoint_due.then(|| self.state.encode());
+            request.checkpoint = report.is_checkpoint_due.then(|| self.state.clone());
             if !report.has_more_work && !report.is_checkpoint_due {
                 return Ok(());
             }

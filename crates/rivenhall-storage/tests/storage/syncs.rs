@@ -44,7 +44,7 @@ fn run_synced_steps(
     while !is_idle {
         let report = store.maintainer.run_step(&request, 1).unwrap();
         assert_synced(file_system);
-        request.checkpoint = report.is_checkpoint_due.then(|| store.state.encode());
+        request.checkpoint = report.is_checkpoint_due.then(|| store.state.clone());
         is_idle = !report.has_more_work && !report.is_checkpoint_due;
     }
 }
