@@ -38,7 +38,7 @@ impl Replica {
     /// Takes the result of an [`Output::Maintain`]. A driver also passes a report before the first
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
-        self.outbox.space.finish_measurement(report.disk);
+        self.outbox.space.finish_measurement(&report);
         self.repair.bulk.set_missing_ranges(report.missing_ranges.clone());
         self.refetcher.handle_damage(&report.damaged);
         if let Some(archive) = &report.archive {
@@ -146,18 +146,9 @@ impl Replica {
     /// D4: no deletion frees needed digests, so a node stops adding to them before they fill every
     /// disk. Acks ignore this limit: recovery relies on all honest nodes acking the same batches.
     pub(super) fn find_digest_limit(&self) -> Option<LimitUsage> {
-        let MaintenanceReport { digest_bytes, disk, .. } = &self.retention.report;
         let (chain, kind) = (self.state.node(), LimitKind::DigestBytes);
-        let count = *digest_bytes.get(chain.index())?;
-        let other_bytes = digest_bytes.iter().sum::<u64>() - count;
-        let limit = disk.get_max_digest_bytes(other_bytes, digest_bytes.len());
-        (count > limit).then(|| LimitUsage {
-            chain,
-            kind,
-            count,
-            limit,
-            holder: self.state.find_holder(chain, kind),
-        })
+        let (count, limit) = self.retention.report.find_digest_excess(chain)?;
+        Some(LimitUsage { chain, kind, count, limit, holder: self.state.find_holder(chain, kind) })
     }
 
     pub(super) fn list_holders(&self) -> Vec<Holder> {

@@ -2,12 +2,13 @@
 //!
 //! As free space shrinks, the node gives up work in the order of the limits below, which are in
 //! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
-//! records, so that a full node can still deliver batches that it has acked.
+//! records. The limits on batches rise by a reserve for the proofs of those already stored, so that
+//! a full node can still deliver what it has acked.
 
 use crate::batch::VerifiedBatch;
-use crate::committee::Limits;
+use crate::committee::{Committee, Limits};
 use crate::ids::NodeId;
-use crate::maintenance::DiskUsage;
+use crate::maintenance::{DiskUsage, MaintenanceReport};
 use crate::state::DurableState;
 
 const UNITS_PER_CAPACITY: u64 = 32;
@@ -22,9 +23,11 @@ const PUBLISH_LIMIT: u64 = 5;
 const ACK_LIMIT: u64 = 4;
 /// Empty batches, and batches that are delivered as soon as they are stored.
 const DRAIN_LIMIT: u64 = 2;
-/// All other quorums and certificates. Each can add q acks, which is 120 kB at 64 nodes, for a
-/// batch of any size. So the limits on batches do not bound them.
+/// All other quorums and certificates.
 const PROOF_LIMIT: u64 = 1;
+/// A quorum can add q acks, which is 120 kB at 64 nodes, for a batch of any size. The reserve for
+/// that stays below the head start of maintenance, so liars' batches cannot stop a healthy node.
+const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
 
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
@@ -33,6 +36,8 @@ const PENDING_QUOTA: u64 = 8;
 const DIGEST_QUOTA: u64 = 6;
 /// This much more is split into equal shares, so that one firm's silent node does not stop another.
 const DIGEST_RESERVE: u64 = 2;
+/// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
+const PEER_DIGEST_QUOTA: u64 = 10;
 
 impl Limits {
     /// Every chain may exceed its share of the quota by one batch. With a smaller budget, those
@@ -59,19 +64,31 @@ impl DiskUsage {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
     }
 
-    /// D4: what one chain's digests may take while the other chains' take `other_bytes`.
-    pub(super) fn get_max_digest_bytes(&self, other_bytes: u64, chain_count: usize) -> u64 {
-        let unit_bytes = self.get_unit_bytes();
-        let share_bytes = unit_bytes * DIGEST_RESERVE / chain_count as u64;
-        (unit_bytes * DIGEST_QUOTA).saturating_sub(other_bytes).max(share_bytes)
-    }
-
     fn get_unit_bytes(&self) -> u64 {
         self.capacity_bytes / UNITS_PER_CAPACITY
     }
 
     fn get_bytes_above(&self, limit: u64) -> u64 {
         self.free_bytes.saturating_sub(self.get_unit_bytes() * limit)
+    }
+}
+
+impl MaintenanceReport {
+    /// D4: the size of the digests of `chain` and its sender's limit, if it exceeds that.
+    pub(super) fn find_digest_excess(&self, chain: NodeId) -> Option<(u64, u64)> {
+        let mut limits = self.list_digest_limits(DIGEST_QUOTA, DIGEST_RESERVE);
+        limits.nth(chain.index()).filter(|(size_bytes, limit_bytes)| size_bytes > limit_bytes)
+    }
+
+    /// By chain, the size of its digests, and the larger of its share of `reserve` and what the
+    /// other chains leave of `quota`.
+    fn list_digest_limits(&self, quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
+        let (unit_bytes, sizes) = (self.disk.get_unit_bytes(), &self.digest_bytes);
+        let total_bytes: u64 = sizes.iter().sum();
+        sizes.iter().map(move |&size_bytes| {
+            let remaining_bytes = (unit_bytes * quota).saturating_sub(total_bytes - size_bytes);
+            (size_bytes, remaining_bytes.max(unit_bytes * reserve / sizes.len() as u64))
+        })
     }
 }
 
@@ -82,6 +99,8 @@ pub(super) struct DiskSpace {
     usage: DiskUsage,
     /// The records after the maintenance request that is outstanding or was answered last.
     unmeasured_bytes: u64,
+    /// D4: the chains whose digests exceed what this node acks.
+    digest_limited_chains: Vec<NodeId>,
     /// The file system has refused a write.
     pub(super) is_write_blocked: bool,
 }
@@ -91,7 +110,12 @@ impl DiskSpace {
     pub(super) fn new() -> Self {
         let usage =
             DiskUsage { capacity_bytes: u64::MAX, free_bytes: u64::MAX, ..DiskUsage::default() };
-        Self { usage, unmeasured_bytes: 0, is_write_blocked: false }
+        Self {
+            usage,
+            unmeasured_bytes: 0,
+            digest_limited_chains: Vec::new(),
+            is_write_blocked: false,
+        }
     }
 
     pub(super) fn unmeasured_bytes(&self) -> u64 {
@@ -108,14 +132,19 @@ impl DiskSpace {
         self.unmeasured_bytes = 0;
     }
 
-    pub(super) fn finish_measurement(&mut self, usage: DiskUsage) {
-        let free_bytes = usage.free_bytes.saturating_sub(self.unmeasured_bytes);
-        self.usage = DiskUsage { free_bytes, ..usage };
+    pub(super) fn finish_measurement(&mut self, report: &MaintenanceReport) {
+        let free_bytes = report.disk.free_bytes.saturating_sub(self.unmeasured_bytes);
+        self.usage = DiskUsage { free_bytes, ..report.disk };
+        let limits = report.list_digest_limits(PEER_DIGEST_QUOTA, 2 * DIGEST_RESERVE);
+        self.digest_limited_chains = (limits.zip(0..))
+            .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
+            .map(|(_, chain)| NodeId(chain))
+            .collect();
     }
 
     /// Whether a batch of the largest size might be more than this node may publish.
     pub(super) fn is_low(&self, state: &DurableState) -> bool {
-        self.get_bytes_above(PUBLISH_LIMIT) < state.committee().limits().max_batch_bytes
+        self.get_batch_room(PUBLISH_LIMIT, state) < state.committee().limits().max_batch_bytes
     }
 
     /// Whether only the space for control records is left.
@@ -139,7 +168,7 @@ impl DiskSpace {
     /// must store every sender's undelivered batches at once (S4), and has one common quota.
     pub(super) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
         if self.is_within_share(state.node(), state) {
-            self.get_bytes_above(PUBLISH_LIMIT)
+            self.get_batch_room(PUBLISH_LIMIT, state)
         } else {
             0
         }
@@ -156,7 +185,8 @@ impl DiskSpace {
         let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
         let is_draining = is_deliverable || header.message_count == 0;
         (is_deliverable || self.is_within_quota(header.sender, state))
-            && self.get_bytes_above(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT })
+            && (is_draining || self.can_add_digests(header.sender, state))
+            && self.get_batch_room(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
     }
 
@@ -183,7 +213,15 @@ impl DiskSpace {
         if chain.certified_height() > chain.delivered_height() {
             return self.get_bytes_above(EARLY_PROOF_LIMIT) > 0;
         }
-        self.get_bytes_above(if chain.pending_count() > 0 { PROOF_LIMIT } else { DRAIN_LIMIT }) > 0
+        if chain.pending_count() == 0 {
+            return self.get_batch_room(DRAIN_LIMIT, state) > 0;
+        }
+        self.get_bytes_above(PROOF_LIMIT) > 0
+    }
+
+    /// S4: a recovery needs whatever a peer has acked, which is at most a window more.
+    fn can_add_digests(&self, sender: NodeId, state: &DurableState) -> bool {
+        !self.digest_limited_chains.contains(&sender) || state.is_recovering()
     }
 
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
@@ -200,6 +238,18 @@ impl DiskSpace {
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
     }
 
+    /// The space above `limit` that remains if every stored batch, and the next one, needs a quorum
+    /// of its own. Without pressure, the largest reserve fits.
+    fn get_batch_room(&self, limit: u64, state: &DurableState) -> usize {
+        if !self.is_under_pressure() {
+            return self.get_bytes_above(limit);
+        }
+        let counts = state.chains().iter().map(|chain| chain.uncertified_batches().len());
+        let reserve_bytes = (counts.sum::<usize>() + 1) * estimate_quorum_bytes(state.committee());
+        let max_reserve_bytes = (self.usage.get_unit_bytes() * MAX_PROOF_RESERVE) as usize;
+        self.get_bytes_above(limit).saturating_sub(reserve_bytes.min(max_reserve_bytes))
+    }
+
     fn get_bytes_above(&self, limit: u64) -> usize {
         if self.is_write_blocked { 0 } else { self.usage.get_bytes_above(limit) as usize }
     }
@@ -209,4 +259,13 @@ impl DiskSpace {
 fn is_next_delivery_missing(sender: NodeId, state: &DurableState) -> bool {
     let chain = state.get_chain(sender);
     chain.pending_count() == 0 && chain.certified_height() > chain.delivered_height()
+}
+
+/// The size in the log of a quorum that shares no ack with another.
+fn estimate_quorum_bytes(committee: &Committee) -> usize {
+    /// The record's header, the statement and the signature.
+    const FIXED_ACK_BYTES: usize = 200;
+    /// A tip and two heights.
+    const ACK_ENTRY_BYTES: usize = 48;
+    committee.quorum() * (FIXED_ACK_BYTES + ACK_ENTRY_BYTES * committee.size())
 }

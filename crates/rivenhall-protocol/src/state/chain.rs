@@ -190,7 +190,7 @@ impl Chain {
         self.pending.iter().map(|batch| batch.index).chain(proofs)
     }
 
-    pub(crate) fn uncertified_batches(&self) -> impl Iterator<Item = &PendingBatch> {
+    pub(crate) fn uncertified_batches(&self) -> impl ExactSizeIterator<Item = &PendingBatch> {
         self.pending.iter().skip(self.certified.len())
     }
 

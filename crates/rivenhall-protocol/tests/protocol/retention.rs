@@ -165,6 +165,73 @@ fn quorum_is_not_logged_without_space_and_is_logged_once_there_is_some() {
 }
 
 #[test]
+fn node_acks_only_batches_whose_quorums_have_room_and_delivers_them_all() {
+    const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
+    let fixture = Fixture::with_firms(31, 1);
+    let mut node = Node::new(&fixture, 0);
+    let chain = fixture.create_chain(1, 100, "payload");
+    // Nothing is deleted, so each record takes from a quarter of the capacity.
+    let report_free_space = |node: &mut Node| {
+        let sizes = node.log.records.iter().map(|record| record.encode().size_bytes() as u64);
+        let free_bytes = SMALL_CAPACITY_BYTES / 4 - sizes.sum::<u64>();
+        report_disk(node, SMALL_CAPACITY_BYTES, free_bytes, Some([0; 4]));
+    };
+    report_free_space(&mut node);
+    node.receive_batches(&chain);
+    let acked_height = node.get_acked_tip(1).height.0;
+    assert!(acked_height > 20);
+    for (batch, counter) in chain.iter().zip(1..=acked_height) {
+        for signer in (1..).take(fixture.committee.quorum()) {
+            node.receive_frame(signer, &fixture.sign_ack(signer, counter, &[batch], &[]));
+        }
+        report_free_space(&mut node);
+    }
+    assert_eq!(node.get_member(1).delivered_height.0, acked_height);
+}
+
+#[test]
+fn node_acks_no_messages_of_a_chain_whose_digests_exceed_its_quota() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let report_digests = |node: &mut Node, size_bytes| {
+        let (capacity_bytes, free_bytes) = (CAPACITY_BYTES, CAPACITY_BYTES / 2);
+        let disk = DiskUsage { capacity_bytes, free_bytes, ..DiskUsage::default() };
+        let digest_bytes = vec![0, size_bytes, 1000, 0];
+        let report = MaintenanceReport { disk, digest_bytes, ..MaintenanceReport::default() };
+        node.replica.handle_maintenance(node.now, report);
+        node.run_for(SECOND);
+    };
+    report_digests(&mut node, CAPACITY_BYTES / 3);
+    let chain = fixture.create_chain(1, 3, "payload");
+    node.receive_batches(chain.iter().chain(&fixture.create_chain(2, 3, "payload")));
+    assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [0, 3]);
+    node.receive_certificate(&chain[..1]);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+
+    report_digests(&mut node, 0);
+    assert_eq!(node.get_acked_tip(1).height, Height(3));
+}
+
+/// One of 64 senders has 50 MB/s of payload in flight for 400 ms, with a budget of 6 GiB.
+#[test]
+fn share_of_the_disk_does_not_narrow_the_window_of_the_reference_burst() {
+    const BATCH_MESSAGES: u64 = 250;
+    let fixture = Fixture::with_firms(64, 2);
+    let mut node = Node::new(&fixture, 0);
+    let capacity_bytes = (6 << 30) - (256 << 20);
+    report_disk(&mut node, capacity_bytes, capacity_bytes / 32 * 9, None);
+    let payload = "x".repeat(2048);
+    for batch_count in 0..40 {
+        let numbers = (batch_count * BATCH_MESSAGES + 1..).take(BATCH_MESSAGES as usize);
+        let messages = Vec::from_iter(numbers.map(|it| create_message("payments", it, &payload)));
+        node.submit_messages(1, &messages, Cursor::default());
+        node.run_for(10 * MILLISECOND);
+    }
+    let counts = node.list_sent_batches(None).into_iter().map(|it| it.header.message_count);
+    assert_eq!(u64::from(counts.sum::<u32>()), 40 * BATCH_MESSAGES);
+}
+
+#[test]
 fn sender_stays_within_the_share_that_a_recovering_peer_can_store() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
