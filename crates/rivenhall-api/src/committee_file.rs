@@ -172,13 +172,17 @@ impl CommitteeFile {
 }
 
 impl FirmEntry {
+    /// Users indent multi-line TOML strings, and PEM does not allow that.
+    pub fn normalize_certificate(&self) -> String {
+        let lines = self.ca_certificate.lines().map(str::trim).filter(|line| !line.is_empty());
+        lines.flat_map(|line| [line, "\n"]).collect()
+    }
+
     /// Returns the trust anchors for the firm's nodes and clients.
     pub fn parse_root_store(&self) -> Result<RootCertStore, CommitteeFileError> {
         let create_error =
             |reason| CommitteeFileError::InvalidAuthority { firm: self.name.clone(), reason };
-        // Users indent multi-line TOML strings, and PEM does not allow that.
-        let lines: Vec<_> = self.ca_certificate.lines().map(str::trim).collect();
-        let certificates = parse_certificates(&lines.join("\n"));
+        let certificates = parse_certificates(&self.normalize_certificate());
         let mut store = RootCertStore::empty();
         for certificate in certificates.map_err(|error| create_error(error.to_string()))? {
             store.add(certificate).map_err(|_| create_error("malformed DER".to_owned()))?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{io, iter};
 
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use rivenhall_protocol::Committee;
 use rustls::ClientConfig;
 use tokio::io::AsyncBufReadExt;
@@ -21,7 +22,8 @@ use tonic::{Request, Status};
 
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
 use crate::{
-    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, tls, transport,
+    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, load_toml, tls,
+    transport,
 };
 
 /// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
@@ -42,12 +44,16 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 pub type GrpcClient = BroadcastServiceClient<InterceptedService<Channel, CommitteeMetadata>>;
 
 /// A client profile with its committee and credentials loaded.
+///
+/// Each connection reads the credentials again, so that a renewal needs no restart.
 #[derive(Clone)]
 pub struct Connector {
     committee: Arc<Committee>,
     firm: String,
-    endpoints: Vec<NodeEndpoint>,
-    tls: TlsConnector,
+    client_name: String,
+    profile: Arc<Profile>,
+    /// The last credentials that were valid.
+    tls: Arc<Mutex<TlsConnector>>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -83,24 +89,16 @@ impl Connector {
         let (committee_file, committee) = CommitteeFile::load_with_committee(&profile.committee)?;
         let firm = find_firm(&profile, &committee_file)
             .map_err(|reason| FileError::new_invalid(profile_path, reason))?;
-        let root_store = firm
-            .parse_root_store()
-            .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
         let chain = tls::load_certificate_chain(&profile.certificate)?;
-        let mut config = tls::create_config_builder(ClientConfig::builder_with_provider)
-            .with_root_certificates(root_store)
-            .with_client_auth_cert(chain, tls::load_private_key(&profile.key)?)
-            .map_err(|error| {
-                let certificate = profile.certificate.display();
-                let reason = format!("it is not a usable key for {certificate}: {error}");
-                FileError::new_invalid(&profile.key, reason)
-            })?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        // A node refuses a certificate without a client name, and says why.
+        let client_name = tls::find_client_name(&chain[0]).unwrap_or_default();
+        let tls = Arc::new(Mutex::new(load_tls(&profile, firm)?));
         Ok(Self {
             committee: Arc::new(committee),
             firm: firm.name.clone(),
-            endpoints: profile.endpoints,
-            tls: Arc::new(config).into(),
+            client_name,
+            profile: profile.into(),
+            tls,
         })
     }
 
@@ -113,9 +111,14 @@ impl Connector {
         &self.firm
     }
 
+    /// The name in the client's certificate.
+    pub fn client_name(&self) -> &str {
+        &self.client_name
+    }
+
     /// The profile's endpoints, at least one.
     pub fn endpoints(&self) -> &[NodeEndpoint] {
-        &self.endpoints
+        &self.profile.endpoints
     }
 
     /// Opens a new connection to `endpoint`.
@@ -128,8 +131,8 @@ impl Connector {
 
     /// Opens a new connection to `endpoint` for any of its services, such as the health service.
     pub async fn open_channel(&self, endpoint: &NodeEndpoint) -> Result<Channel, ConnectError> {
-        let (tls, target) = (self.tls.clone(), endpoint.clone());
-        let connector = tower::service_fn(move |_| open_tls_stream(tls.clone(), target.clone()));
+        let (source, target) = (self.clone(), endpoint.clone());
+        let connector = tower::service_fn(move |_| open_tls_stream(source.clone(), target.clone()));
         // tonic would add its own TLS layer to an https endpoint, so only the origin has that scheme.
         let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
         Endpoint::from_static("http://rivenhall")
@@ -143,6 +146,23 @@ impl Connector {
             .connect_with_connector(connector)
             .await
             .map_err(|error| self.classify_error(endpoint.clone(), &error))
+    }
+
+    fn reload_tls(&self) -> TlsConnector {
+        let path = &self.profile.committee;
+        // Only the firm's authority is needed, and validating every node's key is slow.
+        let result = load_toml(path).and_then(|file: CommitteeFile| {
+            let firm = file.firms.iter().find(|firm| firm.name == self.firm);
+            let create_error =
+                || FileError::new_invalid(path, format!("it has no firm {:?}", self.firm));
+            load_tls(&self.profile, firm.ok_or_else(create_error)?)
+        });
+        let mut tls = self.tls.lock();
+        match result {
+            Ok(reloaded) => *tls = reloaded,
+            Err(error) => tracing::warn!("keeping the previous TLS credentials: {error}"),
+        }
+        tls.clone()
     }
 
     fn classify_error(
@@ -222,14 +242,32 @@ fn find_firm<'a>(profile: &Profile, file: &'a CommitteeFile) -> Result<&'a FirmE
     Ok(first_firm)
 }
 
+fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileError> {
+    let root_store = firm
+        .parse_root_store()
+        .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
+    let chain = tls::load_certificate_chain(&profile.certificate)?;
+    let mut config = tls::create_config_builder(ClientConfig::builder_with_provider)
+        .with_root_certificates(root_store)
+        .with_client_auth_cert(chain, tls::load_private_key(&profile.key)?)
+        .map_err(|error| {
+            let certificate = profile.certificate.display();
+            let reason = format!("it is not a usable key for {certificate}: {error}");
+            FileError::new_invalid(&profile.key, reason)
+        })?;
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
 async fn open_tls_stream(
-    connector: TlsConnector,
+    connector: Connector,
     endpoint: NodeEndpoint,
 ) -> io::Result<TokioIo<TlsStream<ReadAheadSocket>>> {
     let handshake = async {
         let socket = TcpStream::connect(&endpoint.address).await?;
         socket.set_nodelay(true)?;
         let socket = ReadAheadSocket::new(socket);
+        let connector = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
         let mut stream =
             connector.connect(tls::get_node_server_name(endpoint.node), socket).await?;
         // In TLS 1.3 the client's handshake ends before the server checks the client certificate.

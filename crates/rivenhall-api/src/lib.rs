@@ -27,6 +27,7 @@ pub use transport::{
 /// The code generated from `proto/rivenhall/v1`.
 pub mod proto {
     tonic::include_proto!("rivenhall.v1");
+    tonic::include_proto!("method");
 
     /// The encoded descriptors of the schema, for server reflection.
     pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");

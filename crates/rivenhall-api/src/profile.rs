@@ -48,7 +48,7 @@ impl Profile {
         save_toml(path, self)
     }
 
-    fn validate_endpoints(&self) -> Result<(), String> {
+    pub fn validate_endpoints(&self) -> Result<(), String> {
         if self.endpoints.is_empty() {
             return Err("endpoints is empty; list at least one node of the client's firm".into());
         }

@@ -1,7 +1,7 @@
 //! `node.toml`: one node's private settings.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct NodeConfig {
     pub node_id: NodeId,
     /// The committee file.
     pub committee: PathBuf,
+    /// The firm's `clients.toml`.
+    pub clients: PathBuf,
     /// The file with the node's Ed25519 seed, as 64 hexadecimal digits.
     pub signing_key: PathBuf,
     /// The node keeps every message until all of these have committed it.
@@ -59,7 +61,15 @@ pub struct NetworkConfig {
 pub struct ListenAddresses {
     pub peer: SocketAddr,
     pub grpc: SocketAddr,
+    #[serde(default = "ListenAddresses::get_default_http")]
     pub http: SocketAddr,
+}
+
+impl ListenAddresses {
+    /// Loopback, because that port has no authentication.
+    pub fn get_default_http() -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, 7002).into()
+    }
 }
 
 /// PEM files that identify the node to peers and to clients.
@@ -167,6 +177,7 @@ impl NodeConfig {
             .map_err(|error| NodeError::from_io("resolve", path, error))?;
         for field in [
             &mut config.committee,
+            &mut config.clients,
             &mut config.signing_key,
             &mut config.tls.certificate,
             &mut config.tls.key,
@@ -240,7 +251,17 @@ mod size_text {
     }
 }
 
-/// Serde adapter. `humantime` alone accepts only lower-case units.
+/// `humantime` alone accepts only lower-case units.
+pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    let duration = humantime::parse_duration(&text.to_lowercase())
+        .map_err(|_| "expected a duration such as \"10ms\" or \"7days\"")?;
+    if humantime::parse_duration(text).is_ok_and(|case_sensitive| case_sensitive != duration) {
+        return Err("the unit \"M\" is ambiguous; use \"min\" or \"months\"");
+    }
+    Ok(duration)
+}
+
+/// Serde adapter for [`parse_duration`].
 pub(crate) mod duration_text {
     use std::time::Duration;
 
@@ -252,11 +273,6 @@ pub(crate) mod duration_text {
         deserializer: D,
     ) -> Result<T, D::Error> {
         let text = String::deserialize(deserializer).unwrap_or_default();
-        let duration = humantime::parse_duration(&text.to_lowercase())
-            .map_err(|_| D::Error::custom("expected a duration such as \"10ms\" or \"7days\""))?;
-        if humantime::parse_duration(&text).is_ok_and(|case_sensitive| case_sensitive != duration) {
-            return Err(D::Error::custom("the unit \"M\" is ambiguous; use \"min\" or \"months\""));
-        }
-        Ok(duration.into())
+        super::parse_duration(&text).map(T::from).map_err(D::Error::custom)
     }
 }

@@ -29,8 +29,8 @@ pub enum NodeError {
         "cannot bind {parameter} = \"{address}\": {error}; free that port or change the address"
     )]
     Listen { parameter: &'static str, address: SocketAddr, error: io::Error },
-    #[error("{0} already exists; generate the cluster in an empty directory")]
-    ClusterExists(PathBuf),
+    #[error("{0} already exists; keys are never overwritten, so choose an empty directory")]
+    AlreadyExists(PathBuf),
     #[error("cannot generate a TLS certificate: {0}")]
     CertificateGeneration(rcgen::Error),
     #[error("cannot handle SIGINT and SIGTERM: {0}")]

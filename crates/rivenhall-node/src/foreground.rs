@@ -35,7 +35,10 @@ pub async fn run_until_stopped(
     tokio::select! {
         () = node.wait() => {}
         () = reload_at_signals(&node, config_path, hangups) => {}
-        reason = stop_request => tracing::info!(reason, "stopping"),
+        reason = stop_request => {
+            tracing::info!(reason, "stopping");
+            node.drain().await;
+        }
     }
     node.shutdown().await
 }

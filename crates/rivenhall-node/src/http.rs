@@ -8,20 +8,15 @@ use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
 
 use crate::engine::EngineHandle;
-use crate::listener::accept_connections;
+use crate::listener::{Listener, accept_connections};
 use crate::supervisor::Supervisor;
 
 /// Far more than probes need, and a small part of the default limit of 1,024 file descriptors.
 const MAX_CONNECTION_COUNT: usize = 64;
 
-pub(crate) async fn serve_http(
-    listener: TcpListener,
-    engine: EngineHandle,
-    supervisor: Supervisor,
-) {
+pub(crate) async fn serve_http(listener: Listener, engine: EngineHandle, supervisor: Supervisor) {
     let router = Router::new()
         .route("/livez", get("live\n"))
         .route("/readyz", get(get_readiness))

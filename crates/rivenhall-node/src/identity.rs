@@ -1,26 +1,26 @@
 //! A node's committee and keys, loaded and checked against each other before anything starts.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use hex::FromHex;
 use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_private_key};
-use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_api::{CommitteeFile, load_toml, read_text};
 use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
-use rustls::ServerConfig;
 
+use crate::certificate::get_expiry_time;
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
-use crate::grpc;
+use crate::grpc::ClientTls;
 use crate::peer::PeerTls;
+use crate::trust::Trust;
 
 pub(crate) struct Identity {
     pub(crate) committee: Arc<Committee>,
-    pub(crate) peer_addresses: Vec<String>,
     pub(crate) regions: Vec<String>,
     pub(crate) signing_key: SigningKey,
-    pub(crate) peer_tls: PeerTls,
-    pub(crate) grpc_tls: Arc<ServerConfig>,
+    pub(crate) trust: Trust,
 }
 
 impl Identity {
@@ -58,7 +58,8 @@ impl Identity {
             .collect::<Result<_>>()?;
         let peer_tls = PeerTls::new(committee.clone(), firm_roots, chain.clone(), key.clone_key())
             .map_err(create_key_error)?;
-        peer_tls.verify_node(node, &chain).map_err(|error| {
+        let verified = peer_tls.verify_node(node, &chain);
+        let expires_at = verified.and_then(|()| get_expiry_time(&chain)).map_err(|error| {
             let reason = format!(
                 "expected a certificate for {} from the CA of firm {:?}: {error}",
                 get_node_tls_name(node),
@@ -66,13 +67,24 @@ impl Identity {
             );
             NodeError::from_credential("tls.certificate", &config.tls.certificate, reason)
         })?;
-        let grpc_tls = grpc::create_tls_config(own_firm.parse_root_store()?, chain, key)
+        let clients = load_toml(&config.clients)?;
+        let client_tls = ClientTls::new(own_firm.parse_root_store()?, clients, chain.clone(), key)
             .map_err(create_key_error)?;
+        warn_if_exposed(&config.signing_key);
+        warn_if_exposed(&config.tls.key);
 
         let regions = committee_file.nodes.iter().map(|entry| entry.normalize_region()).collect();
         let peer_addresses =
             committee_file.nodes.into_iter().map(|entry| entry.peer_address).collect();
-        Ok(Self { committee, peer_addresses, regions, signing_key, peer_tls, grpc_tls })
+        let trust = Trust { peer_addresses, peer_tls, client_tls, own_chain: chain, expires_at };
+        Ok(Self { committee, regions, signing_key, trust })
+    }
+}
+
+/// Not an error, since secret managers commonly mount files with group access.
+fn warn_if_exposed(path: &Path) {
+    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
+        tracing::warn!(?path, "other users have access to a private key; run chmod 600 on it");
     }
 }
 

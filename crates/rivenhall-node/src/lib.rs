@@ -9,6 +9,7 @@
 //! the engine handles only verified messages and references to the log.
 
 mod archive;
+mod certificate;
 mod config;
 mod engine;
 mod error;
@@ -20,19 +21,24 @@ mod listener;
 mod log_limiter;
 mod node;
 mod peer;
+mod permissions;
 pub mod process;
 pub mod provision;
 mod reload;
 mod supervisor;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod trust;
 
 pub use archive::ArchiveConfig;
+pub use certificate::SerialNumber;
 pub use config::{
     ListenAddresses, NetworkConfig, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles,
+    parse_duration,
 };
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};
 pub use identity::load_signing_key;
-pub use node::{Node, init_node};
+pub use node::{Node, check_node, init_node};
 pub use peer::PeerInterceptor;
+pub use permissions::{ClientEntry, ClientName, ClientsFile, NamePattern};

@@ -2,11 +2,15 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::config::ListenAddresses;
 use crate::error::{NodeError, Result};
 use crate::supervisor::Supervisor;
 
@@ -20,7 +24,65 @@ pub(crate) fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
-pub(crate) fn bind_listener(parameter: &'static str, address: SocketAddr) -> Result<TcpListener> {
+/// A node's three listening sockets.
+pub(crate) struct Ports {
+    pub(crate) peer: Listener,
+    pub(crate) grpc: Listener,
+    pub(crate) http: Listener,
+}
+
+impl Ports {
+    pub(crate) fn bind(addresses: ListenAddresses) -> Result<Self> {
+        Ok(Self {
+            peer: Listener::bind("listen.peer", addresses.peer)?,
+            grpc: Listener::bind("listen.grpc", addresses.grpc)?,
+            http: Listener::bind("listen.http", addresses.http)?,
+        })
+    }
+}
+
+/// A listening socket that can be replaced or closed. Accepted connections are not affected.
+#[derive(Clone)]
+pub(crate) struct Listener {
+    parameter: &'static str,
+    socket: watch::Sender<Option<Arc<TcpListener>>>,
+}
+
+impl Listener {
+    pub(crate) fn bind(parameter: &'static str, address: SocketAddr) -> Result<Self> {
+        let socket = Arc::new(bind_socket(parameter, address)?);
+        Ok(Self { parameter, socket: watch::Sender::new(Some(socket)) })
+    }
+
+    pub(crate) fn get_socket(&self) -> Option<Arc<TcpListener>> {
+        self.socket.borrow().clone()
+    }
+
+    /// `None` closes the port.
+    pub(crate) fn set_socket(&self, socket: Option<TcpListener>) {
+        self.socket.send_replace(socket.map(Arc::new));
+    }
+
+    /// Returns a new socket, unless the current one is bound to `address`.
+    pub(crate) fn bind_if_moved(&self, address: SocketAddr) -> Result<Option<TcpListener>> {
+        let current_address = self.get_socket().and_then(|socket| socket.local_addr().ok());
+        (current_address != Some(address)).then(|| bind_socket(self.parameter, address)).transpose()
+    }
+
+    async fn accept(&self) -> std::io::Result<(TcpStream, SocketAddr)> {
+        let mut replacements = self.socket.subscribe();
+        loop {
+            let socket = self.get_socket();
+            let accept = OptionFuture::from(socket.as_deref().map(TcpListener::accept));
+            tokio::select! {
+                Some(result) = accept => return result,
+                _ = replacements.changed() => {}
+            }
+        }
+    }
+}
+
+fn bind_socket(parameter: &'static str, address: SocketAddr) -> Result<TcpListener> {
     let listener = create_socket(address).and_then(|socket| {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -32,7 +94,7 @@ pub(crate) fn bind_listener(parameter: &'static str, address: SocketAddr) -> Res
 /// Runs `handle_connection` in a task per connection. At `max_task_count` the oldest task is
 /// aborted; refusing the newest would let idle connections lock everybody else out.
 pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
-    listener: TcpListener,
+    listener: Listener,
     max_task_count: usize,
     supervisor: Supervisor,
     handle_connection: impl Fn(TcpStream, SocketAddr) -> F,

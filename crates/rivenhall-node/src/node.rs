@@ -3,28 +3,39 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use rivenhall_protocol::{Committee, NodeId, Replica};
+use rivenhall_protocol::{Committee, NodeId, RefusalReason, Replica};
 use rivenhall_storage::{Maintainer, OsFileSystem, format_store, open_store, prepare_store};
 use tokio_util::sync::DropGuard;
 
 use crate::archive::start_archiver;
-use crate::config::NodeConfig;
-use crate::engine::{Engine, EngineHandle, Maintenance};
+use crate::config::{ListenAddresses, NodeConfig};
+use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
 use crate::grpc::{self, GrpcContext};
 use crate::http::serve_http;
 use crate::identity::Identity;
-use crate::listener::bind_listener;
+use crate::listener::Ports;
 use crate::peer::{PeerInterceptor, SocketOptions, TransportConfig, start_transport};
 use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
+use crate::trust::SharedTrust;
+
+/// Over ten times the latency of a receipt between the most distant regions.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Formats the node's data directory. Fails if that directory is already initialized.
 pub fn init_node(config: &NodeConfig) -> Result<()> {
     let identity = Identity::load(config)?;
     format_data_directory(&config.storage.data_directory, &identity.committee, config.node_id)
+}
+
+/// Validates the files that `config` names, and returns the expiry of the node's TLS certificate.
+pub fn check_node(config: &NodeConfig) -> Result<SystemTime> {
+    let identity = Identity::load(config)?;
+    config.storage.to_options(&identity.committee)?;
+    Ok(identity.trust.expires_at)
 }
 
 pub(crate) fn format_data_directory(
@@ -69,11 +80,10 @@ impl Node {
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
-        let Identity { committee, peer_addresses, regions, signing_key, peer_tls, grpc_tls } =
-            identity;
-        let peer_listener = bind_listener("listen.peer", listen.peer)?;
-        let grpc_listener = bind_listener("listen.grpc", listen.grpc)?;
-        let http_listener = bind_listener("listen.http", listen.http)?;
+        let Identity { committee, regions, signing_key, trust } = identity;
+        let (committee_digest, trust) = (committee.digest(), SharedTrust::new(trust));
+        let ports = Ports::bind(listen)?;
+        let peer_socket = ports.peer.get_socket().expect("it has just been bound");
 
         let supervisor = Supervisor::default();
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
@@ -84,13 +94,13 @@ impl Node {
         let transport = TransportConfig {
             committee: committee.clone(),
             node,
-            peer_addresses,
-            socket_options: SocketOptions::new(&start_config.network, &peer_listener)?,
-            tls: peer_tls,
+            socket_options: SocketOptions::new(&start_config.network, &peer_socket)?,
+            trust: trust.clone(),
             interceptor,
         };
-        let peer_inputs = start_transport(transport, peer_listener, store.clone(), &supervisor);
-        let mut settings = protocol.to_settings(regions);
+        let peer_inputs =
+            start_transport(transport, ports.peer.clone(), store.clone(), &supervisor);
+        let mut settings = protocol.to_settings(regions.clone());
         settings.has_archive = start_config.archive.is_some();
         settings.consumers.clone_from(&start_config.consumers);
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
@@ -108,13 +118,26 @@ impl Node {
         );
         supervisor.spawn_thread("log", || log_thread.run())?;
         supervisor.spawn_service("engine", engine_task.run());
-        let context = GrpcContext { committee, node, engine: engine.clone(), store, tls: grpc_tls };
-        supervisor.spawn_service("gRPC", grpc::serve(grpc_listener, context, supervisor.clone()));
+        let context =
+            GrpcContext { committee, node, engine: engine.clone(), store, trust: trust.clone() };
         supervisor
-            .spawn_service("HTTP", serve_http(http_listener, engine.clone(), supervisor.clone()));
+            .spawn_service("gRPC", grpc::serve(ports.grpc.clone(), context, supervisor.clone()));
+        supervisor.spawn_service(
+            "HTTP",
+            serve_http(ports.http.clone(), engine.clone(), supervisor.clone()),
+        );
 
-        tracing::info!(%node, peer = %listen.peer, grpc = %listen.grpc, http = %listen.http, "started");
-        let reloader = Reloader { start_config, engine: engine.clone() };
+        let ListenAddresses { peer, grpc, http } = listen;
+        let tls_expiry = humantime::format_rfc3339_seconds(trust.get_current().expires_at);
+        tracing::info!(%node, %peer, %grpc, %http, %tls_expiry, "started");
+        let reloader = Reloader {
+            start_config,
+            committee_digest,
+            regions,
+            engine: engine.clone(),
+            trust,
+            ports,
+        };
         Ok(Self { supervisor, engine, reloader, _stop_guard })
     }
 
@@ -132,6 +155,24 @@ impl Node {
     /// Returns once the node has failed; [`Self::shutdown`] then returns the cause. Cancel-safe.
     pub async fn wait(&self) {
         self.supervisor.stop_token().cancelled().await;
+    }
+
+    /// Stops accepting clients and publishes, and waits until the accepted ones have their receipts.
+    /// The wait ends early without a quorum.
+    pub async fn drain(&self) {
+        self.reloader.ports.grpc.set_socket(None);
+        self.reloader.ports.http.set_socket(None);
+        let mut readiness = self.engine.watch_ready();
+        let is_without_quorum = |readiness: &Readiness| {
+            matches!(readiness, Readiness::Refusing(RefusalReason::NoQuorum { .. }))
+        };
+        tokio::select! {
+            () = self.supervisor.drain() => {}
+            _ = readiness.wait_for(is_without_quorum) => {}
+            () = tokio::time::sleep(DRAIN_TIMEOUT) => {
+                tracing::warn!("stopping before all publishes have a receipt; clients retry them");
+            }
+        }
     }
 
     /// Stops the node, and returns once its ports and its data directory are released.

@@ -6,29 +6,76 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rivenhall_protocol::{Digest, InvalidInput};
 use serde_json::Value;
 
 use crate::config::NodeConfig;
 use crate::engine::EngineHandle;
-use crate::error::Result;
+use crate::error::{NodeError, Result};
+use crate::identity::Identity;
+use crate::listener::Ports;
+use crate::peer::SocketOptions;
+use crate::trust::SharedTrust;
 
-/// Any other setting takes effect only at a restart.
-const RELOADABLE_KEYS: &[&str] = &["consumers"];
+/// Top-level keys and tables. Any other setting takes effect only at a restart.
+const RELOADABLE_KEYS: &[&str] =
+    &["clients", "committee", "consumers", "listen", "signing_key", "tls"];
 
 pub(crate) struct Reloader {
     pub(crate) start_config: NodeConfig,
+    pub(crate) committee_digest: Digest,
+    pub(crate) regions: Vec<String>,
     pub(crate) engine: EngineHandle,
+    pub(crate) trust: SharedTrust,
+    pub(crate) ports: Ports,
 }
 
 impl Reloader {
     /// Returns the keys of the changed settings that need a restart.
     pub(crate) async fn reload_config(&self, config: NodeConfig) -> Result<BTreeSet<String>> {
-        config.validate()?;
+        let Identity { trust, regions, .. } = self.load_identity(config.clone()).await?;
+        let Ports { peer, grpc, http } = &self.ports;
+        let peer_socket = peer.bind_if_moved(config.listen.peer)?;
+        let grpc_socket = grpc.bind_if_moved(config.listen.grpc)?;
+        let http_socket = http.bind_if_moved(config.listen.http)?;
+        if let Some(socket) = &peer_socket {
+            SocketOptions::new(&self.start_config.network, socket)?;
+        }
         let mut ignored_keys = list_changed_keys(&self.start_config, &config);
-        ignored_keys.retain(|key| !RELOADABLE_KEYS.contains(&key.as_str()));
+        ignored_keys.retain(|key| !RELOADABLE_KEYS.contains(&key.split('.').next().unwrap_or(key)));
+        if regions != self.regions {
+            ignored_keys.insert("committee.nodes.region".to_owned());
+        }
+
+        self.trust.replace(trust);
+        for (port, socket) in [(peer, peer_socket), (grpc, grpc_socket), (http, http_socket)] {
+            if socket.is_some() {
+                port.set_socket(socket);
+            }
+        }
         // A node that is stopping reads the configuration at its next start.
         let _ = self.engine.declare_consumers(config.consumers).await;
         Ok(ignored_keys)
+    }
+
+    async fn load_identity(&self, config: NodeConfig) -> Result<Identity> {
+        config.validate()?;
+        let (node, path) = (self.start_config.node_id, config.committee.clone());
+        if config.node_id != node {
+            let rule = format!("this process runs node {node}");
+            return Err(InvalidInput::new("node_id", config.node_id, rule).into());
+        }
+        let identity = tokio::task::spawn_blocking(move || Identity::load(&config));
+        let identity = identity.await.map_err(|_| NodeError::Panicked("reload"))??;
+        let (actual, expected) = (identity.committee.digest(), self.committee_digest);
+        if actual != expected {
+            let reason = format!(
+                "its digest is {actual}, but the node runs with {expected}; signing keys, firms \
+                 and limits cannot change"
+            );
+            return Err(NodeError::from_credential("committee", &path, reason));
+        }
+        Ok(identity)
     }
 }
 

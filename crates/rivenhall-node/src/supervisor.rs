@@ -8,6 +8,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::{NodeError, Result};
@@ -16,12 +17,30 @@ use crate::error::{NodeError, Result};
 pub(crate) struct Supervisor {
     tracker: TaskTracker,
     stop_token: CancellationToken,
+    drain_tracker: TaskTracker,
+    drain_token: CancellationToken,
     first_failure: Arc<Mutex<Option<NodeError>>>,
 }
 
 impl Supervisor {
     pub(crate) fn stop_token(&self) -> &CancellationToken {
         &self.stop_token
+    }
+
+    /// Returns a token that is cancelled when a graceful shutdown starts.
+    pub(crate) fn create_drain_token(&self) -> CancellationToken {
+        self.drain_token.child_token()
+    }
+
+    /// Makes [`Self::drain`] wait until the returned token is dropped.
+    pub(crate) fn delay_drain(&self) -> TaskTrackerToken {
+        self.drain_tracker.token()
+    }
+
+    pub(crate) async fn drain(&self) {
+        self.drain_token.cancel();
+        self.drain_tracker.close();
+        self.drain_tracker.wait().await;
     }
 
     pub(crate) fn report_failure(&self, error: NodeError) {

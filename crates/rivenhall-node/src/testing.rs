@@ -1,18 +1,19 @@
 //! An in-process cluster on free loopback ports, for tests. Every failure is a panic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use rivenhall_api::{CommitteeFile, Connector, GrpcClient};
 use rivenhall_protocol::{Committee, Limits, NodeId};
 use tempfile::TempDir;
 
 use crate::provision::{
-    ClusterLayout, ClusterPlan, PORTS_PER_NODE, PortReservation, add_client, generate_cluster,
+    ClusterLayout, ClusterPlan, FirmDirectory, PORTS_PER_NODE, PortReservation, generate_cluster,
     reserve_ports,
 };
-use crate::{Node, NodeConfig};
+use crate::{ClientEntry, Node, NodeConfig, NodeError};
 
 /// The smallest committee that tolerates a fault. Its quorum is 3.
 pub const NODE_COUNT: u16 = 4;
@@ -103,12 +104,34 @@ impl Cluster {
         Connector::load(self.layout.node_profile_path(NodeId(node))).unwrap()
     }
 
+    pub fn get_node(&self, node: u16) -> &Node {
+        &self.nodes[&node]
+    }
+
+    /// Does what SIGHUP does.
+    pub async fn reload_node(&self, node: u16) -> Result<BTreeSet<String>, NodeError> {
+        self.get_node(node).reload_config(self.load_config(node)).await
+    }
+
+    /// Opens the directory of the firm of `node`.
+    pub fn open_firm(&self, node: u16) -> FirmDirectory {
+        FirmDirectory::open(&self.layout.firm_directory(self.committee.firm_name(NodeId(node))))
+            .unwrap()
+    }
+
+    /// Returns the profile of a new client that `node` accepts.
+    pub async fn issue_client(&self, node: u16, name: &str, entry: ClientEntry) -> PathBuf {
+        let expires_at = SystemTime::now() + Duration::from_hours(24);
+        let path = self.open_firm(node).issue_client(&name.parse().unwrap(), entry, expires_at);
+        self.reload_node(node).await.unwrap();
+        path.unwrap()
+    }
+
     /// Connects under a new client name, which has its own share of the node's quotas.
     pub async fn connect_new_client(&self, node: u16, name: &str) -> GrpcClient {
-        let connector = self.load_connector(node);
-        let endpoint = &connector.endpoints()[0];
-        let path = add_client(&self.layout, connector.firm(), name, endpoint.clone()).unwrap();
-        Connector::load(path).unwrap().connect(endpoint).await.unwrap()
+        let path = self.issue_client(node, name, ClientEntry::new_unrestricted()).await;
+        let endpoint = self.load_connector(node).endpoints()[0].clone();
+        Connector::load(path).unwrap().connect(&endpoint).await.unwrap()
     }
 
     pub async fn connect_client(&self, node: u16) -> GrpcClient {

@@ -21,6 +21,12 @@ pub struct Member {
     pub public_key: PublicKey,
 }
 
+impl Member {
+    pub fn validate_firm_name(name: &str) -> Result<(), InvalidInput> {
+        validate_name("firm name", name)
+    }
+}
+
 /// Limits that decide whether a batch is well formed, so the committee digest covers them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -119,7 +125,7 @@ impl Committee {
         let mut verifiers = Vec::new();
         for (node, member) in (0..).map(NodeId).zip(&members) {
             let key = member.public_key;
-            validate_name("firm name", &member.firm)?;
+            Member::validate_firm_name(&member.firm)?;
             if let Some(first) = owners.insert(key, node) {
                 return Err(CommitteeError::DuplicateKey { key, first, second: node });
             }

@@ -16,6 +16,7 @@ use crate::error::InvalidInput;
 pub const MAX_NAME_BYTES: usize = 255;
 
 const UNNAMED_PREFIX: char = '~';
+const OWNER_SEPARATOR: char = '@';
 
 pub(crate) fn validate_text(parameter: &'static str, text: &str) -> Result<(), InvalidInput> {
     if text.is_empty() || text.len() > MAX_NAME_BYTES {
@@ -64,6 +65,16 @@ impl ProducerName {
     /// nodes can let it expire (D1).
     pub fn new_unnamed(created_unix_ms: u64, random: [u8; 16]) -> Self {
         Self(format!("{UNNAMED_PREFIX}{created_unix_ms}-{}", hex::encode(random)).into())
+    }
+
+    /// Appends the client that may use this unnamed producer.
+    pub fn with_owner(self, client_name: &str) -> Self {
+        Self(format!("{self}{OWNER_SEPARATOR}{client_name}").into())
+    }
+
+    /// `None` for a named producer.
+    pub fn get_owner(&self) -> Option<&str> {
+        Some(self.0.strip_prefix(UNNAMED_PREFIX)?.split_once(OWNER_SEPARATOR)?.1)
     }
 
     pub fn as_str(&self) -> &str {

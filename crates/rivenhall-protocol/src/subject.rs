@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 use crate::error::InvalidInput;
 use crate::names::validate_text;
 
@@ -20,10 +22,22 @@ fn is_literal_token(token: &str) -> bool {
 }
 
 /// A subject in which the token `*` matches one token, and a last token `>` one or more.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
 pub struct SubjectPattern(String);
 
 impl SubjectPattern {
+    /// The pattern that matches every subject.
+    pub fn new_any() -> Self {
+        Self(">".into())
+    }
+
+    /// Whether this pattern matches every subject that `other` matches.
+    pub fn covers(&self, other: &Self) -> bool {
+        // No literal token equals a wildcard, so the only false match is of `*` with `>`.
+        self.matches(&other.0) && (self.0.ends_with('>') || !other.0.ends_with('>'))
+    }
+
     pub fn matches(&self, subject: &str) -> bool {
         let mut tokens = subject.split('.');
         for expected in self.0.split('.') {
@@ -53,6 +67,14 @@ impl FromStr for SubjectPattern {
     }
 }
 
+impl TryFrom<String> for SubjectPattern {
+    type Error = InvalidInput;
+
+    fn try_from(pattern: String) -> Result<Self, InvalidInput> {
+        pattern.parse()
+    }
+}
+
 impl fmt::Display for SubjectPattern {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
@@ -78,6 +100,25 @@ mod tests {
         ] {
             let is_match = pattern.parse::<SubjectPattern>().unwrap().matches(subject);
             assert_eq!(is_match, expected, "pattern {pattern}, subject {subject}");
+        }
+    }
+
+    #[test]
+    fn pattern_covers_exactly_the_patterns_whose_subjects_it_matches() {
+        let mut texts = Vec::from(["a", "b", "*", ">"].map(String::from));
+        // Extends the texts of up to three tokens.
+        for index in 0..4 + 16 + 64 {
+            texts.extend(["a", "b", "*", ">"].map(|token| format!("{}.{token}", texts[index])));
+        }
+        let subjects = Vec::from_iter(texts.iter().filter(|text| validate_subject(text).is_ok()));
+        let short_texts = texts.iter().filter(|text| text.split('.').count() <= 3);
+        let patterns: Vec<SubjectPattern> = short_texts.flat_map(|text| text.parse()).collect();
+        for outer in &patterns {
+            for inner in &patterns {
+                let expected =
+                    subjects.iter().all(|text| !inner.matches(text) || outer.matches(text));
+                assert_eq!(outer.covers(inner), expected, "{outer} and {inner}");
+            }
         }
     }
 

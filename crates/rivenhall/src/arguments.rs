@@ -1,14 +1,18 @@
 //! Arguments and value parsers that several commands share.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::Args;
+use humantime::Timestamp;
 use rivenhall_client::Client;
+use rivenhall_node::provision::FirmDirectory;
 
 /// The resolution of timeouts in the client API.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(1);
+
+const MAX_VALIDITY: Duration = Duration::from_hours(36_525 * 24);
 
 #[derive(Args)]
 pub(crate) struct ProfileArgument {
@@ -21,6 +25,40 @@ impl ProfileArgument {
     pub(crate) async fn connect_client(&self) -> Result<Client> {
         Ok(Client::connect(&self.profile).await?)
     }
+}
+
+#[derive(Args)]
+pub(crate) struct FirmArgument {
+    /// The firm's directory, from `keygen firm`
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+}
+
+impl FirmArgument {
+    pub(crate) fn open_directory(&self) -> Result<FirmDirectory> {
+        Ok(FirmDirectory::open(&self.directory)?)
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct ValidityArgument {
+    /// How long the TLS certificate is valid, such as 90days
+    #[arg(long, value_name = "DURATION", default_value = "365days", value_parser = parse_validity)]
+    validity: Duration,
+}
+
+impl ValidityArgument {
+    pub(crate) fn get_expiry(&self) -> Timestamp {
+        // A certificate has a resolution of one second.
+        let seconds = (UNIX_EPOCH.elapsed().unwrap_or_default() + self.validity).as_secs();
+        (UNIX_EPOCH + Duration::from_secs(seconds)).into()
+    }
+}
+
+fn parse_validity(text: &str) -> Result<Duration, &'static str> {
+    let validity = rivenhall_node::parse_duration(text)?;
+    let is_in_range = (Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity);
+    is_in_range.then_some(validity).ok_or("expected a duration from 1s to 100years")
 }
 
 pub(crate) fn parse_timeout(text: &str) -> Result<Duration, &'static str> {

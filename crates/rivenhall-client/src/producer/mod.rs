@@ -61,7 +61,9 @@ impl Producer {
         options.validate()?;
         let selector = client.create_selector(options.preferred_node)?;
         let (committee, firm) = (client.committee().clone(), client.firm().to_owned());
-        let window = Mutex::new(Window::new(committee, firm, &options, get_unix_time()));
+        let client_name = client.connector.client_name();
+        let window =
+            Mutex::new(Window::new(committee, firm, client_name, &options, get_unix_time()));
         let capacity = Arc::new(Semaphore::new(options.window_bytes));
         let shared = Arc::new(Shared { client, options, window, changed: Notify::new() });
         tokio::spawn(RetryLoop::new(shared.clone(), selector).run());

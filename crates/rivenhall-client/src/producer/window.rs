@@ -28,6 +28,8 @@ const NAME_OVERDUE_AGE: Duration = Duration::from_mins(5);
 pub(super) struct Window {
     committee: Arc<Committee>,
     firm: String,
+    /// The owner in generated names.
+    client_name: String,
     name: ProducerName,
     /// The Unix time at which `name` was generated; `None` if the application chose it.
     name_creation_time: Option<Duration>,
@@ -62,13 +64,15 @@ impl Window {
     pub(super) fn new(
         committee: Arc<Committee>,
         firm: String,
+        client_name: &str,
         options: &ProducerOptions,
         unix_time: Duration,
     ) -> Self {
         Self {
             committee,
             firm,
-            name: options.name.clone().unwrap_or_else(|| generate_name(unix_time)),
+            client_name: client_name.to_owned(),
+            name: options.name.clone().unwrap_or_else(|| generate_name(unix_time, client_name)),
             name_creation_time: options.name.is_none().then_some(unix_time),
             entries: VecDeque::new(),
             first_sequence: options.first_sequence,
@@ -294,7 +298,7 @@ impl Window {
     }
 
     fn renew_name(&mut self, unix_time: Duration) {
-        self.name = generate_name(unix_time);
+        self.name = generate_name(unix_time, &self.client_name);
         self.name_creation_time = Some(unix_time);
         self.first_sequence = 1;
         self.unknown_below = 0;
@@ -312,9 +316,10 @@ impl Window {
     }
 }
 
-fn generate_name(unix_time: Duration) -> ProducerName {
+fn generate_name(unix_time: Duration, client_name: &str) -> ProducerName {
     // Forked processes share the state of `rand::rng()`, and would get the same name from it.
     ProducerName::new_unnamed(unix_time.as_millis() as u64, UnwrapErr(SysRng).random())
+        .with_owner(client_name)
 }
 
 #[cfg(test)]

@@ -14,32 +14,28 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
-use rivenhall_api::tls::{
-    create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
-};
 use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
+use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::Request;
-use tracing::{debug, warn};
+use tracing::{debug, info, warn};
 
 use super::TARGET_RESPONSE_BYTES;
-use super::quota::{ClientQuotas, NodeQuotas};
+use super::authorization::Caller;
+use super::quota::NodeQuotas;
 use super::requests::RequestReceiver;
 use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
 use super::router::Call;
-use crate::listener::accept_connections;
+use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
+use crate::trust::{SharedTrust, Trust};
 
 /// Counts authenticated clients only, so that anonymous sockets cannot use it up.
 pub(super) const MAX_CONNECTIONS: usize = 4096;
@@ -76,27 +72,8 @@ const MAX_HEADER_BYTES: u32 = 8 << 10;
 type CallHandler = Box<dyn Fn(Call) -> BoxFuture<'static, ()> + Send + Sync>;
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
-/// Returns a TLS configuration that requires a certificate issued under `firm_roots`.
-pub(crate) fn create_tls_config(
-    firm_roots: RootCertStore,
-    chain: Vec<CertificateDer<'static>>,
-    key: PrivateKeyDer<'static>,
-) -> Result<Arc<ServerConfig>, rustls::Error> {
-    let verifier =
-        WebPkiClientVerifier::builder_with_provider(firm_roots.into(), create_crypto_provider())
-            .build()
-            .map_err(|error| rustls::Error::General(error.to_string()))?;
-    let mut config = create_config_builder(ServerConfig::builder_with_provider)
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(chain, key)?;
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    // A resumed session skips certificate verification, so an expired client could keep resuming.
-    config.send_tls13_tickets = 0;
-    Ok(config.into())
-}
-
 pub(super) struct ConnectionServer {
-    tls: TlsAcceptor,
+    trust: SharedTrust,
     http2: h2::server::Builder,
     handler: CallHandler,
     quotas: NodeQuotas,
@@ -110,7 +87,7 @@ pub(super) struct ConnectionServer {
 
 impl ConnectionServer {
     pub(super) fn new(
-        tls: Arc<ServerConfig>,
+        trust: SharedTrust,
         handler: CallHandler,
         supervisor: Supervisor,
         max_connections: usize,
@@ -124,7 +101,7 @@ impl ConnectionServer {
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_send_buffer_size(MAX_UNSENT_RESPONSES * TARGET_RESPONSE_BYTES);
         Arc::new(Self {
-            tls: tls.into(),
+            trust,
             http2,
             handler,
             quotas: NodeQuotas::new(),
@@ -137,7 +114,7 @@ impl ConnectionServer {
         })
     }
 
-    pub(super) async fn accept_clients(self: Arc<Self>, listener: TcpListener) {
+    pub(super) async fn accept_clients(self: Arc<Self>, listener: Listener) {
         let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
         accept_connections(listener, MAX_HANDSHAKES, self.supervisor.clone(), handle_socket).await;
     }
@@ -152,27 +129,49 @@ impl ConnectionServer {
             // Load balancers probe the port without a handshake.
             Err(error) => return debug!(%address, %error, "a client abandoned its TLS handshake"),
         };
-        let (client, permit) = match self.admit_client(&stream) {
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let (caller, permit) = match self.admit_client(&chain) {
             Ok(admission) => admission,
             Err(status) => {
                 self.log_rejection(address, status.message());
                 return self.reject_calls(stream, status).await;
             }
         };
-        debug!(%address, client, "client connected");
+        debug!(%address, client = %caller.name, "client connected");
         self.supervisor.clone().spawn_service("gRPC connection", async move {
-            let result =
-                self.serve_connection(Box::new(stream), self.quotas.get_client(&client)).await;
-            debug!(%address, client, ?result, "client disconnected");
+            let client = &caller.name;
+            tokio::select! {
+                result = self.serve_connection(Box::new(stream), &caller) => {
+                    debug!(%address, %client, ?result, "client disconnected");
+                }
+                reason = self.wait_until_invalid(&chain, &caller) => {
+                    info!(%address, %client, %reason, "closed a client's connection");
+                }
+            }
             drop(permit);
         });
+    }
+
+    /// The connection is then closed, which ends its calls. The client reconnects, and either
+    /// continues with its new certificate or permissions or learns why it is refused.
+    async fn wait_until_invalid(
+        &self,
+        chain: &[CertificateDer<'_>],
+        caller: &Caller,
+    ) -> ConnectionError {
+        let verify = |trust: &Trust| {
+            let is_unchanged = trust.client_tls.authenticate_client(chain)? == *caller;
+            if is_unchanged { Ok(()) } else { Err("its permissions have changed".into()) }
+        };
+        self.trust.wait_until_invalid(chain, verify).await
     }
 
     async fn serve_connection(
         &self,
         stream: Box<TlsStream<ReadAheadSocket>>,
-        client: Arc<ClientQuotas>,
+        caller: &Arc<Caller>,
     ) -> Result<(), ConnectionError> {
+        let client = self.quotas.get_client(caller.name.as_str());
         let mut http2 = self.http2.clone();
         let large_frame_permit = self.large_frame_permits.try_acquire();
         if large_frame_permit.is_ok() {
@@ -189,7 +188,8 @@ impl ConnectionServer {
             // take what the connection has just received.
             futures::select_biased! {
                 call = connection.accept().fuse() => {
-                    let Some((request, response)) = call.transpose()? else { return Ok(()) };
+                    let Some((mut request, response)) = call.transpose()? else { return Ok(()) };
+                    request.extensions_mut().insert(caller.clone());
                     let (client, connection) = (client.clone(), close_token.clone());
                     request_readers.extend(self.start_call(request, Responder { response, client, connection }));
                 }
@@ -228,7 +228,8 @@ impl ConnectionServer {
     async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<ReadAheadSocket>> {
         socket.set_nodelay(true)?;
         let socket = ReadAheadSocket::new(socket);
-        match timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket).into_fallible()).await? {
+        let handshake = self.trust.get_current().client_tls.acceptor.accept(socket);
+        match timeout(HANDSHAKE_TIMEOUT, handshake.into_fallible()).await? {
             Ok(stream) => Ok(stream),
             Err((error, mut socket)) => {
                 // Closing with unread input sends a reset, which can discard the TLS alert.
@@ -242,18 +243,12 @@ impl ConnectionServer {
         }
     }
 
-    /// TLS has verified the firm. The firm's CA also issues node certificates, so check the role.
     fn admit_client(
         &self,
-        stream: &TlsStream<ReadAheadSocket>,
-    ) -> Result<(String, OwnedSemaphorePermit), Status> {
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let client = certificate.and_then(find_client_name).ok_or_else(|| {
-            Status::permission_denied(format!(
-                "the certificate is not a client certificate; use one with the DNS name {}",
-                get_client_tls_name("NAME")
-            ))
-        })?;
+        chain: &[CertificateDer],
+    ) -> Result<(Arc<Caller>, OwnedSemaphorePermit), Status> {
+        let caller = self.trust.get_current().client_tls.authenticate_client(chain);
+        let caller = caller.map_err(|error| Status::permission_denied(error.to_string()))?;
         let permit = self.connection_permits.clone().try_acquire_owned().map_err(|_| {
             Status::resource_exhausted(format!(
                 "the node has reached its limit of {} client connections; share a connection \
@@ -261,7 +256,7 @@ impl ConnectionServer {
                 self.max_connections
             ))
         })?;
-        Ok((client, permit))
+        Ok((caller.into(), permit))
     }
 
     /// Answers every call with `status`, which unlike a TLS alert can name the cause.
@@ -289,13 +284,13 @@ async fn send_pings(mut pings: PingPong) -> Result<(), ConnectionError> {
 mod tests {
     use futures::future;
     use rivenhall_api::proto::GetStatusRequest;
-    use rivenhall_api::tls::{load_certificate_chain, load_private_key};
-    use rivenhall_api::{CommitteeFile, Connector, NodeEndpoint};
+    use rivenhall_api::{Connector, NodeEndpoint};
     use rivenhall_protocol::NodeId;
     use tonic::Code;
 
     use super::*;
     use crate::NodeConfig;
+    use crate::identity::Identity;
     use crate::provision::{ClusterPlan, generate_cluster};
 
     #[tokio::test]
@@ -303,21 +298,17 @@ mod tests {
         let (directory, node) = (tempfile::tempdir().unwrap(), NodeId(0));
         let plan = ClusterPlan::new_local(4, 1, 7000).unwrap();
         let layout = generate_cluster(&plan, directory.path()).unwrap();
-        let committee_file = CommitteeFile::load(layout.committee_path()).unwrap();
-        let files = NodeConfig::load(layout.node_config_path(node)).unwrap().tls;
-        let tls = create_tls_config(
-            committee_file.firms[0].parse_root_store().unwrap(),
-            load_certificate_chain(&files.certificate).unwrap(),
-            load_private_key(&files.key).unwrap(),
-        );
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = NodeEndpoint { node, address: listener.local_addr().unwrap().to_string() };
+        let config = NodeConfig::load(layout.node_config_path(node)).unwrap();
+        let trust = SharedTrust::new(Identity::load(&config).unwrap().trust);
+        let listener = Listener::bind("listen.grpc", "127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.get_socket().unwrap().local_addr().unwrap().to_string();
+        let endpoint = NodeEndpoint { node, address };
         let supervisor = Supervisor::default();
         let handler: CallHandler = Box::new(|call| {
             call.responder.reject_call(Status::unimplemented("admitted"));
             Box::pin(async {})
         });
-        let server = ConnectionServer::new(tls.unwrap(), handler, supervisor, 1, 1024);
+        let server = ConnectionServer::new(trust, handler, supervisor, 1, 1024);
         tokio::spawn(server.accept_clients(listener));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {

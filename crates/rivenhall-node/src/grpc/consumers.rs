@@ -4,14 +4,17 @@ use rivenhall_api::{encode_cursor, proto};
 use rivenhall_protocol::{ConsumerError, ConsumerName, ReleaseBlocker};
 use tonic::Status;
 
+use super::authorization::Caller;
 use super::service::{NodeService, reject_input};
 use crate::engine::ConsumerList;
 
 pub(super) async fn commit_cursor(
     service: &NodeService,
+    caller: &Caller,
     request: proto::CommitCursorRequest,
 ) -> Result<proto::CommitCursorResponse, Status> {
     let name = request.consumer.parse().map_err(reject_input)?;
+    caller.check_consumer(&request.consumer)?;
     let cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
     service.engine.commit_cursor(name, cursor).await?.map_err(convert_consumer_error)?;
     Ok(proto::CommitCursorResponse {})
@@ -19,14 +22,20 @@ pub(super) async fn commit_cursor(
 
 pub(super) async fn list_consumers(
     service: &NodeService,
+    caller: &Caller,
     request: proto::ListConsumersRequest,
 ) -> Result<proto::ListConsumersResponse, Status> {
     let ConsumerList { mut consumers, blocker } = service.engine.list_consumers().await?;
     if !request.consumer.is_empty() {
         let name: ConsumerName = request.consumer.parse().map_err(reject_input)?;
+        if !caller.is_admin() {
+            caller.check_consumer(&request.consumer)?;
+        }
         let entry = consumers.remove_entry(&name).ok_or(ConsumerError::Undeclared(name));
         consumers = [entry.map_err(convert_consumer_error)?].into();
     }
+    consumers
+        .retain(|name, _| caller.is_admin() || caller.check_consumer(&name.to_string()).is_ok());
     let delivered = service.store.get_delivered_cursor();
     let consumers = consumers.into_iter().map(|(name, state)| proto::ConsumerStatus {
         name: name.to_string(),

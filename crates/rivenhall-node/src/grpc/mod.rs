@@ -1,8 +1,10 @@
 //! The client API: gRPC over mutual TLS.
 //!
-//! `connection` accepts clients and their calls, and `router` passes each call to its handler.
+//! `connection` accepts the clients that `tls` authenticates, and `router` passes each call that
+//! `authorization` permits to its handler.
 //! A call's `requests` and `responses` count against the limits in `quota`.
 
+mod authorization;
 mod connection;
 mod consumers;
 mod deliveries;
@@ -16,6 +18,7 @@ mod router;
 mod service;
 mod submission;
 mod subscribe;
+mod tls;
 
 use std::sync::Arc;
 
@@ -24,19 +27,19 @@ use rivenhall_api::proto::broadcast_service_server::{BroadcastServiceServer, SER
 use rivenhall_api::{get_max_request_bytes, proto};
 use rivenhall_protocol::{Committee, NodeId};
 use rivenhall_storage::StoreReader;
-use rustls::ServerConfig;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
-pub(crate) use self::connection::create_tls_config;
 use self::connection::{ConnectionServer, MAX_CONNECTIONS};
 use self::router::Router;
 use self::service::NodeService;
+pub(crate) use self::tls::ClientTls;
 use crate::engine::{EngineHandle, Readiness};
+use crate::listener::Listener;
 use crate::supervisor::Supervisor;
+use crate::trust::SharedTrust;
 
 /// A response is closed once it reaches this size. With one more message of the largest size, it
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.
@@ -47,14 +50,13 @@ pub(crate) struct GrpcContext {
     pub(crate) node: NodeId,
     pub(crate) engine: EngineHandle,
     pub(crate) store: StoreReader,
-    /// From [`create_tls_config`].
-    pub(crate) tls: Arc<ServerConfig>,
+    pub(crate) trust: SharedTrust,
 }
 
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
 /// and clients resume on another node.
-pub(crate) async fn serve(listener: TcpListener, context: GrpcContext, supervisor: Supervisor) {
-    let GrpcContext { committee, node, engine, store, tls } = context;
+pub(crate) async fn serve(listener: Listener, context: GrpcContext, supervisor: Supervisor) {
+    let GrpcContext { committee, node, engine, store, trust } = context;
     let (reporter, health) = health_reporter();
     let readiness = engine.watch_ready();
     // tonic-health starts as SERVING.
@@ -67,7 +69,7 @@ pub(crate) async fn serve(listener: TcpListener, context: GrpcContext, superviso
     let router = Arc::new(Router { service, routes });
     let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
     let server =
-        ConnectionServer::new(tls, handler, supervisor, MAX_CONNECTIONS, max_request_bytes);
+        ConnectionServer::new(trust, handler, supervisor, MAX_CONNECTIONS, max_request_bytes);
     server.accept_clients(listener).await;
 }
 

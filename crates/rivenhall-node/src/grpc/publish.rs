@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use prost::Message;
@@ -9,9 +10,11 @@ use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
 use rivenhall_protocol::{ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
 use rivenhall_storage::{StorageError, StoreReader};
+use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
 use super::TARGET_RESPONSE_BYTES;
+use super::authorization::Caller;
 use super::quota::{Account, Charge, ClientQuotas};
 use super::requests::{EncodedRequest, RequestReceiver};
 use super::responses::ResponseSender;
@@ -53,6 +56,7 @@ pub(super) struct PublishStream {
     session: Session,
     client: ClientId,
     decoder: RequestDecoder,
+    drain_token: CancellationToken,
     /// `None` once the client has finished or a message is refused.
     requests: Option<RequestReceiver>,
     /// Waits for room in `unresolved_bytes`. It is not hashed until then.
@@ -73,12 +77,15 @@ impl PublishStream {
         service: NodeService,
         requests: RequestReceiver,
         client: &ClientQuotas,
+        caller: Arc<Caller>,
+        drain_token: CancellationToken,
     ) -> Self {
         Self {
             session: service.engine.open_session(),
             service,
             client: client.id,
-            decoder: RequestDecoder::default(),
+            decoder: RequestDecoder::new(caller),
+            drain_token,
             requests: Some(requests),
             next_request: None,
             is_refusal_pending: false,
@@ -121,6 +128,7 @@ impl PublishStream {
         if has_room == Some(false) && self.unresolved.is_empty() {
             return self.refuse_overflow().await.map(|()| None);
         }
+        let is_reading = self.requests.is_some();
         let receive =
             OptionFuture::from(self.requests.as_mut().map(RequestReceiver::receive_request));
         let outage = async {
@@ -135,6 +143,9 @@ impl PublishStream {
         tokio::select! {
             biased;
             event = self.session.next_event() => return event.ok_or(EngineStopped).map(Some),
+            () = self.drain_token.cancelled(), if is_reading => {
+                self.handle_request_error(EngineStopped.into()).await?;
+            }
             Some((request, charge)) = admit, if has_room == Some(true) => {
                 match request.decode() {
                     Ok(request) => self.submit_request(request, charge).await?,
@@ -204,7 +215,7 @@ impl PublishStream {
         }
         if let Some(error) = error {
             let refusal = proto::Refusal {
-                reason: proto::RefusalReason::InvalidInput.into(),
+                reason: error.get_reason().into(),
                 description: error.to_string(),
                 first_producer_sequence: end_number,
                 next_producer_sequence: end_number,

@@ -4,10 +4,12 @@ use rivenhall_api::{EARLIEST_CURSOR_KEY, decode_node_id, encode_cursor, proto};
 use rivenhall_protocol::{Holder, RetentionStatus};
 use tonic::Status;
 
+use super::authorization::Caller;
 use super::service::{NodeService, reject_input};
 
 pub(super) async fn set_abandoned(
     service: &NodeService,
+    caller: &Caller,
     request: proto::SetAbandonedRequest,
 ) -> Result<proto::SetAbandonedResponse, Status> {
     use proto::set_abandoned_request::Holder::{Consumer, Node};
@@ -18,7 +20,8 @@ pub(super) async fn set_abandoned(
     };
     let holder = holder.map_err(reject_input)?;
     service.engine.set_abandoned(holder.clone(), request.abandoned).await?.map_err(reject_input)?;
-    tracing::warn!(%holder, is_abandoned = request.abandoned, "an operator has changed retention");
+    let (client, is_abandoned) = (&caller.name, request.abandoned);
+    tracing::warn!(%client, %holder, is_abandoned, "an operator has changed retention");
     Ok(proto::SetAbandonedResponse {})
 }
 

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Frame;
 use rivenhall_api::COMMITTEE_DIGEST_KEY;
+use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
 use rivenhall_protocol::InvalidInput;
 use tonic::body::Body;
@@ -18,11 +19,13 @@ use tonic::codegen::http::{HeaderMap, Request};
 use tonic::service::Routes;
 use tonic::{Code, Status};
 
+use super::authorization::Caller;
 use super::publish::PublishStream;
 use super::requests::RequestReceiver;
 use super::responses::{Reservation, Responder, ResponseSender};
-use super::service::{NodeService, reject_input};
+use super::service::NodeService;
 use super::subscribe::SubscribeStream;
+use crate::engine::EngineStopped;
 
 pub(super) struct Call {
     pub(super) head: Parts,
@@ -42,18 +45,19 @@ impl Router {
             let request = Request::from_parts(head, create_streaming_body(requests));
             return responder.run_handler(|sender| self.call_tonic(request, sender, None)).await;
         };
-        if let Err(status) = self.check_committee(&head.headers) {
-            return responder.reject_call(status);
-        }
+        let caller = Caller::from_extensions(&head.extensions);
+        let method = match self.admit_call(method, &head.headers, &caller) {
+            Ok(method) => method,
+            Err(status) => return responder.reject_call(status),
+        };
         match method {
-            "Publish" => {
+            Method::Publish => {
                 drop(head);
-                let stream = PublishStream::new(self.service.clone(), requests, &responder.client);
-                responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
+                self.serve_publish(requests, responder, caller).await;
             }
-            "Subscribe" => {
+            Method::Subscribe => {
                 drop(head);
-                self.serve_subscription(requests, responder).await;
+                self.serve_subscription(requests, responder, &caller).await;
             }
             _ => {
                 responder
@@ -63,11 +67,51 @@ impl Router {
         }
     }
 
+    fn admit_call(
+        &self,
+        name: &str,
+        headers: &HeaderMap,
+        caller: &Caller,
+    ) -> Result<Method, Status> {
+        let method = Method::from_name(name)
+            .ok_or_else(|| Status::unimplemented(format!("the node has no method {name:?}")))?;
+        self.check_committee(headers)?;
+        caller.check_method(method)?;
+        Ok(method)
+    }
+
+    async fn serve_publish(
+        &self,
+        requests: RequestReceiver,
+        responder: Responder,
+        caller: Arc<Caller>,
+    ) {
+        let supervisor = &self.service.supervisor;
+        let (_drain_delay, drain_token) =
+            (supervisor.delay_drain(), supervisor.create_drain_token());
+        if drain_token.is_cancelled() {
+            return responder.reject_call(EngineStopped.into());
+        }
+        let stream = PublishStream::new(
+            self.service.clone(),
+            requests,
+            &responder.client,
+            caller,
+            drain_token,
+        );
+        responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
+    }
+
     /// The request keeps its charge, which then stands for the subject patterns.
-    async fn serve_subscription(&self, requests: RequestReceiver, responder: Responder) {
+    async fn serve_subscription(
+        &self,
+        requests: RequestReceiver,
+        responder: Responder,
+        caller: &Caller,
+    ) {
         let opened = requests.receive_only_request().await.and_then(|request| {
-            let stream = SubscribeStream::new(self.service.clone(), &request.decode()?);
-            Ok((stream.map_err(reject_input)?, request))
+            let stream = SubscribeStream::new(self.service.clone(), &request.decode()?, caller)?;
+            Ok((stream, request))
         });
         match opened {
             Ok((stream, _request)) => {

@@ -13,6 +13,7 @@ use rivenhall_storage::{StorageError, StoreReader};
 use tonic::{Request, Response, Status};
 use tracing::error;
 
+use super::authorization::Caller;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::supervisor::Supervisor;
@@ -95,21 +96,24 @@ impl BroadcastService for NodeService {
         &self,
         request: Request<proto::CommitCursorRequest>,
     ) -> Result<Response<proto::CommitCursorResponse>, Status> {
-        consumers::commit_cursor(self, request.into_inner()).await.map(Response::new)
+        let caller = Caller::from_extensions(request.extensions());
+        consumers::commit_cursor(self, &caller, request.into_inner()).await.map(Response::new)
     }
 
     async fn list_consumers(
         &self,
         request: Request<proto::ListConsumersRequest>,
     ) -> Result<Response<proto::ListConsumersResponse>, Status> {
-        consumers::list_consumers(self, request.into_inner()).await.map(Response::new)
+        let caller = Caller::from_extensions(request.extensions());
+        consumers::list_consumers(self, &caller, request.into_inner()).await.map(Response::new)
     }
 
     async fn set_abandoned(
         &self,
         request: Request<proto::SetAbandonedRequest>,
     ) -> Result<Response<proto::SetAbandonedResponse>, Status> {
-        retention::set_abandoned(self, request.into_inner()).await.map(Response::new)
+        let caller = Caller::from_extensions(request.extensions());
+        retention::set_abandoned(self, &caller, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_status(
@@ -190,6 +194,7 @@ impl BroadcastService for NodeService {
                 self.node, id.sender
             )));
         };
+        Caller::from_extensions(request.extensions()).check_certificate(&certificate)?;
         Ok(Response::new(proto::GetCertificateResponse {
             certificate: certificate.encode().into(),
             certificate_json: serde_json::to_string(&certificate)

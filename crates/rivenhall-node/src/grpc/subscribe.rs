@@ -12,9 +12,10 @@ use tokio::sync::watch;
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
+use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
 use super::responses::ResponseSender;
-use super::service::NodeService;
+use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
 
 /// What a client needs in order to decide on a failover.
@@ -42,13 +43,19 @@ impl SubscribeStream {
     pub(super) fn new(
         service: NodeService,
         request: &SubscribeRequest,
-    ) -> Result<Self, InvalidInput> {
-        let mut cursor = service.decode_cursor(&request.cursor)?;
+        caller: &Caller,
+    ) -> Result<Self, Status> {
+        let mut cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS}; use wildcards");
-            return Err(InvalidInput::new("subject pattern count", patterns.len(), rule));
+            return Err(reject_input(InvalidInput::new(
+                "subject pattern count",
+                patterns.len(),
+                rule,
+            )));
         }
+        let patterns: Result<_, _> = patterns.iter().map(|pattern| pattern.parse()).collect();
         let mut skipped = Vec::new();
         if request.from_earliest {
             cursor.merge(&service.store.get_earliest_cursor());
@@ -56,7 +63,7 @@ impl SubscribeStream {
         }
         let view = View {
             committee: service.committee.clone(),
-            patterns: patterns.iter().map(|pattern| pattern.parse()).collect::<Result<_, _>>()?,
+            patterns: caller.resolve_filter(patterns.map_err(reject_input)?)?,
             has_fingerprints: !request.omit_fingerprints,
         };
         Ok(Self {

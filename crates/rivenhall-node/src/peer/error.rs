@@ -15,6 +15,8 @@ pub(super) enum ConnectionError {
     Timeout(Duration),
     #[error("the peer opened a new connection")]
     Replaced,
+    #[error("this node has a new TLS certificate")]
+    Renewed,
     #[error("this node is stopping")]
     Stopping,
     #[error("TLS failed: {0}; check both nodes' tls.certificate and their firms' ca_certificate")]

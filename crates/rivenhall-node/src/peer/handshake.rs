@@ -5,6 +5,7 @@
 //! layout is the same in every wire version, so that both sides can report a mismatch.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
@@ -14,10 +15,17 @@ use tokio::net::TcpStream;
 use super::TransportConfig;
 use super::error::ConnectionError;
 use super::tls::PeerStream;
+use crate::trust::Trust;
 
 /// TCP, TLS and the hellos take three round trips, 1 s between the most distant regions. The rest
 /// is for retransmissions.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct AuthenticatedStream {
+    pub(super) stream: PeerStream,
+    /// What the handshake used.
+    pub(super) trust: Arc<Trust>,
+}
 
 struct Hello {
     wire_version: u32,
@@ -28,17 +36,18 @@ struct Hello {
 pub(super) async fn dial_peer(
     config: &TransportConfig,
     peer: NodeId,
-) -> Result<PeerStream, ConnectionError> {
+) -> Result<AuthenticatedStream, ConnectionError> {
     run_with_timeout(async {
-        let socket = config.socket_options.connect(&config.peer_addresses[peer.index()]).await?;
-        let mut stream = config.tls.connect(peer, socket).await?;
+        let trust = config.trust.get_current();
+        let socket = config.socket_options.connect(&trust.peer_addresses[peer.index()]).await?;
+        let mut stream = trust.peer_tls.connect(peer, socket).await?;
         write_hello(&mut stream, config).await?;
         let hello = read_hello(&mut stream).await?;
         check_compatibility(&hello, config)?;
         if hello.node != peer {
             return Err(ConnectionError::UnexpectedNode(hello.node));
         }
-        Ok(stream)
+        Ok(AuthenticatedStream { stream, trust })
     })
     .await
 }
@@ -47,21 +56,22 @@ pub(super) async fn dial_peer(
 pub(super) async fn accept_peer(
     config: &TransportConfig,
     socket: TcpStream,
-) -> Result<(NodeId, PeerStream), ConnectionError> {
+) -> Result<(NodeId, AuthenticatedStream), ConnectionError> {
     run_with_timeout(async {
-        let mut stream = config.tls.accept(socket).await?;
+        let trust = config.trust.get_current();
+        let mut stream = trust.peer_tls.accept(socket).await?;
         let hello = read_hello(&mut stream).await?;
         let peer = hello.node;
         if peer >= config.node {
             return Err(ConnectionError::UnexpectedNode(peer));
         }
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let verified = config.tls.verify_node(peer, chain);
+        let verified = trust.peer_tls.verify_node(peer, chain);
         verified.map_err(|error| ConnectionError::Certificate(peer, error))?;
         // An incompatible member still gets the hello, so that it can log the cause too.
         write_hello(&mut stream, config).await?;
         check_compatibility(&hello, config)?;
-        Ok((peer, stream))
+        Ok((peer, AuthenticatedStream { stream, trust }))
     })
     .await
 }

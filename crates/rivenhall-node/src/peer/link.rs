@@ -7,15 +7,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rivenhall_protocol::NodeId;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::connection::run_connection;
 use super::error::ConnectionError;
-use super::handshake::{accept_peer, dial_peer};
-use super::tls::PeerStream;
+use super::handshake::{AuthenticatedStream, accept_peer, dial_peer};
 use super::{PeerEvent, Transport};
-use crate::listener::accept_connections;
+use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
 
 /// The delay between dials doubles from the minimum to the maximum. A restarted node waits for its
@@ -30,7 +29,11 @@ const UNREACHABLE_WARNING_DELAY: Duration = Duration::from_secs(30);
 /// within one handshake's duration to abort a member's.
 const EXTRA_HANDSHAKE_COUNT: usize = 256;
 
-pub(super) fn start_links(transport: Arc<Transport>, listener: TcpListener) {
+/// After a renewal the links reconnect this far apart, so that the node keeps its quorum. Otherwise
+/// all peers would close their connections together, when the previous certificate expires.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) fn start_links(transport: Arc<Transport>, listener: Listener) {
     let supervisor = transport.supervisor.clone();
     let mut inbound_links = Vec::new();
     for peer in transport.config.committee.node_ids() {
@@ -54,7 +57,7 @@ pub(super) fn start_links(transport: Arc<Transport>, listener: TcpListener) {
 struct Acceptor {
     transport: Arc<Transport>,
     /// Indexed by node, for the nodes below this one.
-    inbound_links: Vec<mpsc::Sender<PeerStream>>,
+    inbound_links: Vec<mpsc::Sender<AuthenticatedStream>>,
     log_limiter: Mutex<LogLimiter>,
 }
 
@@ -127,7 +130,7 @@ impl Link {
         }
     }
 
-    async fn run_inbound(mut self, mut streams: mpsc::Receiver<PeerStream>) {
+    async fn run_inbound(mut self, mut streams: mpsc::Receiver<AuthenticatedStream>) {
         let mut next_stream = streams.recv().await;
         while let Some(stream) = next_stream.take() {
             let error = tokio::select! {
@@ -145,11 +148,25 @@ impl Link {
         }
     }
 
-    async fn serve_stream(&mut self, stream: PeerStream) -> ConnectionError {
+    async fn serve_stream(&mut self, stream: AuthenticatedStream) -> ConnectionError {
         if std::mem::take(&mut self.is_failure_logged) {
             tracing::info!(peer = %self.peer, "connected to a peer");
         }
-        run_connection(&self.transport, self.peer, self.byte_share.clone(), stream).await
+        let AuthenticatedStream { stream, trust: initial_trust } = stream;
+        let (peer, trust) = (self.peer, &self.transport.config.trust);
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let invalidation =
+            trust.wait_until_invalid(&chain, |trust| trust.peer_tls.verify_node(peer, &chain));
+        let renewal = async {
+            trust.wait_for_renewal(&initial_trust).await;
+            tokio::time::sleep(RENEWAL_INTERVAL * peer.0.into()).await;
+        };
+        tokio::select! {
+            biased;
+            error = run_connection(&self.transport, peer, self.byte_share.clone(), stream) => error,
+            error = invalidation => ConnectionError::Certificate(peer, error),
+            () = renewal => ConnectionError::Renewed,
+        }
     }
 
     async fn handle_disconnect(&mut self, error: ConnectionError) {
@@ -161,10 +178,11 @@ impl Link {
     }
 
     fn log_failure(&mut self, summary: &str, error: &ConnectionError) {
-        if !matches!(error, ConnectionError::Stopping)
+        if !matches!(error, ConnectionError::Stopping | ConnectionError::Renewed)
             && let Some(suppressed_count) = self.log_limiter.admit_line(Instant::now())
         {
-            let address = &self.transport.config.peer_addresses[self.peer.index()];
+            let trust = self.transport.config.trust.get_current();
+            let address = &trust.peer_addresses[self.peer.index()];
             tracing::warn!(peer = %self.peer, address, suppressed_count, "{summary}: {error}");
             self.is_failure_logged = true;
         }

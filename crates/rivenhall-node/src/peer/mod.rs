@@ -22,7 +22,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rivenhall_protocol::{Committee, NodeId, PeerMessage};
 use rivenhall_storage::StoreReader;
-use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Duration, Instant};
 
@@ -30,8 +29,10 @@ pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::socket::SocketOptions;
 pub(crate) use self::tls::PeerTls;
+use crate::listener::Listener;
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
+use crate::trust::SharedTrust;
 
 /// Several ack intervals of traffic from 63 peers. Each peer's byte share bounds the memory.
 const INPUT_QUEUE_LENGTH: usize = 1024;
@@ -64,10 +65,8 @@ pub(crate) struct ReceivedMessage {
 pub(crate) struct TransportConfig {
     pub(crate) committee: Arc<Committee>,
     pub(crate) node: NodeId,
-    /// `HOST:PORT`, indexed by node.
-    pub(crate) peer_addresses: Vec<String>,
     pub(crate) socket_options: SocketOptions,
-    pub(crate) tls: PeerTls,
+    pub(crate) trust: SharedTrust,
     pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
 }
 
@@ -91,7 +90,7 @@ impl Transport {
 
 pub(crate) fn start_transport(
     config: TransportConfig,
-    listener: TcpListener,
+    listener: Listener,
     store: StoreReader,
     supervisor: &Supervisor,
 ) -> PeerInputs {

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use rivenhall_protocol::{Committee, InvalidInput, Limits, NodeId};
 
@@ -29,6 +30,8 @@ pub struct NodePlan {
     /// The `HOST:PORT` that clients dial.
     pub grpc_address: String,
     pub listen: ListenAddresses,
+    /// The expiry of the TLS certificate.
+    pub expires_at: SystemTime,
 }
 
 impl ClusterPlan {
@@ -49,6 +52,7 @@ impl ClusterPlan {
                 peer_address: peer.to_string(),
                 grpc_address: grpc.to_string(),
                 listen: ListenAddresses { peer, grpc, http },
+                expires_at: get_distant_expiry(),
             }
         };
         Ok(Self { nodes: (0..node_count).map(plan_node).collect(), ..Self::default() })
@@ -57,6 +61,11 @@ impl ClusterPlan {
     pub(super) fn enumerate_nodes(&self) -> impl Iterator<Item = (NodeId, &NodePlan)> {
         (0..).map(NodeId).zip(&self.nodes)
     }
+}
+
+/// A century from now, since nobody renews the certificates of a generated cluster.
+pub(super) fn get_distant_expiry() -> SystemTime {
+    SystemTime::now() + Duration::from_hours(100 * 365 * 24)
 }
 
 fn check_range(

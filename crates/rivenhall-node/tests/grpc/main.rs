@@ -4,6 +4,8 @@ mod backpressure;
 mod cluster;
 mod connection;
 mod invalid_input;
+mod permissions;
 mod publish;
+mod shutdown;
 mod streams;
 mod subscribe;

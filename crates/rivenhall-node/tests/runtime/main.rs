@@ -8,3 +8,4 @@ mod lifecycle;
 mod mock_peer;
 mod provision;
 mod recovery;
+mod reload;

@@ -54,7 +54,7 @@ fn existing_keys_are_never_overwritten() {
     let get_error = || generate_cluster(&plan, cluster.layout.directory()).unwrap_err().to_string();
     assert_contains_all(&get_error(), &["committee.toml already exists"]);
     fs::remove_file(cluster.layout.committee_path()).unwrap();
-    assert_contains_all(&get_error(), &["node-0 already exists"]);
+    assert_contains_all(&get_error(), &["firm-0 already exists"]);
     assert_eq!(fs::read(&key_path).unwrap(), key);
 }
 

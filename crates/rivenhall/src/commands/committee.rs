@@ -1,18 +1,35 @@
-//! `rivenhall committee`: validates a committee file and reports its fault tolerance.
+//! `rivenhall committee`: assembles or validates a committee file, and reports its fault tolerance.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use rivenhall_api::CommitteeFile;
+use rivenhall_api::{CommitteeFile, load_toml};
+use rivenhall_node::provision::{AssembledCommittee, MemberFile};
+use rivenhall_protocol::Committee;
 
 use crate::output::{format_table, print_line};
 
-/// Inspect a committee file
+/// Assemble or inspect a committee file
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    /// Combine the firms' member files into a committee file
+    ///
+    /// The same member files give the same bytes in any order. An existing output file keeps its
+    /// limits, and is replaced only if the digest stays the same.
+    Assemble {
+        /// The member.toml of every firm
+        #[arg(value_name = "MEMBER_FILE", required = true)]
+        members: Vec<PathBuf>,
+        /// The committee file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// A TOML file with the limits that differ from the defaults, such as max_payload_bytes
+        #[arg(long, value_name = "FILE")]
+        limits: Option<PathBuf>,
+    },
     /// Validate a committee file, and print its digest and fault tolerance
     ///
     /// Members compare the digest to confirm that they have the same keys, firms and limits. The
@@ -21,11 +38,54 @@ pub(crate) enum Command {
     Check {
         /// The committee file, such as DIR/committee.toml
         file: PathBuf,
+        /// Also verify that the committee has exactly this firm's authority and nodes
+        #[arg(long, value_name = "MEMBER_FILE")]
+        member: Option<PathBuf>,
     },
 }
 
-pub(super) fn run(Command::Check { file }: Command) -> Result<()> {
-    let (file, committee) = CommitteeFile::load_with_committee(file)?;
+pub(super) fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Assemble { members, output, limits } => {
+            assemble_committee(&members, &output, limits)
+        }
+        Command::Check { file, member } => check_committee(&file, member),
+    }
+}
+
+fn assemble_committee(
+    member_paths: &[PathBuf],
+    output_path: &Path,
+    limits_path: Option<PathBuf>,
+) -> Result<()> {
+    let existing = output_path.exists().then(|| CommitteeFile::load_with_committee(output_path));
+    let existing = existing.transpose().context("--output exists, and is not a committee file")?;
+    let limits = limits_path.map(load_toml).transpose()?;
+    let limits = limits.or_else(|| existing.as_ref().map(|(file, _)| file.limits.clone()));
+    let assembled = AssembledCommittee::new(member_paths, limits.unwrap_or_default())?;
+    if let Some((_, existing)) = existing {
+        ensure!(
+            existing.digest() == assembled.committee.digest(),
+            "--output {} has other signing keys, firms or limits, and its nodes could not use the \
+             new file; check the member files, or remove it to start a new committee",
+            output_path.display()
+        );
+    }
+    assembled.save(output_path)?;
+    print_report(&assembled.file, &assembled.committee)
+}
+
+fn check_committee(path: &Path, member_path: Option<PathBuf>) -> Result<()> {
+    let (file, committee) = CommitteeFile::load_with_committee(path)?;
+    if let Some(member_path) = member_path
+        && let Some(difference) = MemberFile::load(&member_path)?.find_difference(&file)
+    {
+        bail!("{} does not match {}: {difference}", path.display(), member_path.display());
+    }
+    print_report(&file, &committee)
+}
+
+fn print_report(file: &CommitteeFile, committee: &Committee) -> Result<()> {
     let max_faulty = committee.max_faulty();
     let firms = count_nodes(file.nodes.iter().map(|node| node.firm.clone()));
     // Two spellings of one region would overstate the tolerance.

@@ -1,17 +1,21 @@
 //! The subcommands. Each module owns its arguments and its output.
 
 mod certificate;
+mod client;
 mod committee;
+mod completions;
 mod consumer;
 mod cursor;
 mod demo;
 mod dev;
 mod evidence;
+mod keygen;
 mod node;
 mod publish;
 mod retention;
 mod status;
 mod subscribe;
+mod tls;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -43,7 +47,14 @@ pub(crate) enum Command {
     #[command(subcommand)]
     Evidence(evidence::Command),
     #[command(subcommand)]
+    Keygen(keygen::Command),
+    #[command(subcommand)]
     Committee(committee::Command),
+    #[command(subcommand)]
+    Client(client::Command),
+    #[command(subcommand)]
+    Tls(tls::Command),
+    Completions(completions::Arguments),
 }
 
 impl Command {
@@ -61,6 +72,10 @@ impl Command {
             Self::Certificate(command) => certificate::run(command).await,
             Self::Evidence(command) => evidence::run(command).await,
             Self::Committee(command) => committee::run(command),
+            Self::Keygen(command) => keygen::run(command),
+            Self::Client(command) => client::run(command),
+            Self::Tls(command) => tls::run(command),
+            Self::Completions(arguments) => completions::run(arguments),
         }
     }
 

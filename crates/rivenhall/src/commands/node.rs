@@ -1,18 +1,24 @@
-//! `rivenhall node`: initializes and runs one node.
+//! `rivenhall node`: initializes, checks and runs one node.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Subcommand;
-use rivenhall_node::{Node, NodeConfig, init_node, run_until_stopped};
+use rivenhall_node::{Node, NodeConfig, check_node, init_node, run_until_stopped};
 
 use crate::output::print_line;
 
-/// Initialize or run one node
+/// Initialize, check or run one node
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Format a new data directory; an existing one is refused
     Init {
+        /// The node's private settings, such as DIR/node-0/node.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Validate a node's configuration, committee, clients and keys, without changing anything
+    Check {
         /// The node's private settings, such as DIR/node-0/node.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -41,6 +47,7 @@ pub(crate) enum Command {
 pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
+        Command::Check { config } => check_files(&config),
         Command::Run { config: config_path, restored, rejoin, stop_on_stdin_close } => {
             let mut config = NodeConfig::load(&config_path)?;
             config.storage.is_restored = restored;
@@ -48,6 +55,15 @@ pub(super) async fn run(command: Command) -> Result<()> {
             Ok(run_until_stopped(Node::start(config), &config_path, stop_on_stdin_close).await?)
         }
     }
+}
+
+fn check_files(config_path: &Path) -> Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    let expires_at = humantime::format_rfc3339_seconds(check_node(&config)?);
+    let node = config.node_id;
+    print_line(format_args!(
+        "the files of node {node} are valid; its TLS certificate expires at {expires_at}"
+    ))
 }
 
 fn init_data_directory(config_path: &Path) -> Result<()> {

@@ -7,6 +7,7 @@ mod committee;
 mod consumer;
 mod damage;
 mod demo;
+mod deployment;
 mod dev;
 mod evidence;
 mod node;

@@ -1,0 +1,139 @@
+//! What an authenticated client may do: the permission of each call, and the checks of its fields.
+//!
+//! An unsalted hash confirms a guessed payload. A fingerprint, a certificate or a digest therefore
+//! needs the same permission as the messages that it covers.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use rivenhall_api::proto::Method;
+use rivenhall_protocol::{MessageCertificate, ProducerName, SubjectPattern};
+use tonic::{Extensions, Status};
+
+use crate::permissions::{ClientEntry, ClientName};
+
+#[derive(Debug, thiserror::Error)]
+#[error("client {client} may not {action}; see its `{key}` in the node's clients.toml")]
+pub(super) struct PermissionDenied {
+    client: ClientName,
+    action: String,
+    key: &'static str,
+}
+
+impl From<PermissionDenied> for Status {
+    fn from(error: PermissionDenied) -> Self {
+        Self::permission_denied(error.to_string())
+    }
+}
+
+type Result<T = ()> = std::result::Result<T, PermissionDenied>;
+
+/// The client of one connection. The connection is closed if this changes.
+#[derive(PartialEq, Eq)]
+pub(super) struct Caller {
+    pub(super) name: ClientName,
+    permissions: ClientEntry,
+}
+
+impl Caller {
+    pub(super) fn new(name: ClientName, entry: &ClientEntry) -> Self {
+        // The client's other certificates do not concern this connection.
+        Self { name, permissions: ClientEntry { serials: Vec::new(), ..entry.clone() } }
+    }
+
+    pub(super) fn from_extensions(extensions: &Extensions) -> Arc<Self> {
+        extensions.get::<Arc<Self>>().expect("every call has a caller").clone()
+    }
+
+    /// `Method` is generated from the schema, so a new RPC does not compile without an entry here.
+    pub(super) fn check_method(&self, method: Method) -> Result {
+        let ClientEntry { publish, subscribe, consumers, admin, .. } = &self.permissions;
+        let (is_allowed, key) = match method {
+            // These disclose nothing about any message, and clients need the status for failover.
+            Method::GetStatus | Method::GetEvidence => return Ok(()),
+            Method::Publish => (!publish.is_empty(), "publish"),
+            Method::Subscribe => (!subscribe.is_empty(), "subscribe"),
+            Method::GetCertificate => (!subscribe.is_empty() || !publish.is_empty(), "subscribe"),
+            Method::CommitCursor => (!consumers.is_empty(), "consumers"),
+            Method::ListConsumers => (!consumers.is_empty() || *admin, "consumers"),
+            Method::SetAbandoned => (*admin, "admin"),
+        };
+        self.require_permission(is_allowed, key, format_args!("call {method:?}"))
+    }
+
+    pub(super) fn is_admin(&self) -> bool {
+        self.permissions.admin
+    }
+
+    /// Subscribers see the names of unnamed producers, so such a name states its owner. Any other
+    /// client could use up the producer's numbers, or test guesses of its payloads as retries.
+    pub(super) fn check_producer(&self, producer: &ProducerName) -> Result {
+        let is_allowed = producer.get_owner() == Some(self.name.as_str())
+            || self.permissions.producers.iter().any(|pattern| pattern.matches(producer.as_str()));
+        self.require_permission(is_allowed, "producers", format_args!("use producer {producer}"))
+    }
+
+    pub(super) fn check_consumer(&self, consumer: &str) -> Result {
+        let is_allowed = self.permissions.consumers.iter().any(|pattern| pattern.matches(consumer));
+        self.require_permission(is_allowed, "consumers", format_args!("use consumer {consumer}"))
+    }
+
+    pub(super) fn check_publish(&self, subject: &str) -> Result {
+        let is_allowed = self.permissions.publish.iter().any(|pattern| pattern.matches(subject));
+        // The subject's length is not validated yet.
+        self.require_permission(is_allowed, "publish", format_args!("publish to {subject:.255}"))
+    }
+
+    /// Returns the filter of a subscription, in which no pattern means every subject. A pattern
+    /// that is too wide is refused, since narrowing it would hide messages without notice.
+    pub(super) fn resolve_filter(
+        &self,
+        requested: Vec<SubjectPattern>,
+    ) -> Result<Vec<SubjectPattern>> {
+        if requested.is_empty() {
+            return match self.check_subscribe(&SubjectPattern::new_any()) {
+                Err(_) if !self.permissions.subscribe.is_empty() => {
+                    Ok(self.permissions.subscribe.clone())
+                }
+                result => result.map(|()| requested),
+            };
+        }
+        requested.iter().try_for_each(|pattern| self.check_subscribe(pattern))?;
+        Ok(requested)
+    }
+
+    /// The client must be able to read the message, or to publish it. The error does not name the
+    /// subject.
+    pub(super) fn check_certificate(&self, certificate: &MessageCertificate) -> Result {
+        let MessageCertificate { id, subject, producer, .. } = certificate;
+        let may_read = self.permissions.subscribe.iter().any(|pattern| pattern.matches(subject));
+        let may_publish = self.check_publish(subject).is_ok()
+            && producer.parse().is_ok_and(|producer| self.check_producer(&producer).is_ok());
+        self.require_permission(
+            may_read || may_publish,
+            "subscribe",
+            format_args!("read message {id}"),
+        )
+    }
+
+    fn check_subscribe(&self, requested: &SubjectPattern) -> Result {
+        let is_allowed = self.permissions.subscribe.iter().any(|pattern| pattern.covers(requested));
+        self.require_permission(
+            is_allowed,
+            "subscribe",
+            format_args!("read the subjects {requested}"),
+        )
+    }
+
+    fn require_permission(
+        &self,
+        is_allowed: bool,
+        key: &'static str,
+        action: impl Display,
+    ) -> Result {
+        if is_allowed {
+            return Ok(());
+        }
+        Err(PermissionDenied { client: self.name.clone(), action: action.to_string(), key })
+    }
+}

@@ -1,0 +1,63 @@
+//! Writes provisioned files durably, with their final mode and never partially.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+use super::authority::Credentials;
+use crate::config::TlsFiles;
+use crate::error::{NodeError, Result};
+
+pub(super) const PRIVATE_MODE: u32 = 0o600;
+pub(super) const PUBLIC_MODE: u32 = 0o644;
+const DIRECTORY_MODE: u32 = 0o700;
+
+pub(super) fn get_credential_paths(stem: impl Into<PathBuf>) -> TlsFiles {
+    let stem = stem.into();
+    TlsFiles { certificate: stem.with_extension("crt"), key: stem.with_extension("key") }
+}
+
+pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> Result<()> {
+    write_file(&paths.key, &credentials.key_pem, PRIVATE_MODE)?;
+    write_file(&paths.certificate, &credentials.certificate_pem, PUBLIC_MODE)
+}
+
+pub(super) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<()> {
+    let text = toml::to_string(value).map_err(io::Error::other);
+    write_file(path, &text.map_err(|error| NodeError::from_io("write", path, error))?, mode)
+}
+
+pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || -> io::Result<()> {
+        let directory = path.with_file_name(".");
+        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
+            .tempfile_in(&directory)?;
+        // The service's user must still be able to read a key that root has renewed.
+        if let Ok(previous) = fs::metadata(path) {
+            fchown(&file, Some(previous.uid()), None)?;
+        }
+        file.write_all(text.as_bytes())?;
+        let content = file.as_file();
+        content.sync_data()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| NodeError::from_io("write", path, error))
+}
+
+/// Creates a directory that only its owner can enter, unless it exists.
+pub(super) fn create_private_directory(path: &Path) -> Result<()> {
+    let result = fs::DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(path);
+    result.map_err(|error| NodeError::from_io("create", path, error))
+}
+
+/// Like [`create_private_directory`], and fails if the directory could already hold a key.
+pub(super) fn create_empty_directory(path: &Path) -> Result<()> {
+    if path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(NodeError::AlreadyExists(path.to_owned()));
+    }
+    create_private_directory(path)
+}

@@ -1,0 +1,78 @@
+//! `member.toml`, which is all that leaves a firm in the ceremony, and the assembly of a committee.
+
+use std::path::Path;
+
+use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml};
+use rivenhall_protocol::{Committee, Limits};
+use serde::{Deserialize, Serialize};
+
+use super::files::{PUBLIC_MODE, write_toml};
+use crate::error::Result;
+
+/// One firm's entries in the committee file. It has no secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberFile {
+    pub firm: FirmEntry,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nodes: Vec<NodeEntry>,
+}
+
+impl MemberFile {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let mut member: Self = load_toml(&path)?;
+        // Otherwise a firm could add a node with its own key to another firm.
+        if let Some(node) = member.nodes.iter().find(|node| node.firm != member.firm.name) {
+            let reason = format!(
+                "node {} has firm = {:?}; expected the file's own firm, {:?}",
+                node.id, node.firm, member.firm.name
+            );
+            return Err(FileError::new_invalid(path.as_ref(), reason).into());
+        }
+        // Every firm must assemble the same bytes, whatever line endings its copy has.
+        member.firm.ca_certificate = member.firm.normalize_certificate();
+        member.nodes.sort_by_key(|node| node.id);
+        Ok(member)
+    }
+
+    /// Describes the first entry of this firm that `file` does not reproduce.
+    pub fn find_difference(&self, file: &CommitteeFile) -> Option<String> {
+        let Some(firm) = file.firms.iter().find(|firm| firm.name == self.firm.name) else {
+            return Some(format!("it has no firm {:?}", self.firm.name));
+        };
+        if firm.normalize_certificate() != self.firm.normalize_certificate() {
+            return Some(format!("ca_certificate of firm {:?} differs", firm.name));
+        }
+        if let Some(node) = self.nodes.iter().find(|&node| file.get_node(node.id) != Some(node)) {
+            return Some(format!("the entry of node {} differs", node.id));
+        }
+        let mut nodes = file.nodes.iter().filter(|node| node.firm == firm.name);
+        (nodes.find(|node| !self.nodes.contains(node)))
+            .map(|node| format!("it adds node {} to firm {:?}", node.id, firm.name))
+    }
+}
+
+/// A validated committee file that is not written yet.
+pub struct AssembledCommittee {
+    pub file: CommitteeFile,
+    pub committee: Committee,
+}
+
+impl AssembledCommittee {
+    /// The result does not depend on the order of `member_paths`.
+    pub fn new(member_paths: &[impl AsRef<Path>], limits: Limits) -> Result<Self> {
+        let mut file = CommitteeFile { limits, firms: Vec::new(), nodes: Vec::new() };
+        for path in member_paths {
+            let MemberFile { firm, nodes } = MemberFile::load(path)?;
+            file.firms.push(firm);
+            file.nodes.extend(nodes);
+        }
+        file.firms.sort_by(|left, right| left.name.cmp(&right.name));
+        file.nodes.sort_by_key(|node| node.id);
+        Ok(Self { committee: file.committee()?, file })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, &self.file, PUBLIC_MODE)
+    }
+}

@@ -1,0 +1,66 @@
+//! Whom a node connects to and accepts. A reload replaces all of it at once, and every open
+//! connection is then verified again.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rustls::pki_types::CertificateDer;
+use tokio::sync::watch;
+
+use crate::certificate::get_expiry_time;
+use crate::grpc::ClientTls;
+use crate::peer::PeerTls;
+
+/// Timers do not follow a step of the wall clock, which decides about expiry.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct Trust {
+    /// `HOST:PORT`, indexed by node.
+    pub(crate) peer_addresses: Vec<String>,
+    pub(crate) peer_tls: PeerTls,
+    pub(crate) client_tls: ClientTls,
+    pub(crate) own_chain: Vec<CertificateDer<'static>>,
+    /// The expiry of `own_chain`.
+    pub(crate) expires_at: SystemTime,
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedTrust(watch::Sender<Arc<Trust>>);
+
+impl SharedTrust {
+    pub(crate) fn new(trust: Trust) -> Self {
+        Self(watch::Sender::new(trust.into()))
+    }
+
+    pub(crate) fn get_current(&self) -> Arc<Trust> {
+        self.0.borrow().clone()
+    }
+
+    pub(crate) fn replace(&self, trust: Trust) {
+        self.0.send_replace(trust.into());
+    }
+
+    /// Runs `verify` now, after each reload and when `chain` expires, and returns its first error.
+    pub(crate) async fn wait_until_invalid<E>(
+        &self,
+        chain: &[CertificateDer<'_>],
+        verify: impl Fn(&Trust) -> Result<(), E>,
+    ) -> E {
+        let mut reloads = self.0.subscribe();
+        // RFC 5280 includes the second `notAfter` in the validity period.
+        let invalid_at = get_expiry_time(chain).ok().map(|time| time + Duration::from_secs(1));
+        loop {
+            let time_left = invalid_at.and_then(|time| time.duration_since(SystemTime::now()).ok());
+            if let Err(error) = verify(&self.get_current()) {
+                return error;
+            }
+            let delay = time_left.unwrap_or(Duration::MAX).min(CLOCK_CHECK_INTERVAL);
+            let _ = tokio::time::timeout(delay, reloads.changed()).await;
+        }
+    }
+
+    /// Returns once the node's own certificate differs from that in `previous`.
+    pub(crate) async fn wait_for_renewal(&self, previous: &Trust) {
+        let _ = self.0.subscribe().wait_for(|trust| trust.own_chain != previous.own_chain).await;
+    }
+}

@@ -1,0 +1,106 @@
+//! `rivenhall client`: issues, renews and revokes the certificates of a firm's applications.
+
+use std::path::Path;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use humantime::Timestamp;
+use rivenhall_node::{ClientEntry, ClientName, NamePattern};
+use rivenhall_protocol::SubjectPattern;
+
+use crate::arguments::{FirmArgument, ValidityArgument};
+use crate::output::print_line;
+
+/// Manage a firm's clients and their permissions in DIR/clients.toml
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Add a client, and write its key, certificate and profile into DIR/client-NAME
+    ///
+    /// The client can read the status of the firm's nodes, and otherwise only do what the options
+    /// allow. Each option can be repeated.
+    Issue {
+        #[command(flatten)]
+        client: ClientArguments,
+        /// Subjects that it may publish to, such as 'settlement.>'
+        #[arg(long, value_name = "PATTERN")]
+        publish: Vec<SubjectPattern>,
+        /// Subjects that it may read
+        #[arg(long, value_name = "PATTERN")]
+        subscribe: Vec<SubjectPattern>,
+        /// A producer name that it may use; a final * matches any suffix
+        #[arg(long = "producer", value_name = "NAME")]
+        producers: Vec<NamePattern>,
+        /// A named consumer that it may resume and commit; a final * matches any suffix
+        #[arg(long = "consumer", value_name = "NAME")]
+        consumers: Vec<NamePattern>,
+        /// Let it change retention and inspect all producers and consumers
+        #[arg(long)]
+        admin: bool,
+        #[command(flatten)]
+        validity: ValidityArgument,
+    },
+    /// Replace a client's key and certificate; the previous ones stay valid
+    Renew {
+        #[command(flatten)]
+        client: ClientArguments,
+        #[command(flatten)]
+        validity: ValidityArgument,
+    },
+    /// Remove a client; each node closes its connections at the next SIGHUP
+    Revoke {
+        #[command(flatten)]
+        client: ClientArguments,
+        /// Keep the client and its newest certificate, and revoke the earlier ones
+        #[arg(long)]
+        superseded: bool,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct ClientArguments {
+    #[command(flatten)]
+    firm: FirmArgument,
+    /// The client's name: lower-case letters, digits and hyphens
+    name: ClientName,
+}
+
+pub(super) fn run(command: Command) -> Result<()> {
+    let (Command::Issue { client, .. }
+    | Command::Renew { client, .. }
+    | Command::Revoke { client, .. }) = &command;
+    let (firm, name) = (client.firm.open_directory()?, client.name.clone());
+    let summary = match command {
+        Command::Issue { publish, subscribe, producers, consumers, admin, validity, .. } => {
+            let entry = ClientEntry {
+                serials: Vec::new(),
+                publish,
+                subscribe,
+                producers,
+                consumers,
+                admin,
+            };
+            let expires_at = validity.get_expiry();
+            describe_profile(&firm.issue_client(&name, entry, *expires_at)?, expires_at)
+        }
+        Command::Renew { validity, .. } => {
+            let expires_at = validity.get_expiry();
+            describe_profile(&firm.renew_client(&name, *expires_at)?, expires_at)
+        }
+        Command::Revoke { superseded: true, .. } => {
+            firm.revoke_superseded_certificates(&name)?;
+            format!("revoked all but the newest certificate of client {name}")
+        }
+        Command::Revoke { superseded: false, .. } => {
+            firm.revoke_client(&name)?;
+            format!("revoked client {name}")
+        }
+    };
+    print_line(format_args!(
+        "{summary}\nThis takes effect once each node of the firm has {} and receives SIGHUP.",
+        firm.clients_path().display()
+    ))
+}
+
+fn describe_profile(path: &Path, expires_at: Timestamp) -> String {
+    format!("issued a certificate for the profile {}; it expires at {expires_at}", path.display())
+}
