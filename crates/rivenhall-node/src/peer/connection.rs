@@ -43,6 +43,8 @@ pub(super) async fn run_connection(
         live,
         heartbeat: Mutex::default(),
     });
+    let socket = stream.get_ref().0.get_ref();
+    let bbr_restarts = transport.config.socket_options.restart_bbr_periodically(socket);
     // Two tasks, so that an outgoing ack does not wait while an incoming batch is hashed.
     let (read_half, write_half) = tokio::io::split(stream);
     let supervisor = &transport.supervisor;
@@ -54,6 +56,7 @@ pub(super) async fn run_connection(
         joined = reader => joined,
         joined = writer => joined,
         result = send_heartbeats(&connection) => Ok(result),
+        result = bbr_restarts => Ok(result.map_err(Into::into)),
     };
     match joined {
         Ok(Err(error)) => error,

@@ -3,8 +3,11 @@
 //! It is set before a connection is established. A socket that starts with BBR keeps pacing its
 //! packets on some kernels, whatever replaces it.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::Duration;
 
 use rivenhall_protocol::InvalidInput;
 use rustix::net::sockopt::set_tcp_congestion;
@@ -14,7 +17,9 @@ use crate::config::NetworkConfig;
 use crate::listener::create_socket;
 
 /// Loss-based algorithms cannot fill a long link that loses packets.
-const DEFAULT_CONGESTION_CONTROL: &str = "bbr";
+const BBR: &str = "bbr";
+/// Below the 10 s after which BBR measures the round trip again.
+const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(crate) struct SocketOptions {
     /// `None` leaves the system's default.
@@ -27,7 +32,7 @@ impl SocketOptions {
         config: &NetworkConfig,
         listener: &TcpListener,
     ) -> Result<Self, InvalidInput> {
-        let name = config.congestion_control.as_deref().unwrap_or(DEFAULT_CONGESTION_CONTROL);
+        let name = config.congestion_control.as_deref().unwrap_or(BBR);
         let Err(error) = set_tcp_congestion(listener, name) else {
             return Ok(Self { congestion_control: Some(name.to_owned()) });
         };
@@ -37,6 +42,26 @@ impl SocketOptions {
         }
         tracing::warn!("cannot select {name}, so long links with loss will be slow: {cause}");
         Ok(Self { congestion_control: None })
+    }
+
+    /// Every 10 s, BBR cuts its window to 4 packets for over 200 ms to drain the path's queue. A
+    /// stream below the path's capacity has built none, and only stalls. A restart resets that timer
+    /// and keeps the window (`journal/congestion-control.md`).
+    pub(super) fn restart_bbr_periodically(
+        &self,
+        socket: &TcpStream,
+    ) -> impl Future<Output = io::Result<Infallible>> + use<> {
+        let has_bbr = self.congestion_control.as_deref() == Some(BBR);
+        let socket = has_bbr.then(|| socket.as_fd().try_clone_to_owned());
+        async move {
+            let Some(socket) = socket.transpose()? else { return std::future::pending().await };
+            loop {
+                // Selecting the current algorithm has no effect, and every kernel allows Reno.
+                set_tcp_congestion(&socket, "reno")?;
+                set_tcp_congestion(&socket, BBR)?;
+                tokio::time::sleep(BBR_RESTART_INTERVAL).await;
+            }
+        }
     }
 
     /// Tries each address of `host_and_port` in turn.
