@@ -1,12 +1,12 @@
-//! The TCP congestion control of peer connections.
+//! The TCP congestion control and receive window of peer connections.
 //!
-//! It is set before a connection is established. A socket that starts with BBR keeps pacing its
+//! Both are set before a connection is established. A socket that starts with BBR keeps pacing its
 //! packets on some kernels, whatever replaces it.
 
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use rivenhall_protocol::InvalidInput;
@@ -20,6 +20,8 @@ use crate::listener::create_socket;
 const BBR: &str = "bbr";
 /// Below the 10 s after which BBR measures the round trip again.
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
+/// The most that a sender has in flight with Linux's default limits.
+const RECEIVE_WINDOW_BYTES: libc::c_int = 4 << 20;
 
 pub(crate) struct SocketOptions {
     /// `None` leaves the system's default.
@@ -32,6 +34,7 @@ impl SocketOptions {
         config: &NetworkConfig,
         listener: &TcpListener,
     ) -> Result<Self, InvalidInput> {
+        open_receive_window(listener);
         let name = config.congestion_control.as_deref().unwrap_or(BBR);
         let Err(error) = set_tcp_congestion(listener, name) else {
             return Ok(Self { congestion_control: Some(name.to_owned()) });
@@ -78,6 +81,7 @@ impl SocketOptions {
 
     async fn connect_address(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = create_socket(address)?;
+        open_receive_window(&socket);
         if let Some(name) = &self.congestion_control {
             set_tcp_congestion(&socket, name)?;
         }
@@ -85,14 +89,35 @@ impl SocketOptions {
     }
 }
 
+/// A connection that takes over from a failed relay would need five round trips to grow its window
+/// from 64 KiB. Raising the low-water mark enlarges the buffer, which takes no memory while empty.
+/// `SO_RCVBUF` would instead fix it at `net.core.rmem_max`, often 208 KiB.
+#[expect(unsafe_code, reason = "neither rustix nor socket2 has SO_RCVLOWAT")]
+fn open_receive_window(socket: &impl AsRawFd) {
+    for value in [RECEIVE_WINDOW_BYTES, 1] {
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `value`.
+        let status = unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                pointer,
+                length,
+            )
+        };
+        assert_eq!(status, 0, "every TCP socket accepts SO_RCVLOWAT");
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use rustix::net::sockopt::tcp_congestion;
+    use rustix::net::sockopt::{socket_recv_buffer_size, tcp_congestion};
 
     use super::*;
 
     #[tokio::test]
-    async fn both_ends_use_the_configured_algorithm_and_an_unknown_one_is_an_error() {
+    async fn both_ends_get_the_options_and_an_unknown_algorithm_is_an_error() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let create_options = |name: &str| {
             SocketOptions::new(&NetworkConfig { congestion_control: Some(name.into()) }, &listener)
@@ -103,6 +128,7 @@ mod tests {
         let dialed = options.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
         for socket in [dialed, listener.accept().await.unwrap().0] {
             assert_eq!(tcp_congestion(&socket).unwrap(), "reno");
+            assert!(socket_recv_buffer_size(&socket).unwrap() >= 1 << 20);
         }
     }
 }
