@@ -7,6 +7,7 @@ use rivenhall_storage::StoreWriter;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use super::stage_trace::StageTrace;
 use crate::error::Result;
 
 /// While the queue is full, records stay in the replica, whose backlog limit bounds their bytes in
@@ -34,13 +35,26 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub(super) fn new(writer: StoreWriter, deliveries: watch::Sender<()>) -> (Self, LogThread) {
+    pub(super) fn new(
+        writer: StoreWriter,
+        deliveries: watch::Sender<()>,
+        stage_trace: StageTrace,
+    ) -> (Self, LogThread) {
         let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
         // Not the replica's last index, which may include records that are still to be written.
         let reported = Progress { durable_index: LogIndex(0), is_disk_full: false };
         let (progress_sender, progress) = watch::channel(reported);
         let log = Self { writes, progress, reported, submitted_at: Instant::now() };
-        (log, LogThread { writer, writes: write_receiver, progress: progress_sender, deliveries })
+        (
+            log,
+            LogThread {
+                writer,
+                writes: write_receiver,
+                progress: progress_sender,
+                deliveries,
+                stage_trace,
+            },
+        )
     }
 
     /// Hands the replica's new records to the thread, or returns the time at which that is due.
@@ -75,15 +89,17 @@ pub(crate) struct LogThread {
     writes: mpsc::Receiver<Write>,
     progress: watch::Sender<Progress>,
     deliveries: watch::Sender<()>,
+    stage_trace: StageTrace,
 }
 
 impl LogThread {
     /// Blocks until the engine has stopped or the store has failed.
     pub(crate) fn run(self) -> Result<()> {
-        let Self { mut writer, mut writes, progress, deliveries } = self;
+        let Self { mut writer, mut writes, progress, deliveries, mut stage_trace } = self;
         while let Some(mut records) = receive_merged_write(&mut writes) {
             let has_delivery =
                 records.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
+            let sampled_steps = stage_trace.sample_records(&records);
             while let Err(error) = writer.commit(std::mem::take(&mut records)) {
                 if !error.is_disk_full() || writes.is_closed() {
                     return Err(error.into());
@@ -100,6 +116,7 @@ impl LogThread {
             if has_delivery {
                 deliveries.send_replace(());
             }
+            sampled_steps.log_commit();
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod consumers;
 mod handle;
 mod log;
 mod maintenance;
+mod stage_trace;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
 use self::log::{Log, LogThread};
 pub(crate) use self::maintenance::Maintenance;
+use self::stage_trace::StageTrace;
 use crate::error::NodeError;
 use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
 use crate::supervisor::Supervisor;
@@ -77,7 +79,8 @@ impl Engine {
         let node_count = replica.durable_state().committee().size();
         let (handle, client_inputs) =
             EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
-        let (log, log_thread) = Log::new(writer, deliveries);
+        let stage_trace = StageTrace::new(replica.durable_state().node(), node_count);
+        let (log, log_thread) = Log::new(writer, deliveries, stage_trace);
         let engine = Self {
             replica,
             clock_origin: Instant::now(),

@@ -1,0 +1,61 @@
+//! With `RUST_LOG=stage=trace`, logs when sampled batches are stored, acked and delivered. All nodes
+//! sample the same batches, so `scripts/stage_latency.py` can join their logs.
+
+use std::time::Instant;
+
+use rivenhall_protocol::{LogIndex, NodeId, Record};
+use tracing::Level;
+
+/// Odd, so that the sample visits every stripe.
+const HEIGHT_STRIDE: u64 = 257;
+
+pub(super) struct StageTrace {
+    node: NodeId,
+    /// Per chain, the highest sampled height that this node has acked.
+    acked_heights: Vec<u64>,
+}
+
+/// The steps that one commit makes durable, each with its chain and height.
+pub(super) struct SampledSteps {
+    steps: Vec<(&'static str, usize, u64)>,
+    started_at: Instant,
+}
+
+impl StageTrace {
+    pub(super) fn new(node: NodeId, node_count: usize) -> Self {
+        Self { node, acked_heights: vec![0; node_count] }
+    }
+
+    pub(super) fn sample_records(&mut self, records: &[(LogIndex, Record)]) -> SampledSteps {
+        let mut steps = Vec::new();
+        let is_enabled = tracing::enabled!(target: "stage", Level::TRACE);
+        for (_, record) in records.iter().take_while(|_| is_enabled) {
+            match record {
+                Record::Batch(batch) => {
+                    steps.push(("stored", batch.header().sender.index(), batch.header().height.0));
+                }
+                Record::Ack(ack) if ack.signer() == self.node => {
+                    for (chain, tip) in ack.tips.iter().enumerate() {
+                        let height = tip.height.0 - tip.height.0 % HEIGHT_STRIDE;
+                        if std::mem::replace(&mut self.acked_heights[chain], height) < height {
+                            steps.push(("acked", chain, height));
+                        }
+                    }
+                }
+                Record::Delivery(it) => steps.push(("delivered", it.chain.index(), it.height.0)),
+                _ => {}
+            }
+        }
+        steps.retain(|&(_, _, height)| height.is_multiple_of(HEIGHT_STRIDE));
+        SampledSteps { steps, started_at: Instant::now() }
+    }
+}
+
+impl SampledSteps {
+    pub(super) fn log_commit(self) {
+        let commit_us = self.started_at.elapsed().as_micros();
+        for (step, chain, height) in self.steps {
+            tracing::trace!(target: "stage", chain, height, commit_us, "{step}");
+        }
+    }
+}
