@@ -9,6 +9,7 @@ use rcgen::{
 };
 use rivenhall_api::tls::{get_client_tls_name, get_node_tls_name};
 use rivenhall_protocol::NodeId;
+use rustls::RootCertStore;
 
 use crate::certificate::SerialNumber;
 use crate::permissions::ClientName;
@@ -40,6 +41,11 @@ impl FirmAuthority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Ok(Self { issuer: CertifiedIssuer::self_signed(params, key)? })
+    }
+
+    pub(super) fn is_trusted_by(&self, store: &RootCertStore) -> bool {
+        let public_key = self.issuer.key().public_key_raw();
+        store.roots.iter().any(|root| root.subject_public_key_info.ends_with(public_key))
     }
 
     pub(super) fn export_certificate(&self) -> String {

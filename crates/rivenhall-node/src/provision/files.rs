@@ -21,6 +21,10 @@ pub(super) fn get_credential_paths(stem: impl Into<PathBuf>) -> TlsFiles {
 }
 
 pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> Result<()> {
+    if paths.key == paths.certificate {
+        let text = format!("{}{}", credentials.certificate_pem, credentials.key_pem);
+        return write_file(&paths.key, &text, PRIVATE_MODE);
+    }
     write_file(&paths.key, &credentials.key_pem, PRIVATE_MODE)?;
     write_file(&paths.certificate, &credentials.certificate_pem, PUBLIC_MODE)
 }

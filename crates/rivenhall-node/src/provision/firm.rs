@@ -238,9 +238,15 @@ impl FirmDirectory {
     }
 
     fn load_authority(&self) -> Result<FirmAuthority> {
-        let (firm, path) = (self.load_member()?.firm.name, self.get_authority_paths().key);
-        FirmAuthority::from_pem(&firm, &read_text(&path)?)
-            .map_err(|error| NodeError::from_credential("authority key", &path, error))
+        let (firm, path) = (self.load_member()?.firm, self.get_authority_paths().key);
+        let create_error = |reason| NodeError::from_credential("authority key", &path, reason);
+        let authority = FirmAuthority::from_pem(&firm.name, &read_text(&path)?)
+            .map_err(|error| create_error(error.to_string()))?;
+        // A renewal would replace a working certificate by one that nobody accepts.
+        if !authority.is_trusted_by(&firm.parse_root_store()?) {
+            return Err(create_error(format!("ca_certificate in {MEMBER_FILE} has another key")));
+        }
+        Ok(authority)
     }
 
     fn load_clients(&self) -> Result<ClientsFile> {

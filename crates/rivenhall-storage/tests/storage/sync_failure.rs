@@ -7,8 +7,16 @@ use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 /// Runs `task` on a new thread, in which `fsync` and `fdatasync` return `EIO`. A process that it
 /// starts inherits the fault.
 pub(crate) fn run_with_failing_syncs<T: Send>(task: impl FnOnce() -> T + Send) -> T {
+    run_with_failing_calls(&[libc::SYS_fsync, libc::SYS_fdatasync], task)
+}
+
+/// Like [`run_with_failing_syncs`], for the system calls with `numbers`.
+pub(crate) fn run_with_failing_calls<T: Send>(
+    numbers: &[i64],
+    task: impl FnOnce() -> T + Send,
+) -> T {
     let filter = SeccompFilter::new(
-        [libc::SYS_fsync, libc::SYS_fdatasync].map(|number| (number, Vec::new())).into(),
+        numbers.iter().map(|&number| (number, Vec::new())).collect(),
         SeccompAction::Allow,
         SeccompAction::Errno(libc::EIO as u32),
         std::env::consts::ARCH.try_into().unwrap(),

@@ -99,6 +99,7 @@ async fn mistakes_in_the_ceremony_are_named() {
         "f1/endpoints.toml",
         workspace.read_file("f1/endpoints.toml").replace(":7001", ""),
     );
+    workspace.write_file("f2/ca.key", workspace.read_file("f0/ca.key"));
     let assemble = format!("{ASSEMBLE_COMMAND} --output c.toml");
     workspace.run(&format!("{assemble} f3/member.toml")).await.expect_success();
     for (command, status, expected) in [
@@ -121,6 +122,7 @@ async fn mistakes_in_the_ceremony_are_named() {
         ("client renew --dir f0 app --validity 6M", INVALID_ARGUMENTS, "ambiguous"),
         ("client renew --dir f0 app --validity 9999years", INVALID_ARGUMENTS, "100years"),
         ("client issue --dir f1 app", FAILED, "endpoints.toml is invalid"),
+        ("tls renew --dir f2 --config f2/node-2/node.toml", FAILED, "has another key"),
         ("client revoke --dir f0 absent", FAILED, "does not list it"),
         ("tls renew --dir f0 --config f1/node-1/node.toml", FAILED, "has no such node"),
     ] {
@@ -148,6 +150,17 @@ async fn every_firm_assembles_the_same_bytes_and_detects_a_changed_entry() {
     workspace.run(check).await.expect_failure(FAILED, &["the entry of node 3 differs"]);
     workspace.run("tls rotate-ca --dir f3").await.expect_success();
     workspace.run(check).await.expect_failure(FAILED, &["ca_certificate"]);
+}
+
+#[tokio::test]
+async fn renewal_supports_one_file_for_certificate_and_key() {
+    let workspace = Workspace::generate().await;
+    let path = "node-0/node.toml";
+    workspace.write_file(path, workspace.read_file(path).replace("node.crt", "node.key"));
+    let check = format!("node check --config {path}");
+    workspace.run(&check).await.expect_failure(FAILED, &["expected a certificate"]);
+    workspace.run(&format!("tls renew --dir firm-0 --config {path}")).await.expect_success();
+    workspace.run(&check).await.expect_output(&["are valid"]);
 }
 
 #[tokio::test]

@@ -5,11 +5,12 @@ use std::process::Stdio;
 
 use object_store::ObjectStoreExt;
 use rivenhall_node::ArchiveConfig;
+use rivenhall_node::provision::FirmDirectory;
 use tokio::process::Command;
 
 use crate::consumer::{SUBSCRIBE, start_with_consumer};
 use crate::process::{BINARY_PATH, get_column, run_with_timeout};
-use crate::sync_failure::run_with_failing_syncs;
+use crate::sync_failure::{run_with_failing_calls, run_with_failing_syncs};
 
 #[tokio::test]
 async fn line_that_cannot_be_synced_to_the_output_file_is_not_committed() {
@@ -41,4 +42,15 @@ fn upload_to_an_archive_directory_fails_if_its_sync_does() {
     let upload_object = || futures::executor::block_on(store.put(&"key".into(), "content".into()));
     upload_object().unwrap();
     run_with_failing_syncs(upload_object).unwrap_err();
+}
+
+#[test]
+fn key_generation_fails_if_the_sync_of_a_file_or_its_directory_does() {
+    for number in [libc::SYS_fdatasync, libc::SYS_fsync] {
+        let directory = tempfile::tempdir().unwrap();
+        let create_firm =
+            || FirmDirectory::create(directory.path(), "firm", "committee.toml".into());
+        let error = run_with_failing_calls(&[number], create_firm).err().unwrap();
+        assert!(error.to_string().contains("Input/output error"), "{error}");
+    }
 }
