@@ -40,3 +40,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | [allocator](allocator.md) | mimalloc without huge pages |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | First runs on 64 machines, and why 50,000/s is not sustained |
+| [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |
+| [certificate-renewal](certificate-renewal.md) | The ceremony, reloading at SIGHUP and graceful shutdown |
