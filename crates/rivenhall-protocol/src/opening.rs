@@ -10,7 +10,7 @@ use crate::codec;
 use crate::committee::Committee;
 use crate::crypto::{Domain, SigningKey};
 use crate::error::{PeerFault, ensure};
-use crate::header::{HeaderFields, SignedHeader, Slot};
+use crate::header::{HeaderFields, SignedHeader, Slot, Tip};
 use crate::ids::{Height, Incarnation};
 use crate::incarnation::SignedAnnouncement;
 
@@ -36,6 +36,14 @@ impl Opening {
     /// No earlier incarnation can get a batch above this slot certified.
     pub(crate) fn get_parent_slot(&self, header: &HeaderFields) -> Slot {
         (self.parent_incarnation, Height(header.height.0 - 1))
+    }
+
+    /// S5: what a node covers before it acks this opening. The parent is included because of its
+    /// incarnation: with a false one, the opening would not displace other branches (B4).
+    pub(crate) fn list_tips(&self, header: &HeaderFields) -> impl Iterator<Item = Tip> {
+        let (incarnation, height) = self.get_parent_slot(header);
+        let parent = Tip { incarnation, height, digest: header.parent };
+        self.acks.iter().map(|ack| ack.tip).chain([parent])
     }
 
     /// The part of S5 that needs no state. The header of `batch` is valid.

@@ -32,7 +32,7 @@ pub(crate) fn build_backlog(world: &mut World) {
 
     trace!(world, "machine {absent} is absent");
     isolate_machine(world, absent.index());
-    if world.random.random_bool(0.12) {
+    if world.random.random_bool(0.2) {
         abandon_honest_node(world, absent);
     }
     while world.now < BACKLOG_TIMEOUT && !is_behind_all_floors(world, absent, nodes[0]) {

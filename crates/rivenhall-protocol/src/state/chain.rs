@@ -238,8 +238,8 @@ impl Chain {
     }
 
     pub(super) fn append(&mut self, batch: &VerifiedBatch, index: LogIndex) {
-        let acks = batch.opening.iter().flat_map(|opening| &opening.acks);
-        let reported_tips = acks.map(|ack| ack.tip).collect();
+        let reported_tips =
+            batch.opening.iter().flat_map(|it| it.list_tips(batch.header())).collect();
         self.pending.push_back(PendingBatch {
             reported_tips,
             header: batch.signed_header().clone(),

@@ -91,6 +91,21 @@ fn s4_unreported_chain_is_reported_once_it_is_covered() {
     fixture.sign_opening(&opening, &chain[1]).decode_frame(&fixture).unwrap();
 }
 
+/// A recovering node that stores the longer branch could never cover a tip at this opening.
+#[test]
+fn s5_opening_that_overstates_its_parents_incarnation_is_not_acked() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 2, "a");
+    let mut opening = fixture.create_opening(2, &chain[0], [&chain[0]; 3]);
+    opening.parent_incarnation = Incarnation(1);
+    let opening = fixture.sign_opening(&opening, &chain[0]);
+    for stored in [&chain[..1], &chain[..]] {
+        let mut node = Node::new(&fixture, 0);
+        node.receive_batches(stored.iter().chain([&opening]));
+        assert_eq!(node.get_acked_tip(1), stored.last().unwrap().header.tip());
+    }
+}
+
 /// Each of two liars shows a high incarnation to some nodes, and rising low ones to all.
 #[test]
 fn s3_flood_of_announcements_keeps_out_none_that_an_honest_peer_proves() {

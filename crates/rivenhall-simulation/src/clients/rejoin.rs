@@ -1,6 +1,7 @@
 //! The operators' procedure for an honest node that stays away: `retention abandon` on its peers,
 //! `node run --rejoin` when its status asks for that, and then `retention reinstate` (G4, G5).
 
+use rand::RngExt;
 use rivenhall_protocol::{Holder, NodeId, Warning};
 
 use super::operator::{list_processes, set_abandoned};
@@ -11,8 +12,11 @@ use crate::world::{World, trace};
 pub(crate) fn abandon_honest_node(world: &mut World, node: NodeId) {
     world.coverage.count("G4: honest node abandoned");
     world.history.abandoned_node = Some(node);
+    // Each firm decides for itself.
+    let probability = world.random.draw_one([1.0, 1.0, 0.5]);
     for id in list_processes(world) {
-        set_abandoned(world, id, Holder::Node(node), true);
+        let is_abandoned = world.random.random_bool(probability);
+        set_abandoned(world, id, Holder::Node(node), is_abandoned);
     }
     inspect_abandoned_node(world, node);
 }

@@ -25,6 +25,7 @@ pub(super) fn start_liars(world: &mut World) {
     // S4: an unackable opening obstructs a recovery, and few seeds have room for both within f.
     if config.faulty_nodes.len() < (config.node_count - 1) / 3 && random.random_bool(0.75) {
         chosen.push(Behavior::BogusOpening);
+        chosen.extend(random.random_bool(0.5).then_some(Behavior::WithholdOpening));
     }
     if config.has_absent_member || (config.has_backlog && random.random_bool(0.5)) {
         chosen.push(random.draw_one([

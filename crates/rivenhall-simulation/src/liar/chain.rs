@@ -190,7 +190,7 @@ impl ChainForger {
     }
 
     /// Each message has a new producer, so that none requires one that a recovery has replaced.
-    fn insert_message(&mut self, requires: Vec<Requirement>, context: &mut Context) {
+    pub(super) fn insert_message(&mut self, requires: Vec<Requirement>, context: &mut Context) {
         self.producer_count += 1;
         let message = Message {
             producer: &format!("liar-{}-{}", context.node, self.producer_count),

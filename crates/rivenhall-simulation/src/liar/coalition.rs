@@ -60,6 +60,9 @@ define_behaviors! {
     ForkByRecovery,
     /// Starts a new incarnation below the reported tips, without an opening or with a stale one.
     BogusOpening,
+    /// Shows a valid opening only to nodes that recover, while the others store the batches that it
+    /// supersedes.
+    WithholdOpening,
     /// Sends the victims no batch.
     SelectiveBatches,
     /// Sends the victims no ack.

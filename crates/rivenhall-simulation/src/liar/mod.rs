@@ -102,6 +102,9 @@ impl Liar {
             {
                 return None;
             }
+            PeerMessage::Recovery(RecoveryMessage::Announcement(_)) if context.is_honest(peer) => {
+                recovery.handle_peer_announcement(peer, context);
+            }
             PeerMessage::Recovery(RecoveryMessage::Response { statements, .. }) => {
                 remove_forgeries(statements, context);
             }

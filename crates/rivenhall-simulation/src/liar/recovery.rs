@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, AckProof, Announcement, Batch, Incarnation, NodeId, Opening, PeerMessage, RecoveryMessage,
-    SignedAnnouncement, Statements,
+    Ack, AckProof, Announcement, Batch, Digest, Incarnation, NodeId, Opening, PeerMessage,
+    RecoveryMessage, SignedAnnouncement, Statements,
 };
 
 use super::Behavior;
@@ -21,7 +21,7 @@ const RECOVERY_PROBABILITY: f64 = 0.05;
 /// An announced incarnation that is not opened yet.
 struct Attempt {
     announcement: SignedAnnouncement,
-    is_bogus: bool,
+    behavior: Behavior,
     /// Each node's first ack that names the incarnation, which has its lowest tip.
     replies: BTreeMap<NodeId, AckProof>,
 }
@@ -29,9 +29,23 @@ struct Attempt {
 #[derive(Default)]
 pub(super) struct RecoveryForger {
     attempt: Option<Attempt>,
+    /// No further attempt follows it.
+    withheld_opening: Option<Batch>,
 }
 
 impl RecoveryForger {
+    /// A recovery announces twice, which leaves time to collect an opening in between.
+    pub(super) fn handle_peer_announcement(&mut self, peer: NodeId, context: &mut Context) {
+        if let Some(opening) = &self.withheld_opening {
+            context.send_batch(peer, opening);
+        } else if context.should_lie(Behavior::WithholdOpening) {
+            let behavior = Behavior::WithholdOpening;
+            let attempt = self.attempt.get_or_insert_with(|| Attempt::new(behavior, context));
+            attempt.behavior = behavior;
+            context.peer_ids().for_each(|it| send_announcement(it, &attempt.announcement, context));
+        }
+    }
+
     pub(super) fn handle_peer_ack(
         &mut self,
         ack: &Ack,
@@ -39,10 +53,10 @@ impl RecoveryForger {
         context: &mut Context,
     ) {
         let Some(attempt) = &mut self.attempt else {
-            let is_bogus = context.draw_lie(Behavior::BogusOpening, RECOVERY_PROBABILITY);
-            if is_bogus || context.draw_lie(Behavior::ForkByRecovery, RECOVERY_PROBABILITY) {
-                let announcement = sign_announcement(context);
-                self.attempt = Some(Attempt { announcement, is_bogus, replies: BTreeMap::new() });
+            let mut behaviors = [Behavior::BogusOpening, Behavior::ForkByRecovery].into_iter();
+            if self.withheld_opening.is_none() {
+                let behavior = behaviors.find(|&it| context.draw_lie(it, RECOVERY_PROBABILITY));
+                self.attempt = behavior.map(|behavior| Attempt::new(behavior, context));
             }
             return;
         };
@@ -58,20 +72,34 @@ impl RecoveryForger {
         let quorum = context.committee.quorum();
         if let Some(mut attempt) = self.attempt.take_if(|it| it.replies.len() + 1 == quorum) {
             attempt.replies.insert(node, sign_empty_reply(ack, context).prove_tip(node));
-            attempt.open_incarnation(chain, context);
+            self.withheld_opening = attempt.open_incarnation(chain, context);
         }
     }
 }
 
 impl Attempt {
-    fn open_incarnation(self, chain: &mut ChainForger, context: &mut Context) {
-        let Self { announcement, is_bogus, replies } = self;
+    fn new(behavior: Behavior, context: &mut Context) -> Self {
+        Self { announcement: sign_announcement(context), behavior, replies: BTreeMap::new() }
+    }
+
+    /// Returns the opening if it is withheld.
+    fn open_incarnation(self, chain: &mut ChainForger, context: &mut Context) -> Option<Batch> {
+        let Self { announcement, behavior, replies } = self;
         let parent = replies.values().map(|ack| ack.tip).max().unwrap_or_default();
         let acks = replies.into_values().collect();
         let opening = Opening { announcement, parent_incarnation: parent.incarnation, acks };
+        if behavior == Behavior::WithholdOpening {
+            // With an unknown parent, its receiver cannot store it and pass it on.
+            let mut fields = chain.create_child_at(parent.height, context);
+            fields.parent = Digest(context.rng.random());
+            chain.insert_message(Vec::new(), context);
+            return Some(opening.sign(fields, &context.committee, &context.key));
+        }
+        let is_bogus = behavior == Behavior::BogusOpening;
         if is_bogus && context.rng.random_bool(0.75) {
             let batch = sign_bogus_opening(opening, chain, context);
-            return context.peer_ids().for_each(|peer| context.send_batch(peer, &batch));
+            context.peer_ids().for_each(|peer| context.send_batch(peer, &batch));
+            return None;
         }
         if is_bogus {
             // The opening is valid, but some peers know that it is superseded.
@@ -83,6 +111,7 @@ impl Attempt {
             }
         }
         chain.open_incarnation(&opening, parent.height, context);
+        None
     }
 }
 
