@@ -38,6 +38,8 @@ pub enum SnapshotMessage {
 pub struct SnapshotOffer {
     /// The earliest position that the sender attests. It holds every later batch, or a shard of it.
     pub floor: Vec<Height>,
+    /// G2: whether the sender has lost some of those shards.
+    pub is_missing_shards: bool,
     /// What the sender knows the receiver to have released.
     pub released: Vec<Height>,
     /// The last ack of the receiver that raised `released`.

@@ -255,13 +255,14 @@ pub(crate) fn sign_acks(
     tip: Tip,
     incarnations: Vec<(NodeId, Incarnation)>,
 ) -> Vec<Ack> {
+    let counter = tip.height.0 + incarnations.iter().map(|(_, it)| it.round()).sum::<u64>();
     let sign_ack = |liar| {
         let knowledge = Knowledge { incarnations: incarnations.clone(), ..Knowledge::default() };
         let mut tips = vec![Tip::default(); COMMITTEE.size()];
         tips[CHAIN.index()] = tip;
         let heights = vec![Height(0); COMMITTEE.size()];
         let progress = Progress { delivered: heights.clone(), released: heights };
-        Ack::sign(liar, tip.height.0, knowledge, tips, progress, &COMMITTEE, &create_key(liar))
+        Ack::sign(liar, counter, knowledge, tips, progress, &COMMITTEE, &create_key(liar))
     };
     COMMITTEE.node_ids().skip(first_index).map(sign_ack).collect()
 }

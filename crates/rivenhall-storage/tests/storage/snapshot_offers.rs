@@ -146,6 +146,23 @@ fn g5_node_recovers_although_no_two_peers_agree_on_what_is_stable() {
     assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
 }
 
+/// Only node 0 offers a floor above the start. The others have lost their shards instead.
+#[test]
+fn g5_node_takes_a_snapshot_once_lost_shards_have_stalled_its_catch_up() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.falsify_offer = |sender, offer| {
+        offer.is_missing_shards = sender != NodeId(0);
+        offer.floor.clone_from(&offer.released);
+        if offer.is_missing_shards {
+            offer.floor.fill(Height(0));
+        }
+    };
+    replace_disk(&mut cluster, RECOVERING);
+    assert_ne!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+    cluster.run_until_delivered();
+}
+
 /// `LIAR` sends `node` nothing. Of the two other peers, only node 0 calls its floor stable.
 fn assert_rejoin_succeeds_with_two_offers(cluster: &mut Cluster, node: NodeId) {
     cluster.blocked_link = Some((LIAR, node));

@@ -183,7 +183,13 @@ impl Replica {
         let floor = report.snapshot_floor.clone()?;
         let release = report.peer_releases.get(peer.index())?.clone();
         let (released, release_proof) = (release.heights, release.proof.map(Box::new));
-        Some(SnapshotOffer { floor, released, release_proof, stable: report.stable.clone() })
+        Some(SnapshotOffer {
+            floor,
+            is_missing_shards: report.is_missing_shards,
+            released,
+            release_proof,
+            stable: report.stable.clone(),
+        })
     }
 
     fn run_snapshot_tick(&mut self, now: Duration) {

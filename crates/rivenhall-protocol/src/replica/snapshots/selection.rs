@@ -24,6 +24,8 @@ use crate::state::DurableState;
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long they get to attest a chunk. It is far above the time for building one.
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long catch-up (R5) gets to deliver a batch. It is far above the time for one range.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 /// By then no position that the node may take has been attested.
 const WARNING_TIMEOUT: Duration = ATTESTATION_TIMEOUT.saturating_mul(2);
 
@@ -38,6 +40,28 @@ pub(super) struct Selection {
     offers: BTreeMap<NodeId, SnapshotOffer>,
     /// Since when the node has needed a snapshot, without a chunk or another peer's first offer.
     blocked_since: Option<Duration>,
+    catch_up: CatchUp,
+}
+
+/// The progress towards a fixed target, which a liar cannot feign by extending its chain.
+#[derive(Clone, Debug, Default)]
+struct CatchUp {
+    target: Vec<Height>,
+    reached: Vec<Height>,
+    progressed_at: Duration,
+}
+
+impl CatchUp {
+    fn update_progress(&mut self, now: Duration, delivered: &[Height], target: &[Height]) {
+        let is_complete = is_within(&self.target, delivered);
+        if is_complete {
+            self.target = target.to_vec();
+        }
+        let reached = compute_intersection(delivered, &self.target);
+        if is_complete || reached != self.reached {
+            (self.reached, self.progressed_at) = (reached, now);
+        }
+    }
 }
 
 impl Selection {
@@ -89,7 +113,8 @@ impl Selection {
         state: &DurableState,
     ) -> Option<Vec<Height>> {
         let (committee, delivered) = (state.committee(), state.get_position());
-        if !self.has_honest_floor_beyond(&delivered, committee) {
+        self.catch_up.update_progress(now, &delivered, target);
+        if !self.is_snapshot_needed(now, &delivered, committee) {
             (self.blocked_since, self.is_rejoin_needed) = (None, false);
             return None;
         }
@@ -114,6 +139,20 @@ impl Selection {
         self.is_rejoin_needed = !self.is_rejoining
             && (is_abandoned || (is_floor_excluded && blocked_duration >= WARNING_TIMEOUT));
         position
+    }
+
+    /// Whether an honest peer has deleted what this node lacks, or may have lost it.
+    fn is_snapshot_needed(
+        &self,
+        now: Duration,
+        delivered: &[Height],
+        committee: &Committee,
+    ) -> bool {
+        let is_stalled = now >= self.catch_up.progressed_at + CATCH_UP_TIMEOUT;
+        let lacks_data = |offer: &&SnapshotOffer| {
+            !is_within(&offer.floor, delivered) || (offer.is_missing_shards && is_stalled)
+        };
+        self.offers.values().filter(lacks_data).count() > committee.max_faulty()
     }
 
     fn list_floors_within(&self, limit: &[Height]) -> Vec<&[Height]> {
