@@ -36,6 +36,8 @@ impl BoundedMessage for proto::GetCertificateRequest {}
 impl BoundedMessage for proto::GetCertificateResponse {}
 impl BoundedMessage for proto::GetEvidenceRequest {}
 impl BoundedMessage for proto::GetEvidenceResponse {}
+impl BoundedMessage for proto::GetProducerRequest {}
+impl BoundedMessage for proto::GetProducerResponse {}
 impl BoundedMessage for proto::GetStatusRequest {}
 impl BoundedMessage for proto::GetStatusResponse {}
 impl BoundedMessage for proto::ListConsumersRequest {}

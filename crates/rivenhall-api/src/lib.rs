@@ -8,6 +8,7 @@ mod convert;
 mod file;
 mod profile;
 mod socket;
+mod status_report;
 pub mod tls;
 mod transport;
 
@@ -19,6 +20,7 @@ pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use profile::{NodeEndpoint, Profile};
 pub use socket::ReadAheadSocket;
+pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
     MAX_SUBJECT_PATTERNS, STREAM_WINDOW_BYTES, get_max_request_bytes,

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rivenhall_api::{Connector, GrpcClient, proto};
 use rivenhall_protocol::{
     CertificateVerifier, Committee, Cursor, EquivocationProof, MessageCertificate, MessageId,
-    NodeId,
+    NodeId, ProducerName,
 };
 use tokio::time::Instant;
 use tonic::{Response, Status};
@@ -78,6 +79,20 @@ impl Client {
         Ok(status)
     }
 
+    /// How far a producer of `firm` has come at each node of the profile. Each node is tried once.
+    pub async fn get_producer(
+        &self,
+        firm: &str,
+        producer: &ProducerName,
+    ) -> Vec<(NodeId, Result<proto::GetProducerResponse, Error>)> {
+        self.call_each_node(|mut connection: GrpcClient| {
+            let request =
+                proto::GetProducerRequest { firm: firm.to_owned(), producer: producer.to_string() };
+            async move { connection.get_producer(request).await }
+        })
+        .await
+    }
+
     /// Returns the certificate of message `id`, verified against the committee, from the first
     /// node that has delivered the message. Each node is tried once.
     pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
@@ -117,6 +132,17 @@ impl Client {
         let select_node = |node| NodeSelector::new(self.connector.clone(), Some(node));
         let selectors: Result<_, _> = self.node_ids().into_iter().map(select_node).collect();
         selectors.expect("the profile has an endpoint for each of its nodes")
+    }
+
+    pub(crate) async fn call_each_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(GrpcClient) -> F,
+    ) -> Vec<(NodeId, Result<T, Error>)> {
+        let call = &call;
+        join_all(self.select_each_node().into_iter().map(|mut selector| async move {
+            (selector.endpoint().node, selector.call_without_failover(call).await)
+        }))
+        .await
     }
 
     async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(

@@ -79,11 +79,8 @@ impl Client {
             let request = proto::ListConsumersRequest { consumer: consumer.clone() };
             async move { connection.list_consumers(request).await }
         };
-        join_all(self.select_each_node().into_iter().map(|mut selector| async move {
-            let response = selector.call_without_failover(call).await;
-            (selector.endpoint().node, response.map(|response| response.consumers))
-        }))
-        .await
+        let responses = self.call_each_node(call).await.into_iter();
+        responses.map(|(node, response)| (node, response.map(|it| it.consumers))).collect()
     }
 }
 

@@ -33,6 +33,9 @@ pub enum Error {
     InvalidResponse { node: NodeId, cause: String },
     #[error("the Tokio runtime of the client was shut down")]
     Shutdown,
+    /// Not a failure: every message up to `SubscribeOptions::until` has been returned.
+    #[error("the subscription has reached its `until` cursor")]
+    EndOfSubscription,
     #[error("the subscriber is closed")]
     Closed,
 }

@@ -19,6 +19,8 @@ mod http;
 mod identity;
 mod listener;
 mod log_limiter;
+mod metrics;
+mod monitor;
 mod node;
 mod peer;
 mod permissions;

@@ -13,10 +13,11 @@ use crate::archive::start_archiver;
 use crate::config::{ListenAddresses, NodeConfig};
 use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
-use crate::grpc::{self, GrpcContext};
+use crate::grpc;
 use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::Ports;
+use crate::monitor::{Monitor, NodeContext};
 use crate::peer::{PeerInterceptor, SocketOptions, TransportConfig, start_transport};
 use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
@@ -118,14 +119,21 @@ impl Node {
         );
         supervisor.spawn_thread("log", || log_thread.run())?;
         supervisor.spawn_service("engine", engine_task.run());
-        let context =
-            GrpcContext { committee, node, engine: engine.clone(), store, trust: trust.clone() };
-        supervisor
-            .spawn_service("gRPC", grpc::serve(ports.grpc.clone(), context, supervisor.clone()));
+        let monitor = Monitor::new(NodeContext {
+            committee,
+            node,
+            regions: regions.clone(),
+            engine: engine.clone(),
+            store,
+            trust: trust.clone(),
+        });
+        supervisor.spawn_service("monitor", monitor.clone().run());
         supervisor.spawn_service(
-            "HTTP",
-            serve_http(ports.http.clone(), engine.clone(), supervisor.clone()),
+            "gRPC",
+            grpc::serve(ports.grpc.clone(), monitor.clone(), supervisor.clone()),
         );
+        supervisor
+            .spawn_service("HTTP", serve_http(ports.http.clone(), monitor, supervisor.clone()));
 
         let ListenAddresses { peer, grpc, http } = listen;
         let tls_expiry = humantime::format_rfc3339_seconds(trust.get_current().expires_at);

@@ -57,6 +57,28 @@ pub enum PeerFault {
     RelayRequest,
 }
 
+impl PeerFault {
+    /// The label under which the fault is counted.
+    pub fn get_reason(&self) -> &'static str {
+        match self {
+            Self::Encoding(_) => "encoding",
+            Self::UnknownNode(_) => "unknown_node",
+            Self::Signature(_) => "signature",
+            Self::Header(_) => "header",
+            Self::Body(_) => "body",
+            Self::Message(_) => "message",
+            Self::Ack(_) => "ack",
+            Self::Certificate(_) => "certificate",
+            Self::Opening(_) => "opening",
+            Self::Snapshot => "snapshot",
+            Self::Range(_) => "range",
+            Self::Evidence => "evidence",
+            Self::Fetch => "fetch",
+            Self::RelayRequest => "relay_request",
+        }
+    }
+}
+
 /// Returns `error` unless `condition` holds.
 pub(crate) fn ensure<E>(condition: bool, error: E) -> Result<(), E> {
     if condition { Ok(()) } else { Err(error) }

@@ -93,7 +93,9 @@ pub use range::{
 };
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
-pub use replica::{BufferUsage, Replica, Settings};
+pub use replica::{
+    Blocker, BufferUsage, MemberDiagnosis, ProducerProgress, Replica, Settings, format_nodes,
+};
 pub use signed::{Hashed, Signed};
 pub use snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart};

@@ -250,7 +250,7 @@ pub(crate) fn deliver_frame(world: &mut World, transmission: Transmission) {
 fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
     let Ok(message) = frame else {
         world.coverage.count("B6: frame rejected");
-        return world.pass_input(id, |replica, _| replica.handle_fault(peer));
+        return world.pass_input(id, |replica, _| replica.handle_fault(peer, "frame"));
     };
     trace!(world, "machine {} receives from {peer}: {}", id.machine, describe_message(&message));
     if let PeerMessage::Recovery(RecoveryMessage::Response { .. }) = message {

@@ -11,7 +11,7 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::commands::Command;
@@ -30,11 +30,20 @@ const MAX_WORKER_THREADS: usize = 4;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// The format of the log lines on standard error
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 fn main() -> ExitCode {
-    let command = Cli::parse().command;
-    init_logging(command.get_default_log_level());
+    let Cli { command, log_format } = Cli::parse();
+    init_logging(command.get_default_log_level(), log_format);
     match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
@@ -54,13 +63,16 @@ fn run_command(command: Command) -> Result<()> {
     result
 }
 
-fn init_logging(default_level: LevelFilter) {
+fn init_logging(default_level: LevelFilter, format: LogFormat) {
     let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
-    tracing_subscriber::fmt()
+    let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // Reporting a failed write would panic once standard error is closed.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => subscriber.init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
 }

@@ -4,8 +4,9 @@ use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::pin::pin;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
+use rivenhall_client::{Error, NodeId};
 use rustix::fs::{FileType, fstat, fsync};
 use serde::Serialize;
 use tabwriter::TabWriter;
@@ -68,6 +69,22 @@ pub(crate) fn print_line(line: impl Display) -> Result<()> {
 /// Writes to standard error. A failure to do so cannot be reported anywhere.
 pub(crate) fn print_diagnostic(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Warns of each node that has failed, and fails if all have.
+pub(crate) fn collect_responses<T>(
+    results: Vec<(NodeId, Result<T, Error>)>,
+) -> Result<Vec<(NodeId, T)>> {
+    let (mut responses, mut errors) = (Vec::new(), Vec::new());
+    for (node, result) in results {
+        match result {
+            Ok(response) => responses.push((node, response)),
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    ensure!(!responses.is_empty(), errors.join("; "));
+    errors.iter().for_each(|error| print_diagnostic(format_args!("warning: {error}")));
+    Ok(responses)
 }
 
 /// Aligns the tab-separated cells of `rows`.

@@ -27,6 +27,9 @@ const QUEUE_CAPACITY: usize = 2;
 pub struct SubscribeOptions {
     /// The subscription starts after this cursor. The default is the beginning.
     pub cursor: Cursor,
+    /// Returns only the messages of which this cursor covers a copy, which are the same on every
+    /// node, and then [`Error::EndOfSubscription`].
+    pub until: Option<Cursor>,
     /// Skips the messages that are deleted when the subscription starts. Otherwise, and at any later
     /// time, a deleted message is [`Error::Deleted`].
     pub from_earliest: bool,
@@ -48,6 +51,7 @@ impl Default for SubscribeOptions {
     fn default() -> Self {
         Self {
             cursor: Cursor::default(),
+            until: None,
             from_earliest: false,
             subjects: Vec::new(),
             request_fingerprints: false,

@@ -50,6 +50,8 @@ impl SubscriptionStream {
         loop {
             let request = proto::SubscribeRequest {
                 cursor: encode_cursor(&self.options.cursor),
+                until: (self.options.until.as_ref())
+                    .map(|until| proto::EndCursor { entries: encode_cursor(until) }),
                 from_earliest: std::mem::take(&mut self.options.from_earliest),
                 omit_fingerprints: !self.options.request_fingerprints,
                 subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
@@ -78,6 +80,10 @@ impl SubscriptionStream {
             let update = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.send_update(Ok(update)).await;
+            if self.options.until.as_ref().is_some_and(|until| self.options.cursor.includes(until))
+            {
+                return Err(Error::EndOfSubscription);
+            }
 
             // A node that is not ready is kept while it still has messages to send.
             let may_fail_over = !is_healthy && self.selector.node_count() > 1;

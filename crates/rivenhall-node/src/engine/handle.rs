@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    Evidence, NodeId, ProducerName, RefusalReason, SessionEvent, SessionId, Status, Submission,
+    Evidence, MemberDiagnosis, NodeId, ProducerName, ProducerProgress, RefusalReason, Replica,
+    SessionEvent, SessionId, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::consumers::ConsumerRequest;
+use crate::metrics::Metrics;
 
 /// The clients' quotas bound the bytes in this queue.
 const REQUEST_QUEUE_LENGTH: usize = 64;
@@ -57,8 +59,7 @@ pub(super) enum Request {
         submission: Submission,
     },
     Overflow(SessionId, ProducerName, u64),
-    GetStatus(oneshot::Sender<Status>),
-    GetEvidence(NodeId, oneshot::Sender<Option<Evidence>>),
+    Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Consumer(ConsumerRequest),
 }
 
@@ -103,6 +104,7 @@ pub(crate) struct EngineHandle {
     next_session_id: Arc<AtomicU64>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
+    pub(crate) metrics: Arc<Metrics>,
     /// By peer.
     pub(super) received_bytes: Arc<[AtomicU64]>,
 }
@@ -117,8 +119,19 @@ impl EngineHandle {
         let signals = Arc::<SessionSignals>::default();
         let inputs = ClientInputs { requests: request_receiver, signals: signals.clone() };
         let received_bytes = (0..node_count).map(|_| AtomicU64::new(0)).collect();
-        let next_session_id = Arc::default();
-        (Self { requests, signals, next_session_id, deliveries, readiness, received_bytes }, inputs)
+        let (next_session_id, metrics) = (Arc::default(), Arc::default());
+        (
+            Self {
+                requests,
+                signals,
+                next_session_id,
+                deliveries,
+                readiness,
+                metrics,
+                received_bytes,
+            },
+            inputs,
+        )
     }
 
     pub(crate) fn open_session(&self) -> Session {
@@ -133,7 +146,31 @@ impl EngineHandle {
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status, EngineStopped> {
-        self.call_engine(Request::GetStatus).await
+        self.inspect_replica(Replica::get_status).await
+    }
+
+    pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {
+        self.inspect_replica(Replica::diagnose_members).await
+    }
+
+    /// `node` is any node of the producer's firm.
+    pub(crate) async fn get_producer_progress(
+        &self,
+        node: NodeId,
+        producer: ProducerName,
+    ) -> Result<ProducerProgress, EngineStopped> {
+        self.inspect_replica(move |replica| replica.get_producer_progress(node, &producer)).await
+    }
+
+    async fn inspect_replica<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> Result<T, EngineStopped> {
+        self.call_engine(|reply| {
+            // The caller may have been cancelled.
+            Request::Inspect(Box::new(|replica| drop(reply.send(inspect(replica)))))
+        })
+        .await
     }
 
     pub(super) async fn call_engine<T>(
@@ -149,7 +186,8 @@ impl EngineHandle {
         &self,
         node: NodeId,
     ) -> Result<Option<Evidence>, EngineStopped> {
-        self.call_engine(|reply| Request::GetEvidence(node, reply)).await
+        self.inspect_replica(move |replica| replica.durable_state().get_evidence(node).cloned())
+            .await
     }
 
     /// The size of all messages from `peer` since the start.

@@ -1,5 +1,6 @@
 //! The log thread: group commit, so that the engine never waits for the disk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{LogIndex, Record, Replica};
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 
 use super::stage_trace::StageTrace;
 use crate::error::Result;
+use crate::metrics::Metrics;
 
 /// While the queue is full, records stay in the replica, whose backlog limit bounds their bytes in
 /// both places.
@@ -39,6 +41,7 @@ impl Log {
         writer: StoreWriter,
         deliveries: watch::Sender<()>,
         stage_trace: StageTrace,
+        metrics: Arc<Metrics>,
     ) -> (Self, LogThread) {
         let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
         // Not the replica's last index, which may include records that are still to be written.
@@ -53,6 +56,7 @@ impl Log {
                 progress: progress_sender,
                 deliveries,
                 stage_trace,
+                metrics,
             },
         )
     }
@@ -90,16 +94,18 @@ pub(crate) struct LogThread {
     progress: watch::Sender<Progress>,
     deliveries: watch::Sender<()>,
     stage_trace: StageTrace,
+    metrics: Arc<Metrics>,
 }
 
 impl LogThread {
     /// Blocks until the engine has stopped or the store has failed.
     pub(crate) fn run(self) -> Result<()> {
-        let Self { mut writer, mut writes, progress, deliveries, mut stage_trace } = self;
+        let Self { mut writer, mut writes, progress, deliveries, mut stage_trace, metrics } = self;
         while let Some(mut records) = receive_merged_write(&mut writes) {
             let has_delivery =
                 records.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
             let sampled_steps = stage_trace.sample_records(&records);
+            let started_at = Instant::now();
             while let Err(error) = writer.commit(std::mem::take(&mut records)) {
                 if !error.is_disk_full() || writes.is_closed() {
                     return Err(error.into());
@@ -109,6 +115,7 @@ impl LogThread {
                 }
                 std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
             }
+            metrics.commit_latency.record_latency(started_at.elapsed());
             progress.send_replace(Progress {
                 durable_index: writer.get_durable_index(),
                 is_disk_full: false,

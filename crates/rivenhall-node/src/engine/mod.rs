@@ -80,7 +80,7 @@ impl Engine {
         let (handle, client_inputs) =
             EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
         let stage_trace = StageTrace::new(replica.durable_state().node(), node_count);
-        let (log, log_thread) = Log::new(writer, deliveries, stage_trace);
+        let (log, log_thread) = Log::new(writer, deliveries, stage_trace, handle.metrics.clone());
         let engine = Self {
             replica,
             clock_origin: Instant::now(),
@@ -170,7 +170,7 @@ impl Engine {
                 self.replica.handle_disconnected(peer);
             }
             PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
-            PeerEvent::Fault(peer) => self.replica.handle_fault(peer),
+            PeerEvent::Fault(peer, reason) => self.replica.handle_fault(peer, reason),
         }
     }
 
@@ -212,17 +212,11 @@ impl Engine {
                     self.replica.handle_submission(session, submission);
                 }
             }
-            Request::GetEvidence(node, reply) => {
-                let _ = reply.send(self.replica.durable_state().get_evidence(node).cloned());
-            }
             Request::Overflow(session, producer, first_number) => {
                 self.replica.handle_overflow(session, producer, first_number);
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
-            Request::GetStatus(reply) => {
-                // The caller may have been cancelled.
-                let _ = reply.send(self.replica.get_status());
-            }
+            Request::Inspect(inspect) => inspect(&self.replica),
         }
     }
 

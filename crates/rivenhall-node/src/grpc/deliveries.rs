@@ -49,7 +49,7 @@ impl<'a> ResponseBuilder<'a> {
         let envelope_bytes = ENVELOPE_BYTES + view.committee.firm_name(header.sender).len();
         let free_bytes = self.free_bytes.saturating_sub(envelope_bytes);
         let mut visible: Vec<Range<usize>> = Vec::new();
-        let mut last_sequence = header.last_sequence();
+        let mut last_sequence = delivered.last_sequence;
         let (mut size, mut message_bytes) = (ByteCount(0), 0);
         // Only its size matters here.
         let fingerprint = view.has_fingerprints.then_some(Digest([0; _]));

@@ -25,8 +25,6 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rivenhall_api::proto::broadcast_service_server::{BroadcastServiceServer, SERVICE_NAME};
 use rivenhall_api::{get_max_request_bytes, proto};
-use rivenhall_protocol::{Committee, NodeId};
-use rivenhall_storage::StoreReader;
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -36,8 +34,9 @@ use self::connection::{ConnectionServer, MAX_CONNECTIONS};
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
-use crate::engine::{EngineHandle, Readiness};
+use crate::engine::Readiness;
 use crate::listener::Listener;
+use crate::monitor::{Monitor, NodeContext};
 use crate::supervisor::Supervisor;
 use crate::trust::SharedTrust;
 
@@ -45,25 +44,18 @@ use crate::trust::SharedTrust;
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;
 
-pub(crate) struct GrpcContext {
-    pub(crate) committee: Arc<Committee>,
-    pub(crate) node: NodeId,
-    pub(crate) engine: EngineHandle,
-    pub(crate) store: StoreReader,
-    pub(crate) trust: SharedTrust,
-}
-
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
 /// and clients resume on another node.
-pub(crate) async fn serve(listener: Listener, context: GrpcContext, supervisor: Supervisor) {
-    let GrpcContext { committee, node, engine, store, trust } = context;
+pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor: Supervisor) {
+    let NodeContext { committee, node, engine, store, trust, .. } = monitor.context.clone();
     let (reporter, health) = health_reporter();
     let readiness = engine.watch_ready();
     // tonic-health starts as SERVING.
     set_health(&reporter, false).await;
     supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
 
-    let service = NodeService { committee, node, engine, store, supervisor: supervisor.clone() };
+    let service =
+        NodeService { committee, node, engine, store, monitor, supervisor: supervisor.clone() };
     let max_request_bytes = get_max_request_bytes(&service.committee);
     let routes = create_routes(service.clone()).add_service(health).prepare();
     let router = Arc::new(Router { service, routes });

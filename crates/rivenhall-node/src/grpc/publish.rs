@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::OptionFuture;
 use prost::Message;
@@ -48,6 +49,7 @@ const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 struct UnresolvedRequest {
     numbers: Range<u64>,
     include_certificates: bool,
+    admitted_at: Instant,
     _charge: Charge,
 }
 
@@ -107,13 +109,13 @@ impl PublishStream {
                 }
                 Some(SessionEvent::Refused(refusal)) => {
                     self.end_before(refusal.first_number, None);
-                    send_refusal(&responses, encode_refusal(refusal)).await;
+                    send_refusal(&self.service, &responses, encode_refusal(refusal)).await;
                 }
             }
             self.send_receipts(&responses).await?;
         }
         if let Some(refusal) = self.last_response.take().transpose()? {
-            send_refusal(&responses, refusal).await;
+            send_refusal(&self.service, &responses, refusal).await;
         }
         Ok(())
     }
@@ -198,7 +200,7 @@ impl PublishStream {
         request: PublishRequest,
         mut charge: Charge,
     ) -> Result<(), EngineStopped> {
-        let include_certificates = request.include_certificates;
+        let (include_certificates, admitted_at) = (request.include_certificates, Instant::now());
         let DecodedRequest { first_number, submission, error } =
             self.decoder.decode_request(request, &self.service.committee, self.service.node);
         let mut end_number = first_number;
@@ -209,6 +211,7 @@ impl PublishStream {
             self.unresolved.push_back(UnresolvedRequest {
                 numbers,
                 include_certificates,
+                admitted_at,
                 _charge: charge,
             });
             self.session.submit(submission.with_client(self.client)).await?;
@@ -292,14 +295,21 @@ impl PublishStream {
     }
 
     fn resolve_before(&mut self, end_number: u64) {
-        while self.unresolved.pop_front_if(|request| request.numbers.end <= end_number).is_some() {}
+        while let Some(request) = self.unresolved.pop_front_if(|it| it.numbers.end <= end_number) {
+            self.service
+                .engine
+                .metrics
+                .receipt_latency
+                .record_latency(request.admitted_at.elapsed());
+        }
         if let Some(request) = self.unresolved.front_mut() {
             request.numbers.start = end_number;
         }
     }
 }
 
-async fn send_refusal(responses: &ResponseSender, refusal: proto::Refusal) {
+async fn send_refusal(service: &NodeService, responses: &ResponseSender, refusal: proto::Refusal) {
+    *service.engine.metrics.refusal_counts.lock().entry(refusal.reason()).or_default() += 1;
     let result = Some(PublishResult::Refused(refusal));
     responses.send_small_message(&PublishResponse { result }).await;
 }

@@ -1,7 +1,7 @@
 //! What clients and operators see of retention: its status, deleted data and abandonment.
 
-use rivenhall_api::{EARLIEST_CURSOR_KEY, decode_node_id, encode_cursor, proto};
-use rivenhall_protocol::{Holder, RetentionStatus};
+use rivenhall_api::{EARLIEST_CURSOR_KEY, decode_node_id, proto};
+use rivenhall_protocol::Holder;
 use tonic::Status;
 
 use super::authorization::Caller;
@@ -23,29 +23,6 @@ pub(super) async fn set_abandoned(
     let (client, is_abandoned) = (&caller.name, request.abandoned);
     tracing::warn!(%client, %holder, is_abandoned, "an operator has changed retention");
     Ok(proto::SetAbandonedResponse {})
-}
-
-pub(super) fn encode_status(
-    service: &NodeService,
-    status: &RetentionStatus,
-) -> proto::RetentionStatus {
-    proto::RetentionStatus {
-        earliest: encode_cursor(&service.store.get_earliest_cursor()),
-        budget_bytes: status.disk.budget_bytes,
-        free_bytes: status.disk.free_bytes,
-        damaged_batch_count: status.damage.damaged_count,
-        repaired_batch_count: status.damage.repaired_count,
-        scrub_pass_count: status.damage.scrub_pass_count,
-        archive: status.archive.as_ref().map(|archive| proto::ArchiveStatus {
-            batch_count: archive.heights.iter().map(|height| height.0).sum(),
-            chunk_count: archive.chunk_count,
-            owner: archive.is_owner == Some(true),
-            error: archive.error.clone(),
-        }),
-        missing_shards: status.is_missing_shards,
-        holders: status.holders.iter().map(Holder::to_string).collect(),
-        abandoned_nodes: status.abandoned_nodes.iter().map(|node| node.0.into()).collect(),
-    }
 }
 
 /// The metadata distinguishes it from gRPC's own OUT_OF_RANGE for an oversized message.

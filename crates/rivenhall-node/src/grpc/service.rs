@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
-use rivenhall_api::{decode_cursor, encode_cursor, get_max_request_bytes, proto};
+use rivenhall_api::{decode_cursor, proto};
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MemberStatus, MessageCertificate,
-    MessageId, NodeId, Phase,
+    Committee, Cursor, EquivocationProof, InvalidInput, MessageCertificate, MessageId, NodeId,
+    Phase,
 };
 use rivenhall_storage::{StorageError, StoreReader};
 use tonic::{Request, Response, Status};
@@ -16,6 +16,7 @@ use tracing::error;
 use super::authorization::Caller;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
+use crate::monitor::Monitor;
 use crate::supervisor::Supervisor;
 
 /// Longer than an idle node's maintenance interval, and shorter than a client's call timeout.
@@ -28,6 +29,7 @@ pub(super) struct NodeService {
     pub(super) node: NodeId,
     pub(super) engine: EngineHandle,
     pub(super) store: StoreReader,
+    pub(super) monitor: Arc<Monitor>,
     pub(super) supervisor: Supervisor,
 }
 
@@ -68,25 +70,18 @@ impl NodeService {
         }
     }
 
+    /// S2: until it is active, the node may lack what it delivered before it lost its disk.
+    async fn check_active_phase(&self) -> Result<(), Status> {
+        match self.engine.get_status().await?.phase {
+            Phase::Active => Ok(()),
+            phase => Err(Status::unavailable(phase.to_string())),
+        }
+    }
+
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
         let cursor = decode_cursor(ids)?;
         let result = cursor.validate(&self.committee);
         result.map(|()| cursor).map_err(|error| InvalidInput { parameter: "cursor entry", ..error })
-    }
-
-    fn encode_member(&self, member: &MemberStatus) -> proto::MemberStatus {
-        proto::MemberStatus {
-            node: member.node.0.into(),
-            firm: self.committee.firm_name(member.node).to_owned(),
-            round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),
-            stored_height: member.stored_height.0,
-            acked_height: member.acked_height.0,
-            delivered_height: member.delivered_height.0,
-            fault_count: member.fault_count,
-            conflict_count: member.conflict_count,
-            recovery_count: member.incarnation.count(),
-            received_bytes: self.engine.get_received_bytes(member.node),
-        }
     }
 }
 
@@ -120,40 +115,23 @@ impl BroadcastService for NodeService {
         &self,
         _request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
-        let status = self.engine.get_status().await?;
-        let readiness = self.engine.watch_ready().borrow().clone();
-        let list_nodes = |is_listed: fn(&MemberStatus) -> bool| {
-            let members = status.members.iter().filter(|member| is_listed(member));
-            members.map(|member| member.node.0.into()).collect::<Vec<u32>>()
-        };
-        let mut connected_peers = list_nodes(|member| member.is_connected);
-        connected_peers.retain(|&node| node != u32::from(self.node.0));
-        Ok(Response::new(proto::GetStatusResponse {
-            node: self.node.0.into(),
-            firm: self.committee.firm_name(self.node).to_owned(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
-            committee_digest: self.committee.digest().0.to_vec().into(),
-            committee_size: self.committee.size() as u32,
-            quorum: self.committee.quorum() as u32,
-            warnings: status.warnings.iter().map(ToString::to_string).collect(),
-            ready: readiness.is_ready(),
-            not_ready_reason: if readiness.is_ready() {
-                String::new()
-            } else {
-                readiness.to_string()
-            },
-            has_quorum: status.has_quorum,
-            connected_peers,
-            // The store has only durable deliveries (B5), unlike `status`.
-            delivered: encode_cursor(&self.store.get_delivered_cursor()),
-            equivocating_nodes: list_nodes(|member| member.has_equivocated),
-            store_size_bytes: self.store.get_size_bytes(),
-            retention: Some(retention::encode_status(self, &status.retention)),
-            verified_signature_count: self.committee.count_verified_signatures(),
-            queued_bytes: status.queued_bytes as u64,
-            max_payload_bytes: self.committee.limits().max_payload_bytes as u64,
-            max_request_bytes: get_max_request_bytes(&self.committee) as u64,
-            members: status.members.iter().map(|member| self.encode_member(member)).collect(),
+        Ok(Response::new(self.monitor.get_status().await?))
+    }
+
+    async fn get_producer(
+        &self,
+        request: Request<proto::GetProducerRequest>,
+    ) -> Result<Response<proto::GetProducerResponse>, Status> {
+        let proto::GetProducerRequest { firm, producer } = request.into_inner();
+        let node = *self.committee.get_firm_nodes(&firm).first().ok_or_else(|| {
+            reject_input(InvalidInput::new("firm", &firm, "it is not in the committee"))
+        })?;
+        let producer = producer.parse().map_err(reject_input)?;
+        self.check_active_phase().await?;
+        let progress = self.engine.get_producer_progress(node, producer).await?;
+        Ok(Response::new(proto::GetProducerResponse {
+            delivered_sequence: progress.delivered_number,
+            acked_sequence: progress.acked_number,
         }))
     }
 
@@ -183,11 +161,7 @@ impl BroadcastService for NodeService {
         let id = MessageId::try_from(id).map_err(reject_input)?;
         Cursor::from_iter([id]).validate(&self.committee).map_err(reject_input)?;
         let Some(certificate) = self.load_certificate(id).await? else {
-            // S2: the node may have delivered the message before it lost its disk.
-            let phase = self.engine.get_status().await?.phase;
-            if phase != Phase::Active {
-                return Err(Status::unavailable(phase.to_string()));
-            }
+            self.check_active_phase().await?;
             let count = self.store.get_delivered_cursor().get(id.sender);
             return Err(Status::not_found(format!(
                 "node {} has not delivered message {id}; it has {count} messages of sender {}",

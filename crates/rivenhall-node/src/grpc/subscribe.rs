@@ -30,6 +30,7 @@ pub(super) struct SubscribeStream {
     view: Arc<View>,
     /// Covers the request's cursor and everything that has been read from the store.
     cursor: Cursor,
+    until: Option<Cursor>,
     /// Opened by the first read.
     subscription: Option<Subscription>,
     deliveries: watch::Receiver<()>,
@@ -56,6 +57,8 @@ impl SubscribeStream {
             )));
         }
         let patterns: Result<_, _> = patterns.iter().map(|pattern| pattern.parse()).collect();
+        let until = request.until.as_ref().map(|until| service.decode_cursor(&until.entries));
+        let until = until.transpose().map_err(reject_input)?;
         let mut skipped = Vec::new();
         if request.from_earliest {
             cursor.merge(&service.store.get_earliest_cursor());
@@ -69,6 +72,7 @@ impl SubscribeStream {
         Ok(Self {
             view: view.into(),
             cursor,
+            until,
             subscription: None,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
@@ -92,13 +96,16 @@ impl SubscribeStream {
             let waiting_for = waiting_for.map(Into::into);
             let batches = std::mem::take(&mut self.skipped);
             let response = SubscribeResponse { batches, waiting_for, ready };
-            if response.batches.is_empty() && self.cursor < delivered {
+            let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
+            if response.batches.is_empty() && !is_finished && self.cursor < delivered {
                 let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
                 let reservation = responses.reserve_bytes(self.service.get_read_bytes()).await;
                 let frame = self.read_deliveries(response, max_bytes).await?;
                 responses.send_frame(reservation, frame.into());
             } else if !is_reported {
                 responses.send_small_message(&response).await;
+            } else if is_finished {
+                return Ok(());
             } else {
                 let change = tokio::select! {
                     change = self.deliveries.changed() => change,
@@ -125,11 +132,13 @@ impl SubscribeStream {
             }
         }
         let (cursor, subscription) = (self.cursor.clone(), self.subscription.take());
-        let view = self.view.clone();
+        let (view, until) = (self.view.clone(), self.until.clone());
         let read = self.service.read_store(move |store| {
             let mut subscription = match subscription {
                 Some(subscription) => subscription,
-                None => store.subscribe(cursor)?.expect("the store has delivered the cursor"),
+                None => store
+                    .subscribe_until(cursor, until.as_ref())?
+                    .expect("the store has delivered the cursor"),
             };
             let mut builder = ResponseBuilder::new(&view, max_bytes);
             match subscription.visit_batches(&mut |batch| builder.append_batch(batch)) {

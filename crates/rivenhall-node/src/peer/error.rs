@@ -42,8 +42,13 @@ pub(super) enum ConnectionError {
 }
 
 impl ConnectionError {
-    pub(super) fn is_peer_fault(&self) -> bool {
-        matches!(self, Self::FrameKind(_) | Self::FrameSize { .. } | Self::Message(_))
+    /// `None` unless the error is the peer's fault.
+    pub(super) fn get_fault_reason(&self) -> Option<&'static str> {
+        match self {
+            Self::FrameKind(_) | Self::FrameSize { .. } => Some("frame"),
+            Self::Message(fault) => Some(fault.get_reason()),
+            _ => None,
+        }
     }
 
     /// Whether a restart or an outage explains the error, as opposed to a misconfigured or faulty

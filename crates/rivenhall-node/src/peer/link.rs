@@ -171,8 +171,8 @@ impl Link {
 
     async fn handle_disconnect(&mut self, error: ConnectionError) {
         self.log_failure("lost the connection to a peer", &error);
-        if error.is_peer_fault() {
-            self.transport.send_event(PeerEvent::Fault(self.peer)).await;
+        if let Some(reason) = error.get_fault_reason() {
+            self.transport.send_event(PeerEvent::Fault(self.peer, reason)).await;
         }
         self.transport.send_event(PeerEvent::Disconnected(self.peer)).await;
     }

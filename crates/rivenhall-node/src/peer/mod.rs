@@ -50,7 +50,7 @@ pub(crate) enum PeerEvent {
     Disconnected(NodeId),
     RoundTrip(NodeId, Duration),
     /// The peer sent a frame that no honest node produces.
-    Fault(NodeId),
+    Fault(NodeId, &'static str),
 }
 
 pub(crate) struct ReceivedMessage {

@@ -10,6 +10,7 @@ mod admission;
 mod batcher;
 mod consumers;
 mod delivery;
+mod diagnosis;
 mod expiry;
 mod intake;
 mod lineage;
@@ -34,6 +35,7 @@ use std::time::Duration;
 
 use self::acker::Acker;
 use self::batcher::Batcher;
+pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
 use self::expiry::ExpiryClock;
 use self::intake::Intake;
 use self::outbox::Outbox;
@@ -197,8 +199,8 @@ impl Replica {
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
-    pub fn handle_fault(&mut self, peer: NodeId) {
-        self.peers[peer].fault_count += 1;
+    pub fn handle_fault(&mut self, peer: NodeId, reason: &'static str) {
+        *self.peers[peer].fault_counts.entry(reason).or_default() += 1;
     }
 
     /// Takes the answer to an [`Output::Query`].
@@ -356,7 +358,7 @@ impl Replica {
     fn store_batches(&mut self, sender: NodeId) {
         if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
             self.outbox.counters.increment(Counter::LinkRejected);
-            self.handle_fault(sender);
+            self.handle_fault(sender, "parent");
         }
     }
 

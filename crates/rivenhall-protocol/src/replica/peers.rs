@@ -1,5 +1,6 @@
 //! What the transport reports about each peer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::NodeId;
@@ -11,7 +12,8 @@ pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 pub(super) struct Peer {
     pub(super) is_connected: bool,
     pub(super) round_trip: Option<Duration>,
-    pub(super) fault_count: u64,
+    /// By reason.
+    pub(super) fault_counts: BTreeMap<&'static str, u64>,
 }
 
 /// Indexed by node. This node's own entry is never connected.

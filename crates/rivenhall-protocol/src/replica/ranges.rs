@@ -17,7 +17,9 @@ impl Replica {
         response: RangeResponse,
     ) {
         match response {
-            RangeResponse::Shard(shard, _) if shard.holder != peer => self.handle_fault(peer),
+            RangeResponse::Shard(shard, _) if shard.holder != peer => {
+                self.handle_fault(peer, "shard")
+            }
             _ => {
                 self.run_repair(now, |it, view, _, _| it.bulk.handle_response(peer, response, view))
             }
@@ -31,7 +33,7 @@ impl Replica {
         } else {
             Counter::RebuildFailed
         });
-        outcome.liars.iter().for_each(|&liar| self.handle_fault(liar));
+        outcome.liars.iter().for_each(|&liar| self.handle_fault(liar, "shard"));
         self.run_repair(now, |repair, view, _, _| repair.bulk.handle_outcome(outcome, view));
     }
 

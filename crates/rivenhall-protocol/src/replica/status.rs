@@ -41,7 +41,7 @@ impl Replica {
                 delivered_height: chain.delivered_height(),
                 delivered_sequence: chain.delivered_sequence(),
                 has_equivocated: chain.evidence.is_some(),
-                fault_count: peer.fault_count,
+                fault_count: peer.fault_counts.values().sum(),
                 conflict_count: chain.conflict_count,
             }
         };

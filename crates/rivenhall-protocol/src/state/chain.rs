@@ -33,7 +33,7 @@ pub(crate) struct PendingBatch {
     /// Saves repeating checks while the batch waits. A sender could
     /// otherwise make every step of this node cost a batch's worth of look-ups.
     #[serde(skip)]
-    pub(super) met_requirement_count: usize,
+    pub(crate) met_requirement_count: usize,
     #[serde(skip)]
     pub(super) findings: Findings,
 }

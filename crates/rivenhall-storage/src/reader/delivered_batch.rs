@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_protocol::{Batch, Committee, Digest, Header, Message, MessageId, VerifiedBatch};
+use rivenhall_protocol::{
+    Batch, Committee, Digest, Header, Message, MessageId, Sequence, VerifiedBatch,
+};
 
 #[derive(Clone, Debug)]
 pub struct DeliveredBatch {
@@ -12,6 +14,8 @@ pub struct DeliveredBatch {
     /// The indexes of the messages to show, ascending. The others are duplicates, or are covered
     /// by the starting cursor. It may be empty; the cursor advances nevertheless.
     pub visible: Vec<Range<usize>>,
+    /// That of the batch's last message, unless the subscription ends inside the batch.
+    pub last_sequence: Sequence,
 }
 
 impl DeliveredBatch {
@@ -30,10 +34,9 @@ impl DeliveredBatch {
             .filter(|(index, _)| self.is_visible(*index))
     }
 
-    /// The batch's last message, visible or not.
+    /// The last message that the cursor passes, visible or not.
     pub fn last_id(&self) -> MessageId {
-        let header = self.batch.header();
-        MessageId { sender: header.sender, sequence: header.last_sequence() }
+        MessageId { sender: self.batch.header().sender, sequence: self.last_sequence }
     }
 }
 

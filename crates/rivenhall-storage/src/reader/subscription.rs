@@ -16,6 +16,8 @@ use crate::summary::ChainProgress;
 pub struct Subscription {
     reader: StoreReader,
     cursor: Cursor,
+    /// Includes the starting cursor. `cursor` passes later messages too, but those hide no copy.
+    end: Option<Cursor>,
     source: Source,
     /// The source has no delivery to show before this index.
     next_index: LogIndex,
@@ -49,11 +51,21 @@ impl StoreReader {
     /// duplicates of those messages known (D3). If a later message is deleted, this or a read
     /// fails with [`StorageError::Deleted`](crate::StorageError).
     pub fn subscribe(&self, cursor: Cursor) -> Result<Option<Subscription>> {
+        self.subscribe_until(cursor, None)
+    }
+
+    /// Like [`Self::subscribe`], but shows only the messages of which `until` covers a copy.
+    pub fn subscribe_until(
+        &self,
+        cursor: Cursor,
+        until: Option<&Cursor>,
+    ) -> Result<Option<Subscription>> {
         if self.store.archive.get().is_none() {
             self.check_floor(&cursor)?;
         }
         let mut subscription = Subscription {
             reader: self.clone(),
+            end: until.map(|until| until.entries().chain(cursor.entries()).collect()),
             cursor,
             source: Source::Unknown,
             next_index: LogIndex(0),
@@ -147,8 +159,8 @@ impl Subscription {
         let mut add_links = |delivery: &Delivery| {
             for run in &delivery.duplicates {
                 let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
-                let covered_count = count_covered(cursor, first, run.count);
-                if covered_count > count_covered(cursor, run.original, run.count) {
+                let covered_count = self.count_shown(first, run.count);
+                if covered_count > self.count_shown(run.original, run.count) {
                     let range = to_range(run.original.sequence, covered_count);
                     originals.entry(run.original.sender).or_default().push(range);
                 }
@@ -240,6 +252,14 @@ impl Subscription {
             if self.cursor.covers(get_last_id(delivery)) {
                 continue;
             }
+            if self.end.as_ref().is_some_and(|end| self.cursor.includes(end)) {
+                return Ok(false);
+            }
+            let last_sequence = self.get_last_sequence(delivery);
+            if last_sequence <= self.cursor.get(delivery.chain) {
+                self.cursor.advance(get_last_id(delivery));
+                continue;
+            }
             if delivery.is_skip() {
                 return Err(StorageError::Deleted);
             }
@@ -254,8 +274,10 @@ impl Subscription {
                 Tier::Log => load_batch(None)?,
                 Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
             };
-            let flow = visit(DeliveredBatch { batch, visible: self.compute_visible(delivery) });
-            let sequence = flow.break_value().unwrap_or(get_last_id(delivery).sequence);
+            let visible = self.compute_visible(delivery);
+            let flow = visit(DeliveredBatch { batch, visible, last_sequence });
+            let sequence = flow.break_value().filter(|&sequence| sequence < last_sequence);
+            let sequence = sequence.unwrap_or(get_last_id(delivery).sequence);
             self.cursor.advance(MessageId { sender: delivery.chain, sequence });
             if flow.is_break() {
                 return Ok(false);
@@ -264,17 +286,30 @@ impl Subscription {
         Ok(true)
     }
 
+    /// The last sequence of `delivery` that is not beyond the end.
+    fn get_last_sequence(&self, delivery: &Delivery) -> Sequence {
+        let MessageId { sender, sequence } = get_last_id(delivery);
+        self.end.as_ref().map_or(sequence, |end| sequence.min(end.get(sender)))
+    }
+
+    /// How many of the `count` messages from `first` on the subscriber's own cursor covers.
+    fn count_shown(&self, first: MessageId, count: u32) -> u32 {
+        let count = self.end.as_ref().map_or(count, |end| count_covered(end, first, count));
+        count_covered(&self.cursor, first, count)
+    }
+
     fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {
-        let sequences = to_range(delivery.first_sequence, delivery.message_count);
+        let sequences = delivery.first_sequence.0..self.get_last_sequence(delivery).0 + 1;
         let seen = self.seen_originals.get(&delivery.chain).map_or(&[][..], Vec::as_slice);
         let seen = seen[seen.partition_point(|range| range.end <= sequences.start)..]
             .iter()
             .take_while(|range| range.start < sequences.end);
-        // An original is uncovered only if it is beyond the limit of a replay. The next source then
-        // has it as the duplicate.
-        let duplicates = delivery.duplicates.iter().map(|run| {
-            to_range(run.first_sequence, count_covered(&self.cursor, run.original, run.count))
-        });
+        // An original is uncovered only if it is beyond the end, or beyond the limit of a replay. The
+        // next source then has it as the duplicate.
+        let duplicates = delivery
+            .duplicates
+            .iter()
+            .map(|run| to_range(run.first_sequence, self.count_shown(run.original, run.count)));
         let mut hidden: Vec<_> = duplicates.chain(seen.cloned()).collect();
         merge_ranges(&mut hidden);
 

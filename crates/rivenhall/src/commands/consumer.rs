@@ -2,7 +2,7 @@
 
 use std::iter::once;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::Subcommand;
 use rivenhall_api::decode_cursor;
 use rivenhall_client::ConsumerStatus;
@@ -10,7 +10,7 @@ use rivenhall_protocol::{Committee, NodeId};
 use serde::Serialize;
 
 use crate::arguments::ProfileArgument;
-use crate::output::{format_table, print_diagnostic, print_line};
+use crate::output::{collect_responses, format_table, print_line};
 
 /// Inspect named consumers
 #[derive(Subcommand)]
@@ -62,21 +62,12 @@ impl ConsumerRow {
 
 pub(super) async fn run(Command::List { profile, json }: Command) -> Result<()> {
     let client = profile.connect_client().await?;
-    let (mut rows, mut errors) = (Vec::new(), Vec::new());
-    for (node, response) in client.list_consumers().await {
-        match response {
-            Ok(consumers) => {
-                for status in consumers {
-                    rows.push(ConsumerRow::new(node, status, client.committee())?);
-                }
-            }
-            Err(error) => errors.push(error.to_string()),
+    let mut rows = Vec::new();
+    for (node, consumers) in collect_responses(client.list_consumers().await)? {
+        for status in consumers {
+            rows.push(ConsumerRow::new(node, status, client.committee())?);
         }
     }
-    if errors.len() == client.node_ids().len() {
-        bail!(errors.join("; "));
-    }
-    errors.iter().for_each(|error| print_diagnostic(format_args!("warning: {error}")));
     rows.sort_by(|first, second| first.consumer.cmp(&second.consumer));
     if json {
         return rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?));

@@ -1,16 +1,17 @@
-//! `rivenhall cursor`: compares and merges cursors, without a node.
+//! `rivenhall cursor`: compares and merges cursors, and finds and removes orphaned entries.
 
 use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Subcommand;
-use rivenhall_api::CommitteeFile;
-use rivenhall_protocol::{Committee, Cursor};
+use rivenhall_api::{CommitteeFile, StatusReport};
+use rivenhall_protocol::{Committee, Cursor, MessageId, Sequence};
 
-use crate::output::print_line;
+use crate::arguments::ProfileArgument;
+use crate::output::{print_diagnostic, print_line};
 
-/// Compare or merge cursors
+/// Compare, merge or check cursors
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Print whether FIRST is equal to, ahead of, behind or concurrent with SECOND
@@ -29,9 +30,22 @@ pub(crate) enum Command {
         #[arg(value_name = "CURSOR", required = true)]
         cursors: Vec<String>,
     },
+    /// Report the entries of CURSOR that a node has not delivered, and a subscription waits for
+    ///
+    /// An entry is orphaned if its sender has equivocated and its certificate was lost with the
+    /// disks that held it. Any other entry is pending. Prints the cursor if none remains, and
+    /// fails otherwise.
+    Check {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// Lower each orphaned entry to the last message of its sender that is delivered
+        #[arg(long)]
+        remove_orphans: bool,
+        cursor: String,
+    },
 }
 
-pub(super) fn run(command: Command) -> Result<()> {
+pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Compare { committee, first, second } => {
             let (_, cursors) = parse_cursors(&committee, &[first, second])?;
@@ -47,7 +61,43 @@ pub(super) fn run(command: Command) -> Result<()> {
             let merged: Cursor = cursors.iter().flat_map(Cursor::entries).collect();
             print_line(merged.to_token(&committee))
         }
+        Command::Check { profile, remove_orphans, cursor } => {
+            let client = profile.connect_client().await?;
+            let cursor = Cursor::from_token(&cursor, client.committee())?;
+            let status = StatusReport::new(client.get_status().await?, client.committee())?;
+            print_line(check_cursor(&cursor, &status, remove_orphans)?.to_token(client.committee()))
+        }
     }
+}
+
+fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) -> Result<Cursor> {
+    // Removing an entry that is merely late would show its messages twice.
+    let is_current = status.ready && !status.members[status.node as usize].lagging;
+    let (mut checked, mut errors) = (Cursor::default(), Vec::new());
+    for id in cursor.entries() {
+        let member = &status.members[id.sender.index()];
+        let delivered =
+            MessageId { sequence: id.sequence.min(Sequence(member.delivered_count)), ..id };
+        checked.advance(delivered);
+        if delivered == id {
+            continue;
+        }
+        let range = format!("messages {}:{} to {id}", id.sender, member.delivered_count + 1);
+        if !(is_current && member.equivocating && member.known_height == member.delivered_height) {
+            errors.push(format!(
+                "{range} are pending at node {}; see `rivenhall status`",
+                status.node
+            ));
+        } else if remove_orphans {
+            print_diagnostic(format_args!("removed the orphaned {range}; reverse their effects"));
+        } else {
+            errors.push(format!("{range} are orphaned; pass --remove-orphans"));
+        }
+    }
+    if !errors.is_empty() {
+        bail!(errors.join("\n"));
+    }
+    Ok(checked)
 }
 
 fn parse_cursors(committee_path: &Path, tokens: &[String]) -> Result<(Committee, Vec<Cursor>)> {

@@ -8,9 +8,11 @@ mod consumer;
 mod cursor;
 mod demo;
 mod dev;
+mod digest;
 mod evidence;
 mod keygen;
 mod node;
+mod producer;
 mod publish;
 mod retention;
 mod status;
@@ -36,6 +38,9 @@ pub(crate) enum Command {
     Publish(publish::Arguments),
     Subscribe(subscribe::Arguments),
     Status(status::Arguments),
+    Digest(digest::Arguments),
+    #[command(subcommand)]
+    Producer(producer::Command),
     #[command(subcommand)]
     Retention(retention::Command),
     #[command(subcommand)]
@@ -66,8 +71,10 @@ impl Command {
             Self::Publish(arguments) => publish::run(arguments).await.map_err(mark_incomplete),
             Self::Subscribe(arguments) => subscribe::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Digest(arguments) => digest::run(arguments).await,
+            Self::Producer(command) => producer::run(command).await,
             Self::Consumer(command) => consumer::run(command).await,
-            Self::Cursor(command) => cursor::run(command),
+            Self::Cursor(command) => cursor::run(command).await,
             Self::Retention(command) => retention::run(command).await,
             Self::Certificate(command) => certificate::run(command).await,
             Self::Evidence(command) => evidence::run(command).await,

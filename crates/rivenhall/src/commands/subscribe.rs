@@ -32,6 +32,9 @@ pub(crate) struct Arguments {
     /// Resume after this cursor, as printed by subscribe or status
     #[arg(long, value_name = "C")]
     cursor: Option<String>,
+    /// Print only the messages that this cursor covers, which are the same at every firm, and exit
+    #[arg(long, value_name = "C")]
+    until: Option<String>,
     /// Resume from this consumer's cursor, unless given another, and commit what is printed. The
     /// nodes keep every message until it is committed; node.toml must declare the name
     #[arg(long, value_name = "NAME")]
@@ -46,7 +49,7 @@ pub(crate) struct Arguments {
     #[arg(long = "count", value_name = "N")]
     message_count: Option<u64>,
     /// Exit once no message has arrived for this long, such as 2s
-    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout, conflicts_with = "until")]
     idle_timeout: Option<Duration>,
 }
 
@@ -97,8 +100,10 @@ impl<'a> MessageLine<'a> {
 pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.profile.connect_client().await?;
     let committee = client.committee();
-    let cursor = arguments.cursor.map(|token| Cursor::from_token(&token, committee)).transpose()?;
+    let parse_cursor = |token: String| Cursor::from_token(&token, committee);
+    let cursor = arguments.cursor.map(parse_cursor).transpose()?;
     let options = SubscribeOptions {
+        until: arguments.until.map(parse_cursor).transpose()?,
         subjects: arguments.subjects,
         request_fingerprints: true,
         ..SubscribeOptions::default()
@@ -163,7 +168,7 @@ impl Printer {
         let mut end_cursor = None;
         loop {
             if let Ok(message) = timeout(idle_timeout, self.read_message()).await {
-                return Ok(Some(message?));
+                return message;
             }
             let status = self.client.get_status().await;
             let delivered = status.context("no node is reachable at --idle-timeout")?.delivered;
@@ -177,8 +182,9 @@ impl Printer {
         }
     }
 
-    /// Also commits while it waits, since the cursor advances past filtered messages.
-    async fn read_message(&mut self) -> Result<DeliveredMessage> {
+    /// Also commits while it waits, since the cursor advances past filtered messages. Returns `None`
+    /// at `--until`.
+    async fn read_message(&mut self) -> Result<Option<DeliveredMessage>> {
         loop {
             if self.commit_time <= Instant::now() {
                 self.commit_output()?;
@@ -187,7 +193,10 @@ impl Printer {
             }
             let read = self.output.flush_if_pending(self.subscriber.read_message());
             if let Ok(message) = timeout_at(self.commit_time, read).await {
-                return message?.map_err(explain_error);
+                return match message? {
+                    Err(Error::EndOfSubscription) => Ok(None),
+                    result => result.map(Some).map_err(explain_error),
+                };
             }
         }
     }

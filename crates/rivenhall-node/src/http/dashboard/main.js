@@ -1,0 +1,228 @@
+// Polls the node's latest sample, and renders every section from it.
+
+import {
+  createHtml, formatBytes, formatCount, formatLatency, formatRate, formatTime,
+} from "./format.js";
+import { createPlot } from "./plot.js";
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+
+const listQuantileSeries = (prefix) => [
+  { field: `${prefix}_p99_ms`, label: "p99", tone: "primary" },
+  { field: `${prefix}_p50_ms`, label: "p50", tone: "secondary" },
+];
+
+const PLOTS = [
+  {
+    title: "Throughput",
+    formatValue: formatRate,
+    series: [
+      { field: "delivered_per_s", label: "all senders", tone: "primary" },
+      { field: "published_per_s", label: "this node", tone: "secondary" },
+    ],
+  },
+  { title: "Publish to receipt", formatValue: formatLatency, series: listQuantileSeries("receipt") },
+  { title: "Log write and sync", formatValue: formatLatency, series: listQuantileSeries("commit") },
+];
+
+// A member is in the first state that applies.
+const HEALTH_STATES = [
+  { label: "equivocated", tone: "evidence", applies: (member) => member.equivocating },
+  { label: "offline", tone: "critical", applies: (member) => member.connection === "disconnected" },
+  { label: "lagging", tone: "warning", applies: (member) => member.lagging },
+  { label: "blocked", tone: "warning", applies: (member) => member.blocker },
+  { label: "healthy", tone: "good", applies: () => true },
+];
+
+let selectedNode = null;
+
+const getElement = (id) => document.getElementById(id);
+const getHealth = (member) => HEALTH_STATES.find((state) => state.applies(member));
+const formatMember = (member) => `Node ${member.node} · ${member.firm}`;
+const formatLag = (member) => `${member.lag_s} s, ${formatCount(member.lag_batch_count)} batches`;
+const formatRoundTrip = ({ round_trip_us }) =>
+  formatLatency(round_trip_us && Math.round(round_trip_us / 100) / 10);
+
+// An unchanged section keeps its text selection, and any section keeps the keyboard focus.
+function updateSection(id, children) {
+  const [section, focusedId] = [getElement(id), document.activeElement.id];
+  const updated = section.cloneNode();
+  updated.append(...children);
+  if (updated.isEqualNode(section)) return;
+  section.replaceChildren(...children);
+  if (focusedId) getElement(focusedId).focus({ preventScroll: true });
+}
+
+function renderState(label, tone) {
+  getElement("state").className = tone;
+  updateSection("state", [label]);
+  document.title = `${label} · Rivenhall`;
+}
+
+function renderHeader({ status, conditions }) {
+  const isStalled = status.quorum_slack < 0;
+  const isDegraded = conditions.length > 0 || status.members.some((member) => !member.available);
+  const [label, tone] = !status.ready ? ["Not ready", "critical"]
+    : isStalled ? ["Stalled", "critical"]
+    : isDegraded ? ["Degraded", "warning"]
+    : ["Healthy", "good"];
+  renderState(label, tone);
+  const committee = `committee ${status.committee_digest.slice(0, 8)}`;
+  updateSection("identity", [`${formatMember(status)} · v${status.version} · ${committee}`]);
+  updateSection("updated", [`Updated ${formatTime(Date.now())} UTC`]);
+  getElement("conditions").className = `card ${tone}`;
+  updateSection("conditions", conditions.map((text) => createHtml("li", {}, text)));
+}
+
+function createTile(title, value, detail, tone = "") {
+  return createHtml(
+    "div",
+    { class: `card ${tone}` },
+    createHtml("h2", {}, title),
+    createHtml("div", { class: "value" }, value),
+    createHtml("div", { class: "muted" }, detail),
+  );
+}
+
+function renderTiles({ status, points }) {
+  const { quorum, quorum_slack: slack, committee_size, disk_budget_bytes } = status;
+  const [point, own] = [points.at(-1) ?? {}, status.members[status.node]];
+  updateSection("tiles", [
+    createTile(
+      "Quorum",
+      `${quorum + slack} of ${committee_size}`,
+      `${quorum} needed, slack ${slack}`,
+      ["critical", "warning", "good"][Math.sign(slack) + 1],
+    ),
+    createTile(
+      "Delivered",
+      formatRate(point.delivered_per_s),
+      `${formatCount(status.delivered_count)} messages in total`,
+    ),
+    createTile(
+      "Receipt p99",
+      formatLatency(point.receipt_p99_ms),
+      `${formatBytes(status.queued_bytes)} queued`,
+    ),
+    createTile(
+      "Lag of this node",
+      `${own.lag_s} s`,
+      `${formatCount(own.lag_batch_count)} batches`,
+      own.lagging ? "warning" : "",
+    ),
+    createTile(
+      "Disk",
+      formatBytes(status.store_size_bytes),
+      `of ${formatBytes(disk_budget_bytes)}, room for ${formatBytes(status.disk_free_bytes)}`,
+      status.retention_holders.length > 0 ? "warning" : "",
+    ),
+  ]);
+}
+
+function createMemberButton(member, members) {
+  const { label, tone } = getHealth(member);
+  const distance = member.connection === "self" ? "this node" : formatRoundTrip(member);
+  const attributes = {
+    id: `member-${member.node}`,
+    class: `member ${tone}`,
+    title: `${formatMember(member)}: ${label}`,
+    "aria-pressed": member.node === selectedNode,
+  };
+  const button = createHtml(
+    "button",
+    attributes,
+    createHtml("strong", {}, member.node),
+    createHtml("span", {}, member.firm),
+    createHtml("span", {}, tone === "good" ? distance : label),
+  );
+  button.onclick = () => {
+    selectedNode = member.node === selectedNode ? null : member.node;
+    renderMembers(members);
+  };
+  return button;
+}
+
+function createMemberDetails(member) {
+  return Object.entries({
+    Member: formatMember(member),
+    Connection: member.connection,
+    "Round trip": formatRoundTrip(member),
+    Lag: formatLag(member),
+    "Messages sent": formatCount(member.delivered_count),
+    "Stored height": formatCount(member.stored_height),
+    "Acked height": formatCount(member.acked_height),
+    "Delivered height": formatCount(member.delivered_height),
+    "Disk recoveries": member.recovery_count,
+  }).map(([term, value]) =>
+    createHtml("div", {}, createHtml("dt", {}, term), createHtml("dd", {}, value)),
+  );
+}
+
+function renderMembers(members) {
+  const createRegion = ([region, group]) => {
+    const availableCount = group.filter((member) => member.available).length;
+    const heading = createHtml("h3", {}, `${region} · ${availableCount} of ${group.length}`);
+    const buttons = group.map((member) => createMemberButton(member, members));
+    return createHtml("div", {}, heading, createHtml("div", { class: "members" }, ...buttons));
+  };
+  const byHealth = Map.groupBy(members, getHealth);
+  const createLegendEntry = (state) =>
+    createHtml("span", { class: state.tone }, `${byHealth.get(state).length} ${state.label}`);
+  const selected = members[selectedNode];
+  updateSection("regions", [...Map.groupBy(members, ({ region }) => region)].map(createRegion));
+  updateSection("legend", HEALTH_STATES.filter((it) => byHealth.has(it)).map(createLegendEntry));
+  updateSection("member-details", selected ? createMemberDetails(selected) : []);
+}
+
+// A row whose description is falsy is omitted.
+function renderTable(id, emptyText, rows) {
+  const createRow = ([name, description]) =>
+    createHtml("tr", {}, createHtml("th", {}, name), createHtml("td", {}, description));
+  const elements = rows.filter(([, description]) => description).map(createRow);
+  const placeholder = createHtml("p", { class: "muted" }, emptyText);
+  updateSection(id, [elements.length > 0 ? createHtml("table", {}, ...elements) : placeholder]);
+}
+
+function renderTables({ status, consumers }) {
+  const listMemberRows = (describe) => status.members.map((it) => [formatMember(it), describe(it)]);
+  const { archive, damaged_batch_count } = status;
+  renderTable("stalls", "No member lags, and no chain is blocked.", [
+    ...listMemberRows(({ blocker: it }) =>
+      it && `Batch ${it.height} has waited ${it.duration_s} s for ${it.waiting_for}`),
+    ...listMemberRows((member) => member.lagging && `Lags by ${formatLag(member)}`),
+  ]);
+  renderTable("retention", "Nobody keeps this node from freeing space.", [
+    ["Held by", status.retention_holders.join(", ")],
+    ["Abandoned nodes", status.abandoned_nodes.join(", ")],
+    ["Damage", damaged_batch_count && `${damaged_batch_count} batches await repair`],
+    ["Archive", archive && (archive.error ?? `${archive.pending_batch_count} batches pending`)],
+    ...consumers.map(({ name, lag_message_count }) =>
+      [`Consumer ${name}`, `${formatCount(lag_message_count)} messages behind`]),
+  ]);
+  renderTable("evidence", "No member has equivocated or sent an invalid message.", [
+    ...listMemberRows(({ equivocating }) => equivocating && "Signed two batches at one height"),
+    ...listMemberRows(({ conflict_count: count }) => count && `Reused ${count} producer sequences`),
+    ...listMemberRows(({ fault_count: count, fault_counts }) =>
+      count && `${formatCount(count)} rejected messages: ${Object.keys(fault_counts).join(", ")}`),
+  ]);
+}
+
+async function fetchData() {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  return (await fetch("dashboard.json", { signal })).json();
+}
+
+async function pollNode() {
+  const data = await fetchData().catch(() => null);
+  setTimeout(pollNode, POLL_INTERVAL_MS);
+  document.querySelector("main").classList.toggle("stale", !data);
+  if (!data) return renderState("Node unreachable", "critical");
+  renderHeader(data);
+  renderTiles(data);
+  updateSection("plots", PLOTS.map((plot) => createPlot(plot, data.points)));
+  renderMembers(data.status.members);
+  renderTables(data);
+}
+
+pollNode();

@@ -1,0 +1,93 @@
+//! The unauthenticated HTTP port: probes, metrics and the dashboard. No route changes anything or
+//! shows any part of a message.
+
+mod exposition;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use futures::FutureExt;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use serde::Serialize;
+
+use crate::listener::{Listener, accept_connections};
+use crate::monitor::{Monitor, Point, Sample};
+use crate::supervisor::Supervisor;
+
+/// Far more than probes need, and a small part of the default limit of 1,024 file descriptors.
+const MAX_CONNECTION_COUNT: usize = 64;
+
+/// The dashboard loads nothing from elsewhere, and no name in it can run as a script.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+/// Path, content type and content.
+const ASSETS: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
+    ("/style.css", "text/css", include_str!("dashboard/style.css")),
+    ("/main.js", "text/javascript", include_str!("dashboard/main.js")),
+    ("/plot.js", "text/javascript", include_str!("dashboard/plot.js")),
+    ("/format.js", "text/javascript", include_str!("dashboard/format.js")),
+];
+
+#[derive(Serialize)]
+struct DashboardData<'a> {
+    #[serde(flatten)]
+    sample: &'a Sample,
+    points: Vec<Point>,
+}
+
+pub(crate) async fn serve_http(listener: Listener, monitor: Arc<Monitor>, supervisor: Supervisor) {
+    let mut router = Router::new()
+        .route("/livez", get("live\n"))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(get_metrics))
+        .route("/dashboard.json", get(get_dashboard_data));
+    for (path, content_type, content) in ASSETS {
+        router =
+            router.route(path, get(move || async move { create_response(content_type, content) }));
+    }
+    let router = router.with_state(monitor);
+    // `axum::serve` has no connection limit, and its connections outlive a stopped node.
+    accept_connections(listener, MAX_CONNECTION_COUNT, supervisor, |socket, _| {
+        let service = TowerToHyperService::new(router.clone());
+        http1::Builder::new().serve_connection(TokioIo::new(socket), service).map(drop)
+    })
+    .await;
+}
+
+async fn get_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {
+    let readiness = monitor.context.engine.watch_ready().borrow().clone();
+    if readiness.is_ready() {
+        (StatusCode::OK, format!("{readiness}\n"))
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {readiness}\n"))
+    }
+}
+
+async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> Response {
+    let metrics = monitor.context.engine.metrics.clone();
+    let text = exposition::format_metrics(monitor.get_sample().await, metrics);
+    create_response(exposition::CONTENT_TYPE, text)
+}
+
+async fn get_dashboard_data(State(monitor): State<Arc<Monitor>>) -> Response {
+    let sample = monitor.get_sample().await;
+    let data = DashboardData { sample: &sample, points: monitor.list_points() };
+    create_response("application/json", serde_json::to_vec(&data).expect("all keys are strings"))
+}
+
+fn create_response(content_type: &'static str, body: impl IntoResponse) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    (headers, body).into_response()
+}

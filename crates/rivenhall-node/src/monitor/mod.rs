@@ -1,0 +1,106 @@
+//! The node's view of its own health, sampled once a second.
+//!
+//! `/metrics` and the dashboard read the latest sample, so their requests never reach the engine.
+
+mod conditions;
+mod history;
+mod status;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rivenhall_api::StatusReport;
+use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_storage::StoreReader;
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+
+use self::conditions::{ConditionLog, list_conditions};
+use self::history::History;
+pub(crate) use self::history::Point;
+use crate::engine::{EngineHandle, EngineStopped};
+use crate::trust::SharedTrust;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The parts of a node that the monitor and the client API read.
+#[derive(Clone)]
+pub(crate) struct NodeContext {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) node: NodeId,
+    /// Indexed by node.
+    pub(crate) regions: Vec<String>,
+    pub(crate) engine: EngineHandle,
+    pub(crate) store: StoreReader,
+    pub(crate) trust: SharedTrust,
+}
+
+pub(crate) struct Monitor {
+    pub(crate) context: NodeContext,
+    history: Mutex<History>,
+    sample: watch::Sender<Option<Arc<Sample>>>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Sample {
+    pub(crate) status: StatusReport,
+    pub(crate) consumers: Vec<ConsumerLag>,
+    /// Everything that needs an operator.
+    pub(crate) conditions: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct ConsumerLag {
+    pub(crate) name: String,
+    pub(crate) lag_message_count: u64,
+}
+
+impl Monitor {
+    pub(crate) fn new(context: NodeContext) -> Arc<Self> {
+        let history = History::new(context.committee.size()).into();
+        Arc::new(Self { context, history, sample: watch::Sender::default() })
+    }
+
+    pub(crate) async fn run(self: Arc<Self>) {
+        let (mut timer, mut log) = (interval(SAMPLE_INTERVAL), ConditionLog::default());
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            timer.tick().await;
+            // If the engine has stopped, the supervisor is about to stop this task.
+            let _ = self.update_sample(&mut log).await;
+        }
+    }
+
+    /// Waits only for the node's first sample.
+    pub(crate) async fn get_sample(&self) -> Arc<Sample> {
+        let _ = self.sample.subscribe().wait_for(Option::is_some).await;
+        self.sample.borrow().clone().expect("the sender outlives the wait")
+    }
+
+    /// The plotted values of the last ten minutes, oldest first.
+    pub(crate) fn list_points(&self) -> Vec<Point> {
+        self.history.lock().list_points()
+    }
+
+    async fn update_sample(&self, log: &mut ConditionLog) -> Result<(), EngineStopped> {
+        let NodeContext { committee, node, engine, store, .. } = &self.context;
+        let diagnoses = engine.diagnose_members().await?;
+        let (now, delivered) = (Instant::now(), store.get_delivered_cursor());
+        self.history.lock().append_sample(now, *node, diagnoses, &delivered, &engine.metrics);
+        let status = StatusReport::new(self.get_status().await?, committee)
+            .expect("the node encodes valid cursors and digests");
+        let conditions = list_conditions(&status);
+        log.update_conditions(now, &conditions).iter().for_each(conditions::Event::write_line);
+        let consumers = (engine.list_consumers().await?.consumers.into_iter())
+            .map(|(name, state)| ConsumerLag {
+                name: name.into(),
+                lag_message_count: state.cursor.count_uncovered(&delivered),
+            })
+            .collect();
+        let conditions = conditions.into_values().collect();
+        self.sample.send_replace(Some(Sample { status, consumers, conditions }.into()));
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! The response to GetStatus: the engine's current state, with the lags and blockers of the latest
+//! sample.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
+use rivenhall_protocol::{Holder, LimitKind, MemberStatus, RetentionStatus};
+use rivenhall_storage::StoreReader;
+
+use super::history::MemberHealth;
+use super::{Monitor, NodeContext};
+use crate::engine::EngineStopped;
+
+/// A lag or a blocker is reported from the third sample after its first, which is ten times the
+/// latency between the most distant regions.
+const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
+
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+
+impl Monitor {
+    pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
+        let NodeContext { committee, node, engine, store, trust, .. } = &self.context;
+        let status = engine.get_status().await?;
+        let readiness = engine.watch_ready().borrow().clone();
+        let list_nodes = |is_listed: fn(&MemberStatus) -> bool| {
+            let members = status.members.iter().filter(|member| is_listed(member));
+            members.map(|member| member.node.0.into()).collect::<Vec<u32>>()
+        };
+        let mut connected_peers = list_nodes(|member| member.is_connected);
+        connected_peers.retain(|&peer| peer != u32::from(node.0));
+        let members: Vec<_> = (status.members.iter().zip(&self.history.lock().members))
+            .map(|(member, health)| self.encode_member(member, health))
+            .collect();
+        let available_count = members.iter().filter(|member| member.available).count();
+        let expires_at = trust.get_current().expires_at;
+        let warnings = status.warnings.iter().map(ToString::to_string);
+        Ok(proto::GetStatusResponse {
+            node: node.0.into(),
+            firm: committee.firm_name(*node).to_owned(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            committee_digest: committee.digest().0.to_vec().into(),
+            committee_size: committee.size() as u32,
+            quorum: committee.quorum() as u32,
+            quorum_slack: available_count as i32 - committee.quorum() as i32,
+            warnings: warnings.chain(describe_expiry(expires_at)).collect(),
+            ready: readiness.is_ready(),
+            not_ready_reason: if readiness.is_ready() {
+                String::new()
+            } else {
+                readiness.to_string()
+            },
+            has_quorum: status.has_quorum,
+            connected_peers,
+            // The store has only durable deliveries (B5), unlike `status`.
+            delivered: encode_cursor(&store.get_delivered_cursor()),
+            equivocating_nodes: list_nodes(|member| member.has_equivocated),
+            store_size_bytes: store.get_size_bytes(),
+            retention: Some(encode_retention(store, &status.retention)),
+            verified_signature_count: committee.count_verified_signatures(),
+            queued_bytes: status.queued_bytes as u64,
+            max_payload_bytes: committee.limits().max_payload_bytes as u64,
+            max_request_bytes: get_max_request_bytes(committee) as u64,
+            tls_expiry_unix_s: expires_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
+            members,
+        })
+    }
+
+    fn encode_member(&self, member: &MemberStatus, health: &MemberHealth) -> proto::MemberStatus {
+        let NodeContext { committee, regions, engine, .. } = &self.context;
+        let MemberHealth { diagnosis, blocked_duration, lag } = health;
+        let blocker = diagnosis.blocker.as_ref().filter(|_| *blocked_duration >= STALL_THRESHOLD);
+        let encode_usage = |kind| {
+            let usage = diagnosis.limits.iter().find(|usage| usage.kind == kind)?;
+            Some(proto::LimitUsage { count: usage.count, limit: usage.limit })
+        };
+        let lagging = *lag >= STALL_THRESHOLD;
+        proto::MemberStatus {
+            node: member.node.0.into(),
+            firm: committee.firm_name(member.node).to_owned(),
+            region: regions[member.node.index()].clone(),
+            round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),
+            stored_height: member.stored_height.0,
+            acked_height: member.acked_height.0,
+            delivered_height: member.delivered_height.0,
+            known_height: diagnosis.known_height.max(member.delivered_height).0,
+            fault_count: member.fault_count,
+            fault_counts: (diagnosis.fault_counts.iter())
+                .map(|(&reason, &count)| (reason.to_owned(), count))
+                .collect(),
+            conflict_count: member.conflict_count,
+            recovery_count: member.incarnation.count(),
+            received_bytes: engine.get_received_bytes(member.node),
+            lag_batch_count: diagnosis.lag_batch_count,
+            lag_s: round_to_seconds(*lag),
+            lagging,
+            available: member.is_connected && !lagging,
+            blocker: blocker.filter(|_| diagnosis.next_height > member.delivered_height).map(
+                |blocker| proto::Blocker {
+                    height: diagnosis.next_height.0,
+                    duration_s: round_to_seconds(*blocked_duration),
+                    waiting_for: blocker.to_string(),
+                },
+            ),
+            needed_digests: encode_usage(LimitKind::NeededDigests),
+            producers: encode_usage(LimitKind::Producers),
+        }
+    }
+}
+
+fn round_to_seconds(duration: Duration) -> u64 {
+    duration.as_secs_f64().round() as u64
+}
+
+fn describe_expiry(expires_at: SystemTime) -> Option<String> {
+    let verb = match expires_at.duration_since(SystemTime::now()) {
+        Ok(remaining) if remaining > EXPIRY_WARNING_PERIOD => return None,
+        Ok(_) => "expires",
+        Err(_) => "expired",
+    };
+    let time = humantime::format_rfc3339_seconds(expires_at);
+    Some(format!("tls.certificate {verb} at {time}; run `rivenhall tls renew`, and send SIGHUP"))
+}
+
+fn encode_retention(store: &StoreReader, status: &RetentionStatus) -> proto::RetentionStatus {
+    proto::RetentionStatus {
+        earliest: encode_cursor(&store.get_earliest_cursor()),
+        budget_bytes: status.disk.budget_bytes,
+        free_bytes: status.disk.free_bytes,
+        damaged_batch_count: status.damage.damaged_count,
+        repaired_batch_count: status.damage.repaired_count,
+        scrub_pass_count: status.damage.scrub_pass_count,
+        archive: status.archive.as_ref().map(|archive| proto::ArchiveStatus {
+            batch_count: archive.heights.iter().map(|height| height.0).sum(),
+            chunk_count: archive.chunk_count,
+            owner: archive.is_owner == Some(true),
+            error: archive.error.clone(),
+        }),
+        missing_shards: status.is_missing_shards,
+        holders: status.holders.iter().map(Holder::to_string).collect(),
+        abandoned_nodes: status.abandoned_nodes.iter().map(|node| node.0.into()).collect(),
+    }
+}

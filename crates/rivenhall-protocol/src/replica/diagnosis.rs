@@ -1,0 +1,138 @@
+//! What each chain waits for, and how far each member is behind. No decision depends on this.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use crate::ids::{Height, NodeId};
+use crate::names::ProducerName;
+use crate::warning::LimitUsage;
+
+/// Why the next batch of a chain is not delivered. Every batch in flight has a blocker, so only
+/// one that persists is a fault.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Blocker {
+    #[error("its body, which no peer has sent or the disk has no room for")]
+    Body,
+    #[error("its dependency, batch {height} of node {chain}")]
+    Dependency { chain: NodeId, height: Height },
+    #[error("a message that it requires, number {number} of a producer of {firm}")]
+    Requirement { firm: String, number: u64 },
+    #[error("acks from {needed_count} more of {}", format_nodes(missing))]
+    Acks { needed_count: usize, missing: Vec<NodeId> },
+    #[error("a certificate: a quorum has acked that height, but not yet provably this batch")]
+    Certificate,
+    #[error("this node's disk")]
+    Disk,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemberDiagnosis {
+    /// The lowest undelivered height of the member's chain.
+    pub next_height: Height,
+    /// `None` if no batch is expected at `next_height`.
+    pub blocker: Option<Blocker>,
+    /// The height of that chain which an honest node has delivered: this node, or one of `f+1`.
+    pub known_height: Height,
+    /// The batches up to all chains' known heights that the member does not report as delivered.
+    pub lag_batch_count: u64,
+    /// Rejected messages by reason.
+    pub fault_counts: BTreeMap<&'static str, u64>,
+    pub limits: Vec<LimitUsage>,
+}
+
+/// A producer's highest numbers on the chains of its firm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerProgress {
+    pub delivered_number: u64,
+    pub acked_number: u64,
+}
+
+/// Returns "node 3" or "nodes 1, 2".
+pub fn format_nodes(nodes: &[NodeId]) -> String {
+    let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
+    format!("{} {ids}", if nodes.len() == 1 { "node" } else { "nodes" })
+}
+
+impl Replica {
+    /// Indexed by node. It takes time quadratic in the committee's size.
+    pub fn diagnose_members(&self) -> Vec<MemberDiagnosis> {
+        let committee = self.state.committee();
+        let diagnose_member = |node| MemberDiagnosis {
+            next_height: self.state.get_chain(node).delivered_height().next(),
+            blocker: self.find_blocker(node),
+            known_height: self.compute_known_height(node),
+            lag_batch_count: 0,
+            fault_counts: self.peers[node].fault_counts.clone(),
+            limits: self.state.list_limit_usage(node, 0).collect(),
+        };
+        let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
+        for chain in committee.node_ids() {
+            let known_height = members[chain.index()].known_height;
+            for (member, height) in members.iter_mut().zip(self.list_delivered_claims(chain)) {
+                member.lag_batch_count += known_height.0.saturating_sub(height.0);
+            }
+        }
+        members
+    }
+
+    /// `node` is any node of the producer's firm.
+    pub fn get_producer_progress(&self, node: NodeId, producer: &ProducerName) -> ProducerProgress {
+        let (state, key) = (&self.state, producer.to_key());
+        let senders = state.committee().get_firm_of(node).iter();
+        ProducerProgress {
+            delivered_number: state.get_delivered_number(node, key),
+            acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
+                .fold(0, u64::max),
+        }
+    }
+
+    fn list_delivered_claims(&self, chain: NodeId) -> Vec<Height> {
+        let mut heights = self.tally.get_claims(chain).delivered.to_vec();
+        heights[self.state.node().index()] = self.state.get_chain(chain).delivered_height();
+        heights
+    }
+
+    /// R3: the claims of `f` liars make no honest node appear to lag.
+    fn compute_known_height(&self, chain: NodeId) -> Height {
+        let mut heights = self.list_delivered_claims(chain);
+        let own_height = heights[self.state.node().index()];
+        let rank = heights.len() - 1 - self.state.committee().max_faulty();
+        own_height.max(*heights.select_nth_unstable(rank).1)
+    }
+
+    fn find_blocker(&self, sender: NodeId) -> Option<Blocker> {
+        let (committee, chain) = (self.state.committee(), self.state.get_chain(sender));
+        let height = chain.delivered_height().next();
+        let is_certified = chain.certified_height() >= height;
+        let has_any_certificate = is_certified || self.compute_known_height(sender) >= height;
+        // B7: what is not certified on such a chain never will be.
+        if chain.evidence.is_some() && !has_any_certificate {
+            return None;
+        }
+        let claims = self.tally.get_claims(sender);
+        let missing =
+            Vec::from_iter(committee.node_ids().filter(|node| claims.acked[node.index()] < height));
+        let ack_count = committee.size() - missing.len();
+        let Some(batch) = chain.get_pending(height) else {
+            let exists = has_any_certificate || ack_count > committee.max_faulty();
+            return exists.then_some(Blocker::Body);
+        };
+        let dependency = (committee.node_ids().zip(batch.header.dependencies.iter()))
+            .find(|&(chain, &height)| height > self.state.get_chain(chain).delivered_height());
+        if let Some((chain, &height)) = dependency {
+            return Some(Blocker::Dependency { chain, height });
+        }
+        let requirement = (batch.summary.requirements[batch.met_requirement_count..].iter())
+            .find(|it| it.number > self.state.get_delivered_number(it.node, it.producer));
+        Some(if let Some(requirement) = requirement {
+            let firm = committee.firm_name(requirement.node).to_owned();
+            Blocker::Requirement { firm, number: requirement.number }
+        } else if is_certified {
+            Blocker::Disk
+        } else if has_any_certificate || ack_count >= committee.quorum() {
+            Blocker::Certificate
+        } else {
+            Blocker::Acks { needed_count: committee.quorum() - ack_count, missing }
+        })
+    }
+}
