@@ -123,6 +123,7 @@ impl Client {
         let subjects = subjects.iter().flatten().map(|pattern| parse_text(pattern));
         let options = SubscribeOptions {
             cursor: cursor.transpose()?.unwrap_or_default(),
+            until: None,
             subjects: subjects.collect::<PyResult<_>>()?,
             from_earliest: from_earliest.unwrap_or(default.from_earliest),
             request_fingerprints: request_fingerprints.unwrap_or(default.request_fingerprints),

@@ -38,7 +38,6 @@ use crate::engine::Readiness;
 use crate::listener::Listener;
 use crate::monitor::{Monitor, NodeContext};
 use crate::supervisor::Supervisor;
-use crate::trust::SharedTrust;
 
 /// A response is closed once it reaches this size. With one more message of the largest size, it
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.

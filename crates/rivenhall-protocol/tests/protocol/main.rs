@@ -6,6 +6,7 @@ mod compact_acks;
 mod consumers;
 mod decoding;
 mod delivery;
+mod diagnosis;
 mod encodings;
 mod equivocation;
 mod fairness;

@@ -88,6 +88,37 @@ fn subscription_from_any_cursor_is_unchanged_by_deletion() {
     }
 }
 
+#[test]
+fn range_between_two_cursors_has_the_same_instructions_whichever_copy_came_first() {
+    let (mut cluster, _) = create_cluster();
+    for numbers in [1..=2, 3..=3] {
+        for node in 0..3 {
+            cluster.publish(NodeId(node), "orders", numbers.clone(), create_payload);
+        }
+        cluster.run_until_delivered();
+    }
+    // On all three chains, a message's sequence equals its producer sequence.
+    let positions = Vec::from_iter((0..64).map(|index| [index % 4, index / 4 % 4, index / 16]));
+    let create_cursor = |position: [u64; 3]| {
+        Cursor::from_iter((0..).zip(position).map(|(sender, sequence)| create_id(sender, sequence)))
+    };
+    let assert_ranges = |reader: &StoreReader| {
+        for &start in &positions {
+            for &end in &positions {
+                let subscription =
+                    reader.subscribe_until(create_cursor(start), Some(&create_cursor(end)));
+                let ids = read_visible_ids(&mut subscription.unwrap().unwrap()).unwrap();
+                let [shown, last] = [start, end].map(|it| it.into_iter().max().unwrap());
+                let numbers = Vec::from_iter(ids.iter().map(|id| id.sequence.0));
+                assert_eq!(numbers, Vec::from_iter(shown + 1..=last), "{start:?} to {end:?}");
+            }
+        }
+    };
+    assert_ranges(cluster.reader());
+    cluster.delete_history();
+    assert_ranges(cluster.reader());
+}
+
 /// Between two steps of maintenance, a delivery may be in the log although its batch is deleted.
 #[test]
 fn every_message_is_readable_at_each_step_of_a_deletion() {

@@ -40,6 +40,7 @@ fn format_s3_table(port: u16) -> String {
 }
 
 /// Publishes more than the budget, and checks every kind of read before and after a disk loss.
+/// Last, an archived message's certificate verifies with no node and no file but the committee's.
 async fn check_archive(table: &str) {
     let cluster = Cluster::start_in(generate_workspace(table).await).await;
     let line = "x".repeat(200_000) + "\n";
@@ -52,12 +53,22 @@ async fn check_archive(table: &str) {
         let first_segment = cluster.get_path(format!("node-{node}/data/{:020}.log", 1));
         wait_until(async || !first_segment.exists()).await;
     }
+    let auditor = Workspace::new();
     let check_reads = async || {
         let messages = cluster.read_messages(0, "", MESSAGE_COUNT).await;
         assert_eq!(get_column(&messages, "sequence"), Vec::from_iter(1..=MESSAGE_COUNT));
         // A slow machine may exceed the call's timeout.
         let command = "certificate get --profile node-0/client.toml 0:1";
-        wait_until(async || cluster.run(command).await.status == Some(0)).await;
+        wait_until(async || {
+            let result = cluster.run(command).await;
+            auditor.write_file("certificate.json", result.stdout);
+            result.status == Some(0)
+        })
+        .await;
+        let cursor = cluster.create_cursor_token(&["0:7"]);
+        let digest =
+            cluster.run(&format!("digest --profile node-0/client.toml --at {cursor}")).await;
+        assert_eq!(digest.expect_json_lines()[0]["message_count"], 7);
         let retry = cluster.publish("node-0", "--producer payments --lines", &line).await;
         assert_eq!(get_column(&retry.expect_json_lines(), "duplicate"), [true]);
     };
@@ -65,9 +76,16 @@ async fn check_archive(table: &str) {
 
     cluster.kill_node(0).await;
     std::fs::remove_dir_all(cluster.get_path("node-0/data")).unwrap();
-    let _node = cluster.spawn_node(0);
+    let node = cluster.spawn_node(0);
     cluster.wait_for_status(0, "ready", true).await;
     check_reads().await;
+
+    auditor.write_file("committee.toml", cluster.read_file("committee.toml"));
+    auditor.write_file("payload", line.trim_end());
+    drop((node, cluster));
+    let command =
+        "certificate verify --committee committee.toml --payload payload certificate.json";
+    auditor.run(command).await.expect_output(&["valid", "0:1"]);
 }
 
 #[tokio::test]

@@ -3,9 +3,11 @@
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
+use rivenhall_api::CommitteeFile;
 use rivenhall_node::provision::{
     ClusterPlan, PORTS_PER_NODE, PortReservation, generate_cluster, reserve_ports,
 };
+use rivenhall_protocol::Cursor;
 use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -70,6 +72,12 @@ impl Workspace {
 
     pub(crate) fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
         std::fs::write(self.get_path(name), content).unwrap();
+    }
+
+    pub(crate) fn create_cursor_token(&self, ids: &[&str]) -> String {
+        let path = self.get_path("committee.toml");
+        let (_, committee) = CommitteeFile::load_with_committee(&path).unwrap();
+        Cursor::from_iter(ids.iter().map(|id| id.parse().unwrap())).to_token(&committee)
     }
 
     pub(crate) fn spawn(&self, arguments: &str) -> Process {

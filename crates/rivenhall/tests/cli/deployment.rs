@@ -2,31 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::pin::pin;
 
 use futures::FutureExt;
 use rustix::process::Signal;
-use tokio::process::Command;
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
-use crate::process::{
-    BINARY_PATH, FAILED, INVALID_ARGUMENTS, REFUSED, run_with_timeout, send_signal, wait_until,
-};
+use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, send_signal, wait_until};
+use crate::script::{list_shell_blocks, run_script};
 
 const ASSEMBLE_COMMAND: &str = "committee assemble f0/member.toml f1/member.toml f2/member.toml";
-
-/// Runs `script` in the workspace with the binary in `PATH`, and returns its standard output.
-async fn run_script(workspace: &Workspace, script: &str) -> String {
-    let binary_directory = Path::new(BINARY_PATH).parent().unwrap().display();
-    let prelude = format!("PATH='{binary_directory}':$PATH; trap 'jobs -pr | xargs -r kill' EXIT");
-    let mut shell = Command::new("bash");
-    shell.args(["-exo", "pipefail", "-c", &format!("{prelude}\n{script}")]);
-    let output =
-        run_with_timeout(shell.current_dir(workspace.get_path("")).output()).await.unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
 
 /// Generates the firms `f0` to `f3`, with one node each.
 async fn generate_firms() -> Workspace {
@@ -53,8 +38,7 @@ async fn commands_of_the_deployment_guides_work() {
         include_str!("../../../../docs/permissions.md"),
         include_str!("../../../../docs/tls.md"),
     ];
-    let blocks = guides.iter().flat_map(|guide| guide.split("```sh\n").skip(1));
-    let script = String::from_iter(blocks.map(|block| block.split("```").next().unwrap()));
+    let script = String::from_iter(guides.into_iter().flat_map(list_shell_blocks));
     assert!(script.contains("port=7000"));
     let script = script.replace("port=7000", &format!("port={}", workspace.base_port()));
     let output = run_script(&workspace, &script).await;

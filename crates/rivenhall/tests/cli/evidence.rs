@@ -10,7 +10,7 @@ use crate::process::{CommandResult, FAILED, Process, wait_until};
 const HONEST_NODES: [usize; 3] = [0, 1, 2];
 
 /// Starts nodes 0 to 2 from the production binary, and node 3 with one lying `behavior`.
-async fn start_nodes(workspace: &Workspace, behavior: &str) -> ([Process; 3], Node) {
+pub(crate) async fn start_nodes(workspace: &Workspace, behavior: &str) -> ([Process; 3], Node) {
     workspace.write_file("node-3/liar.toml", format!("behaviors.{behavior} = \"0s\""));
     let honest_nodes = HONEST_NODES.map(|node| workspace.spawn_node(node));
     let liar = rivenhall_testbed::start_liar(&workspace.get_path("node-3/node.toml")).await;

@@ -1,6 +1,7 @@
 //! End-to-end tests of the `rivenhall` binary, against real node processes on loopback ports.
 
 mod archive;
+mod audit;
 mod certificate;
 mod cluster;
 mod committee;
@@ -10,10 +11,13 @@ mod demo;
 mod deployment;
 mod dev;
 mod evidence;
+mod monitoring;
 mod node;
 mod process;
 mod publish;
 mod retention;
+mod runbook;
+mod script;
 mod snapshots;
 mod status;
 mod subscribe;

@@ -158,7 +158,7 @@ impl CommandResult {
 }
 
 #[track_caller]
-fn assert_contains(text: &str, expected_texts: &[&str]) {
+pub(crate) fn assert_contains(text: &str, expected_texts: &[&str]) {
     for expected in expected_texts {
         assert!(text.contains(expected), "expected {expected:?} in: {text}");
     }

@@ -45,6 +45,8 @@ async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
         .run(&format!("certificate get {PROFILE} 0:1"))
         .await
         .expect_failure(FAILED, &["deleted"]);
+    let digest = format!("digest {PROFILE} --at {}", cluster.create_cursor_token(&["0:160"]));
+    cluster.run(&digest).await.expect_failure(FAILED, &["deleted", "--since"]);
     let retry = cluster.publish("node-0", "--producer payments --lines", &line).await;
     retry.expect_failure(UNKNOWN, &["TOO_OLD_TO_COMPARE", "next free number is 161"]);
     let lines = cluster.run(&format!("{subscribe} --from earliest")).await.expect_json_lines();

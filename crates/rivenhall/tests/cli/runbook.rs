@@ -1,0 +1,139 @@
+//! Runs each section of `docs/runbook.md` against a cluster that has the section's fault.
+
+use crate::cluster::Workspace;
+use crate::process::assert_contains;
+use crate::script::{list_shell_blocks, run_script};
+
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+
+/// `scenario` must call each shell block of the section, as `run_block_1` and so on. Column
+/// alignment is ignored in `expected_texts`.
+async fn run_section(
+    workspace: &Workspace,
+    heading: &str,
+    scenario: &str,
+    expected_texts: &[&str],
+) {
+    let section = RUNBOOK.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    let mut script = format!("HTTP=http://127.0.0.1:{}\n", workspace.base_port() + 2);
+    script += include_str!("runbook.sh");
+    for (block, number) in list_shell_blocks(section).zip(1..) {
+        assert_contains(scenario, &[&format!("run_block_{number}")]);
+        script += &format!("run_block_{number}() {{\n{block}}}\n");
+    }
+    let output = run_script(workspace, &(script + scenario)).await;
+    assert_contains(&Vec::from_iter(output.split_whitespace()).join(" "), expected_texts);
+}
+
+#[tokio::test]
+async fn stalled_member_and_application_positions_are_shown() {
+    let scenario = r#"
+        sed -i 's/^consumers = .*/consumers = ["ledger"]/' node-0/node.toml
+        start_nodes 0 1 2
+        seq 3 | publish_lines
+        wait_for_status 0 '^Lagging: +node 3 of firm-1$'
+        PRODUCER=payments
+        CURSOR=$(rivenhall status --profile "$PROFILE" | awk '/^Cursor:/ { print $2 }')
+        run_block_1"#;
+    let expected =
+        ["Unreachable: node 3 of firm-1", "firm-0/payments 0 3 0 4", "ledger 0 3 blocking"];
+    run_section(&Workspace::generate().await, "Why is it stuck?", scenario, &expected).await;
+}
+
+#[tokio::test]
+async fn lost_quorum_returns_with_a_node() {
+    let scenario = "
+        start_nodes 0 1 2
+        systemctl stop $UNIT
+        wait_for_status 1 '^Quorum: +no'
+        PROFILE=node-1/client.toml run_block_1
+        run_block_2
+        seq 1 | publish_lines";
+    let expected = ["Quorum: no, slack -1", "node 0 of firm-0, node 3 of firm-1", r#""id":"0:1""#];
+    run_section(&Workspace::generate().await, "Lost quorum", scenario, &expected).await;
+}
+
+/// The node's old messages are duplicates, its chain continues, and its peers know of a recovery.
+async fn check_disk_replacement(heading: &str) {
+    let scenario = "
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        systemctl stop $UNIT
+        BACKUP_DIRECTORY=backup
+        cp -a $DATA_DIRECTORY $BACKUP_DIRECTORY
+        start_nodes 0
+        seq 2 | publish_lines
+        run_block_1
+        test ! -s node-0/environment
+        seq 3 | publish_lines
+        rivenhall status --json --profile node-1/client.toml";
+    let expected = [r#""duplicate":true} {"id":"0:3""#, r#""recovery_count":1"#];
+    run_section(&Workspace::generate().await, heading, scenario, &expected).await;
+}
+
+#[tokio::test]
+async fn lost_disk_is_replaced() {
+    check_disk_replacement("Lost disk").await;
+}
+
+#[tokio::test]
+async fn backup_is_restored() {
+    check_disk_replacement("Restored backup").await;
+}
+
+#[tokio::test]
+async fn full_disk_names_its_holder_and_resumes_with_a_larger_budget() {
+    let workspace = Workspace::generate_with_small_ranges();
+    workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(100));
+    let scenario = r#"
+        sed -i 's/^consumers = .*/consumers = ["ledger"]/; s/20GiB/16MiB/' node-0/node.toml
+        start_nodes 0 1 2 3
+        publish_lines < input > receipts &
+        publisher=$!
+        wait_for_status 0 '^State: .* full.* consumer ledger'
+        run_block_1
+        NEW_BUDGET=1GiB run_block_2
+        wait $publisher
+        CONSUMER=ledger NODE=3 run_block_3"#;
+    let expected = ["Held by: consumer ledger", "abandoned consumer ledger", "abandoned node 3"];
+    run_section(&workspace, "Full disk", scenario, &expected).await;
+    assert_eq!(workspace.read_file("receipts").lines().count(), 100);
+}
+
+#[tokio::test]
+async fn expired_certificate_is_renewed_without_a_restart() {
+    let scenario = "
+        start_nodes 0 1 2 3
+        FIRM_DIRECTORY=firm-0
+        rivenhall tls renew --dir $FIRM_DIRECTORY --config node-0/node.toml --validity 8s
+        systemctl reload $UNIT
+        until curl --silent $HTTP/dashboard.json | grep -o 'tls.certificate expired'; do sleep; done
+        until curl --silent $HTTP/readyz | grep 'no quorum'; do sleep; done
+        run_block_1
+        seq 1 | publish_lines";
+    let expected = ["rivenhall_tls_expiry_timestamp_seconds", r#""id":"0:1""#];
+    run_section(&Workspace::generate().await, "Expired certificate", scenario, &expected).await;
+}
+
+#[tokio::test]
+async fn equivocation_is_exported_and_an_orphaned_cursor_entry_is_removed() {
+    let workspace = Workspace::generate().await;
+    workspace.write_file("node-3/liar.toml", r#"behaviors.equivocate = "0s""#);
+    let config_path = workspace.get_path("node-3/node.toml");
+    let _liar = rivenhall_testbed::start_liar(&config_path).await.unwrap();
+    workspace.write_file("cursor", workspace.create_cursor_token(&["0:1", "3:1000000"]));
+    let scenario = r#"
+        start_nodes 0 1 2
+        wait_for_status 3 '^Unreachable: +-'
+        seq 2 | publish_lines
+        rivenhall publish --profile node-3/client.toml --subject test cursor &> /dev/null &
+        wait_for_status 0 '^Equivocated: +node 3 of firm-1$'
+        NODE=3 CURSOR=$(< cursor)
+        run_block_1
+        run_block_2
+        until (! rivenhall cursor check --profile $PROFILE $CURSOR) |& grep orphaned; do sleep; done
+        CURSOR=$(run_block_3)
+        rivenhall subscribe --profile $PROFILE --cursor $CURSOR --idle-timeout 300ms"#;
+    let expected = ["valid: node 3 signed two", "to 3:1000000 are orphaned", r#""payload":"2""#];
+    run_section(&workspace, "Compromised node", scenario, &expected).await;
+}
