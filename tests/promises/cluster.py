@@ -30,15 +30,15 @@ class DiskLoss(Enum):
     ROLLED_BACK = "old disks without --restored"
 
 
-def find_base_port() -> int:
+def find_base_port(port_count: int = PORT_COUNT) -> int:
     """Stays below the ephemeral range, so no outgoing connection takes a killed node's port."""
-    candidates = range(2000, 7000, PORT_COUNT)
+    candidates = range(2000, 7000, port_count)
     for base_port in random.sample(candidates, len(candidates)):
         with suppress(OSError), ExitStack() as listeners:
-            for port in range(base_port, base_port + PORT_COUNT):
+            for port in range(base_port, base_port + port_count):
                 listeners.enter_context(socket.create_server(("127.0.0.1", port)))
             return base_port
-    raise RuntimeError(f"no {PORT_COUNT} consecutive free ports in {candidates}")
+    raise RuntimeError(f"no {port_count} consecutive free ports in {candidates}")
 
 
 class Cluster:

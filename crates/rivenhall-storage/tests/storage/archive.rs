@@ -115,7 +115,12 @@ fn range_between_two_cursors_has_the_same_instructions_whichever_copy_came_first
         }
     };
     assert_ranges(cluster.reader());
-    cluster.delete_history();
+    let copies = cluster.published.clone();
+    for number in 1..=8 {
+        cluster.publish(NodeId(3), "padding", number..=number, |_| vec![0; 4 << 10]);
+        cluster.run_until_delivered();
+    }
+    cluster.run_until(|it| it.reader().get_floor_cursor().includes(&copies));
     assert_ranges(cluster.reader());
 }
 

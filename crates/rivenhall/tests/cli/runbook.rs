@@ -34,7 +34,8 @@ async fn stalled_member_and_application_positions_are_shown() {
         wait_for_status 0 '^Lagging: +node 3 of firm-1$'
         PRODUCER=payments
         CURSOR=$(rivenhall status --profile "$PROFILE" | awk '/^Cursor:/ { print $2 }')
-        run_block_1"#;
+        run_block_1
+        run_block_2"#;
     let expected =
         ["Unreachable: node 3 of firm-1", "firm-0/payments 0 3 0 4", "ledger 0 3 blocking"];
     run_section(&Workspace::generate().await, "Why is it stuck?", scenario, &expected).await;

@@ -36,6 +36,7 @@ const HEALTH_STATES = [
 ];
 
 let selectedNode = null;
+let members = [];
 
 const getElement = (id) => document.getElementById(id);
 const getHealth = (member) => HEALTH_STATES.find((state) => state.applies(member));
@@ -120,7 +121,7 @@ function renderTiles({ status, points }) {
   ]);
 }
 
-function createMemberButton(member, members) {
+function createMemberButton(member) {
   const { label, tone } = getHealth(member);
   const distance = member.connection === "self" ? "this node" : formatRoundTrip(member);
   const attributes = {
@@ -138,7 +139,7 @@ function createMemberButton(member, members) {
   );
   button.onclick = () => {
     selectedNode = member.node === selectedNode ? null : member.node;
-    renderMembers(members);
+    renderMembers();
   };
   return button;
 }
@@ -159,11 +160,11 @@ function createMemberDetails(member) {
   );
 }
 
-function renderMembers(members) {
+function renderMembers() {
   const createRegion = ([region, group]) => {
     const availableCount = group.filter((member) => member.available).length;
     const heading = createHtml("h3", {}, `${region} · ${availableCount} of ${group.length}`);
-    const buttons = group.map((member) => createMemberButton(member, members));
+    const buttons = group.map((member) => createMemberButton(member));
     return createHtml("div", {}, heading, createHtml("div", { class: "members" }, ...buttons));
   };
   const byHealth = Map.groupBy(members, getHealth);
@@ -221,7 +222,8 @@ async function pollNode() {
   renderHeader(data);
   renderTiles(data);
   updateSection("plots", PLOTS.map((plot) => createPlot(plot, data.points)));
-  renderMembers(data.status.members);
+  members = data.status.members;
+  renderMembers();
   renderTables(data);
 }
 
