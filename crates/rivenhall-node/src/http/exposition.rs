@@ -143,9 +143,8 @@ impl Exposition {
             ("commit_latency_seconds", "One write and sync of the log", commit_latency),
         ] {
             let snapshot = histogram.take_snapshot();
-            // The encoder writes `f64::MAX` as "+Inf".
             let bounds =
-                BUCKET_BOUNDS_MS.iter().map(|bound_ms| bound_ms / 1000.0).chain([f64::MAX]);
+                BUCKET_BOUNDS_MS.iter().map(|bound_ms| bound_ms / 1000.0).chain([f64::INFINITY]);
             let buckets = Vec::from_iter(bounds.zip(snapshot.counts));
             let (sum, count) = (snapshot.sum.as_secs_f64(), snapshot.counts.iter().sum());
             let mut metric = encoder.encode_descriptor(name, help, None, Histogram)?;

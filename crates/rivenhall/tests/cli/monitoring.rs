@@ -76,7 +76,7 @@ async fn faults_have_a_reason_and_every_metric_of_an_alert_exists() {
 #[tokio::test]
 async fn status_names_the_connected_node_whose_ack_is_missing() {
     let workspace = Workspace::generate().await;
-    let ([mut node, _sibling, stopped], _liar) = start_nodes(&workspace, "withhold_acks").await;
+    let ([mut node, _sibling, stopped], _liar) = start_nodes(&workspace, "silent").await;
     for node in 0..2 {
         workspace.wait_for_status(node, "ready", true).await;
     }
