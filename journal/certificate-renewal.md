@@ -21,6 +21,12 @@ None of the options below was timed; the choices follow from failure cases.
 Closing peer connections at expiry turns a forgotten renewal into an outage at a known time. Keeping them would move that outage to
 the next network fault, and let a stolen key keep its connection forever.
 
+## Rolling restart
+
+Four release nodes on one machine were each restarted twice with SIGTERM, while two `publish --lines` commands sent 109,800 messages
+of 2 KB in 13 s. One had a second node and one did not. A node exited 19 to 44 ms after the signal. No publish failed, no receipt was
+a duplicate, and every node delivered 109,800 messages.
+
 ## The unit's sandbox
 
 A trace of a node through start, name resolution, 40,000 messages, two reloads and shutdown had 68 distinct system calls. The unit's

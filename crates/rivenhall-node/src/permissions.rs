@@ -25,7 +25,7 @@ pub struct ClientEntry {
     pub subscribe: Vec<SubjectPattern>,
     pub producers: Vec<NamePattern>,
     pub consumers: Vec<NamePattern>,
-    /// Controls retention, and inspects every producer and consumer. It gives access to no message.
+    /// Controls retention, and lists every consumer. It gives access to no message.
     pub admin: bool,
 }
 

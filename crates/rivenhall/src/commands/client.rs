@@ -33,7 +33,7 @@ pub(crate) enum Command {
         /// A named consumer that it may resume and commit; a final * matches any suffix
         #[arg(long = "consumer", value_name = "NAME")]
         consumers: Vec<NamePattern>,
-        /// Let it change retention and inspect all producers and consumers
+        /// Let it change retention and list all consumers
         #[arg(long)]
         admin: bool,
         #[command(flatten)]
