@@ -2,7 +2,6 @@
 
 use std::ops::Deref;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::committee::Committee;
@@ -13,7 +12,6 @@ use crate::ids::{Height, Incarnation, NodeId};
 use crate::incarnation::Knowledge;
 use crate::merkle;
 use crate::signed::{Hashable, Hashed, Signable, Signed};
-use crate::wire;
 
 /// The signed part of an ack. A certificate shows it with one tip and without the progress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,11 +100,7 @@ impl Ack {
 
     /// The entry for `chain` alone. Panics if the ack has none.
     pub fn prove_tip(&self, chain: NodeId) -> AckProof {
-        AckProof {
-            statement: self.statement.clone(),
-            tip: self.tips[chain.index()],
-            path: merkle::Tree::new(hash_leaves(&self.tips)).get_path(chain.index()),
-        }
+        AckProof::new(self.statement.clone(), &self.tips, chain)
     }
 
     pub fn prove_release(&self) -> ReleaseProof {
@@ -131,26 +125,15 @@ impl Ack {
     }
 }
 
-/// An ack whose signature is right, with its frame, which is encoded once for all peers and for
-/// the log.
+/// An ack whose signature is right.
 #[derive(Clone, Debug)]
-pub struct VerifiedAck {
-    pub(crate) ack: Ack,
-    pub(crate) frame: Bytes,
-}
-
-impl VerifiedAck {
-    /// Wraps an ack that this node signed.
-    pub(crate) fn from_own(ack: Ack) -> Self {
-        Self { frame: wire::encode_ack(&ack).metadata, ack }
-    }
-}
+pub struct VerifiedAck(pub(crate) Ack);
 
 impl Deref for VerifiedAck {
     type Target = Ack;
 
     fn deref(&self) -> &Ack {
-        &self.ack
+        &self.0
     }
 }
 
@@ -165,6 +148,11 @@ pub struct AckProof {
 }
 
 impl AckProof {
+    pub(crate) fn new(statement: Signed<AckStatement>, tips: &[Tip], chain: NodeId) -> Self {
+        let path = merkle::Tree::new(hash_leaves(tips)).get_path(chain.index());
+        Self { statement, tip: tips[chain.index()], path }
+    }
+
     /// Checks everything but the signature.
     pub(crate) fn verify_content(
         &self,

@@ -129,7 +129,10 @@ impl Committee {
             if let Some(first) = owners.insert(key, node) {
                 return Err(CommitteeError::DuplicateKey { key, first, second: node });
             }
-            verifiers.push(Verifier::new(key).ok_or(CommitteeError::InvalidKey { key, node })?);
+            verifiers.push(
+                Verifier::new(key, members.len())
+                    .ok_or(CommitteeError::InvalidKey { key, node })?,
+            );
             firms.entry(member.firm.clone()).or_default().push(node);
         }
         let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));

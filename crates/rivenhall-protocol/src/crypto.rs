@@ -20,7 +20,6 @@ impl Domain {
     pub(crate) const ANNOUNCEMENT: Self = Self::new("rivenhall/1/announcement");
     pub(crate) const BATCH_SALT: Self = Self::new("rivenhall/1/batch-salt");
     pub(crate) const CHUNK: Self = Self::new("rivenhall/1/chunk");
-    pub(crate) const COEFFICIENTS: Self = Self::new("rivenhall/1/coefficients");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
     pub(crate) const CURSOR: Self = Self::new("rivenhall/1/cursor");
     pub(crate) const FINGERPRINT: Self = Self::new("rivenhall/1/fingerprint");

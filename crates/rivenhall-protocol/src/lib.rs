@@ -25,6 +25,7 @@ mod feed;
 mod header;
 mod ids;
 mod incarnation;
+mod logged_ack;
 mod maintenance;
 mod merkle;
 mod message;
@@ -34,6 +35,7 @@ mod opening;
 mod outline;
 mod output;
 mod paged_map;
+mod point_table;
 pub mod position;
 mod producers;
 mod query;
@@ -73,6 +75,7 @@ pub use feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 pub use header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use incarnation::{Announcement, Knowledge, SignedAnnouncement};
+pub use logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use maintenance::{
     ArchiveStatus, DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, PeerRelease,
     RetentionStatus, covers_heights,

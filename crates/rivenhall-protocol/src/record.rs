@@ -18,6 +18,7 @@ use crate::cursor::Cursor;
 use crate::error::PeerFault;
 use crate::header::{Evidence, Header, SignedHeader};
 use crate::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::logged_ack::LoggedAck;
 use crate::range::RangePosition;
 use crate::snapshot::Skip;
 use crate::state::RecoveryRecord;
@@ -27,8 +28,10 @@ use crate::summary::ProducerRun;
 pub enum Record {
     /// The next batch of a chain, this node's or a peer's.
     Batch(Arc<VerifiedBatch>),
-    /// This node's decision to ack, or a peer's ack that a [`Quorum`] refers to.
+    /// This node's decision to ack.
     Ack(Arc<VerifiedAck>),
+    /// A peer's ack that a [`Quorum`] refers to.
+    PeerAck(LoggedAck),
     Quorum(Quorum),
     /// A certificate from a peer.
     Certificate(Arc<VerifiedCertificate>),
@@ -128,8 +131,7 @@ pub struct DuplicateRun {
 
 #[derive(Serialize, Deserialize)]
 enum Metadata<'a> {
-    // `Ack` is the first variant of a peer frame too, so that one encoding serves as both.
-    Ack(Ack),
+    Ack(Cow<'a, Ack>),
     Batch(Cow<'a, SignedHeader>),
     Quorum(Cow<'a, Quorum>),
     Certificate(Cow<'a, Certificate>),
@@ -141,13 +143,15 @@ enum Metadata<'a> {
     Hold(Cow<'a, HoldChange>),
     Recovery(Cow<'a, RecoveryRecord>),
     Abandonment(NodeId, bool),
+    PeerAck(Cow<'a, LoggedAck>),
 }
 
 impl Record {
     pub fn encode(&self) -> Encoded {
         let mut payload = Bytes::new();
         let metadata = match self {
-            Self::Ack(ack) => return Encoded { metadata: ack.frame.clone(), payload },
+            Self::Ack(ack) => Metadata::Ack(Cow::Borrowed(&ack.0)),
+            Self::PeerAck(ack) => Metadata::PeerAck(Cow::Borrowed(ack)),
             Self::Batch(batch) => {
                 payload = batch.body().clone();
                 Metadata::Batch(Cow::Borrowed(batch.signed_header()))
@@ -171,7 +175,11 @@ impl Record {
         Ok(match codec::decode(&encoded.metadata)? {
             Metadata::Ack(ack) => {
                 ack.validate(committee)?;
-                Self::Ack(Arc::new(VerifiedAck { ack, frame: encoded.metadata }))
+                Self::Ack(Arc::new(VerifiedAck(ack.into_owned())))
+            }
+            Metadata::PeerAck(ack) => {
+                ack.statement.validate(committee)?;
+                Self::PeerAck(ack.into_owned())
             }
             Metadata::Batch(header) => {
                 let batch = Batch { header: header.into_owned(), body: encoded.payload };
@@ -208,6 +216,7 @@ impl Record {
     /// The earlier records that a reader of this one needs.
     pub fn list_references(&self) -> impl Iterator<Item = LogIndex> {
         let parts: [&[LogIndex]; 2] = match self {
+            Self::PeerAck(ack) => [ack.previous.as_slice(), &[]],
             Self::Quorum(quorum) => [&quorum.batches, &quorum.acks],
             Self::Delivery(delivery) => {
                 [&delivery.batch, &delivery.proof].map(std::slice::from_ref)
@@ -223,7 +232,9 @@ impl Record {
         STATEMENT_BYTES
             + match self {
                 Self::Batch(batch) => batch.weight_bytes(),
-                Self::Ack(ack) => 2 * ack.frame.len(),
+                Self::Ack(ack) => size_of_val(&ack.tips[..]) * 3 / 2,
+                Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
+                Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),
                 Self::Certificate(certificate) => {
                     STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())
                 }

@@ -1,30 +1,50 @@
-//! Ed25519 verification: in batches, and once per signature.
+//! Ed25519 verification: with a table for each member's key, and once per signature.
 //!
-//! ZIP 215 gives a signature the same verdict alone and in any batch, so nodes agree however the
-//! network groups their input.
+//! The verdict is that of ZIP 215, `8 (sB - kA - R) = 0`. An honest signature also satisfies
+//! `R = sB - kA`, which implies it and is quick to check with the tables. The library decides every
+//! other case, so nodes agree whichever tables they have built.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 
-use ed25519_zebra::{VerificationKey, batch};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_zebra::VerificationKey;
 use parking_lot::Mutex;
-use rand_core::utils::next_word_via_fill;
-use rand_core::{TryCryptoRng, TryRng};
+use sha2::{Digest as _, Sha512};
 
 use crate::committee::Committee;
-use crate::crypto::{Digest, Domain, PublicKey, Signature};
+use crate::crypto::{Digest, PublicKey, Signature};
 use crate::error::{PeerFault, ensure};
 use crate::ids::NodeId;
+use crate::point_table::{PointTable, Terms};
 use crate::signed::{Signable, Signed, build_signed_bytes};
 
 /// Per signer: its headers and acks of 160 ms at 64 nodes. A copy from a second source arrives
 /// within that time.
 const RECENT_SIGNATURE_COUNT: usize = 32;
 
-/// One member's key, and a cache that changes no verdict.
+/// For the tables of all keys. It allows digits of 8 bits up to 102 nodes, and of 6 up to 304.
+const TABLE_BUDGET_BYTES: usize = 64 << 20;
+/// Smaller digits save almost no memory. At 1,000 nodes these take 78 MiB.
+const MIN_DIGIT_BITS: usize = 4;
+const MAX_DIGIT_BITS: usize = 8;
+/// Building a table costs as much as this many verifications without one. So an auditor's check of
+/// one certificate builds none.
+const TABLE_THRESHOLD_COUNT: u64 = 16;
+
+/// 2 MiB, which every verification reads.
+static BASE_POINT_TABLE: LazyLock<PointTable> =
+    LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT, 10));
+
+/// One member's key, and caches that change no verdict.
 pub(crate) struct Verifier {
     key: VerificationKey,
+    negated_point: EdwardsPoint,
+    digit_bits: usize,
+    table: OnceLock<PointTable>,
     /// Valid signatures with their statements' digests, newest first.
     recent: Mutex<VecDeque<(Digest, Signature)>>,
     verified_count: AtomicU64,
@@ -33,10 +53,25 @@ pub(crate) struct Verifier {
 impl Verifier {
     /// Rejects what is not a curve point, and points of small order. Under ZIP 215 the all-zero
     /// signature is valid for exactly those, so anybody could sign as such a node.
-    pub(crate) fn new(key: PublicKey) -> Option<Self> {
-        let key = VerificationKey::try_from(key.0).ok()?;
-        let verifier = Self { key, recent: Mutex::default(), verified_count: AtomicU64::new(0) };
-        key.verify(&[0; 64].into(), b"").is_err().then_some(verifier)
+    pub(crate) fn new(key: PublicKey, node_count: usize) -> Option<Self> {
+        let point = CompressedEdwardsY(key.0).decompress().filter(|it| !it.is_small_order())?;
+        let is_within_budget =
+            |&bits: &usize| node_count * PointTable::compute_size_bytes(bits) <= TABLE_BUDGET_BYTES;
+        let digit_bits = (MIN_DIGIT_BITS..=MAX_DIGIT_BITS).rfind(is_within_budget);
+        Some(Self {
+            key: VerificationKey::try_from(key.0).ok()?,
+            negated_point: -point,
+            digit_bits: digit_bits.unwrap_or(MIN_DIGIT_BITS),
+            table: OnceLock::new(),
+            recent: Mutex::default(),
+            verified_count: AtomicU64::new(0),
+        })
+    }
+
+    fn get_table(&self) -> Option<&PointTable> {
+        let build_table = || PointTable::new(self.negated_point, self.digit_bits);
+        (self.get_verified_count() >= TABLE_THRESHOLD_COUNT)
+            .then(|| self.table.get_or_init(build_table))
     }
 
     pub(crate) fn get_verified_count(&self) -> u64 {
@@ -60,7 +95,19 @@ struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    fn verify_alone(&self) -> Result<(), PeerFault> {
+    /// `sB - kA`. `None` if the key has no table yet, or `s` is not reduced.
+    fn compute_commitment(&self, terms: &mut Terms) -> Option<EdwardsPoint> {
+        let key_table = self.verifier.get_table()?;
+        let (commitment, response) = self.signature.0.split_last_chunk()?;
+        let response = Scalar::from_canonical_bytes(*response).into_option()?;
+        let hasher = Sha512::new_with_prefix(commitment).chain_update(self.verifier.key);
+        let challenge = Scalar::from_hash(hasher.chain_update(&self.signed_bytes));
+        BASE_POINT_TABLE.collect_terms(&response, terms);
+        key_table.collect_terms(&challenge, terms);
+        Some(terms.take_sum())
+    }
+
+    fn verify_without_table(&self) -> Result<(), PeerFault> {
         let result = self.verifier.key.verify(&self.signature.0.into(), &self.signed_bytes);
         result.or(Err(PeerFault::Signature(self.signer)))
     }
@@ -92,9 +139,10 @@ impl<'a> SignatureBatch<'a> {
 
     /// The fault names the signer of the first invalid signature.
     pub(crate) fn verify(self) -> Result<(), PeerFault> {
-        if self.entries.len() < 2 || !self.is_batch_valid() {
-            self.entries.iter().try_for_each(Entry::verify_alone)?;
+        if self.entries.is_empty() {
+            return Ok(());
         }
+        self.list_unconfirmed().try_for_each(Entry::verify_without_table)?;
         for Entry { verifier, digest, signature, .. } in self.entries {
             verifier.verified_count.fetch_add(1, Ordering::Relaxed);
             let mut recent = verifier.recent.lock();
@@ -104,17 +152,18 @@ impl<'a> SignatureBatch<'a> {
         Ok(())
     }
 
-    fn is_batch_valid(&self) -> bool {
-        let mut batch = batch::Verifier::new();
-        let mut transcript = Vec::new();
-        for Entry { verifier, signed_bytes, signature, .. } in &self.entries {
-            batch.queue((verifier.key.into(), signature.0.into(), signed_bytes));
-            for part in [verifier.key.as_ref(), &signature.0, signed_bytes] {
-                transcript.extend_from_slice(part);
-            }
-        }
-        let stream = Domain::COEFFICIENTS.create_hasher().update(&transcript).finalize_xof();
-        batch.verify(Coefficients(stream)).is_ok()
+    /// The entries that the tables do not show to be valid. Encoding the points together takes one
+    /// field inversion instead of one each.
+    fn list_unconfirmed(&self) -> impl Iterator<Item = &Entry<'a>> {
+        let mut terms = Terms::new();
+        let points =
+            Vec::from_iter(self.entries.iter().map(|it| it.compute_commitment(&mut terms)));
+        let computed = Vec::from_iter(points.iter().flatten().copied());
+        let mut encodings = EdwardsPoint::compress_batch_alloc(&computed).into_iter();
+        self.entries.iter().zip(points).filter_map(move |(entry, point)| {
+            let encoding = point.and_then(|_| encodings.next());
+            encoding.is_none_or(|it| !entry.signature.0.starts_with(&it.0)).then_some(entry)
+        })
     }
 }
 
@@ -127,34 +176,9 @@ pub(crate) fn verify_signatures<'a, T: Signable + 'a>(
     batch.verify()
 }
 
-/// A forger who knew the coefficients of the batch equation could make two errors cancel. They are
-/// a hash of every key, message and signature in the batch (Fiat-Shamir), so they need no RNG.
-struct Coefficients(blake3::OutputReader);
-
-impl TryRng for Coefficients {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
-        self.0.fill(output);
-        Ok(())
-    }
-}
-
-impl TryCryptoRng for Coefficients {}
-
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
-    use curve25519_dalek::{EdwardsPoint, Scalar};
-    use sha2::Sha512;
 
     use super::*;
     use crate::{Announcement, Hashed, Incarnation, Limits, Member, SignedAnnouncement};
@@ -171,6 +195,18 @@ mod tests {
             public_key: PublicKey(EdwardsPoint::mul_base(&get_secret(node)).compress().0),
         };
         Committee::new((0..NODE_COUNT).map(create_member).collect(), Limits::default()).unwrap()
+    }
+
+    /// One committee for each subset of the keys, which have tables.
+    fn create_committees() -> impl Iterator<Item = Committee> {
+        (0..1 << NODE_COUNT).map(|subset| {
+            let committee = create_committee();
+            for node in committee.node_ids().filter(|node| subset >> node.0 & 1 == 1) {
+                let count = &committee.get_verifier(node).unwrap().verified_count;
+                count.store(TABLE_THRESHOLD_COUNT, Ordering::Relaxed);
+            }
+            committee
+        })
     }
 
     /// One statement per node, signed with the nonce 0 and `commitment` as the point R.
@@ -198,12 +234,53 @@ mod tests {
             ("0200000000000000000000000000000000000000000000000000000000000000", false),
         ]
         .map(|(text, is_valid)| (text.parse::<Digest>().unwrap().0, is_valid));
-        let committee = create_committee();
-        for (commitment, is_valid) in small_order.into_iter().chain(others) {
+        for committee in create_committees() {
+            for (commitment, is_valid) in small_order.into_iter().chain(others) {
+                let statements = sign_statements(commitment);
+                assert_eq!(statements[0].verify_signature(&committee).is_ok(), is_valid);
+                assert_eq!(verify_signatures(&statements[1..], &committee).is_ok(), is_valid);
+            }
+        }
+    }
+
+    #[test]
+    fn b6_tables_confirm_a_signature_of_the_library_and_no_altered_one() {
+        let keys = [1, 2, 3, 4].map(|seed| crate::SigningKey::from_seed([seed; 32]));
+        let members =
+            keys.iter().map(|it| Member { firm: "firm".into(), public_key: it.public_key() });
+        let committee = Committee::new(members.collect(), Limits::default()).unwrap();
+        let sign_statement = |number| {
+            let incarnation = Incarnation(number);
+            Signed::new(
+                Announcement { epoch: 0, node: NodeId(0), incarnation },
+                &committee,
+                &keys[0],
+            )
+        };
+        let is_confirmed = |statement: &SignedAnnouncement| {
             let mut batch = SignatureBatch::new(&committee);
-            sign_statements(commitment).iter().for_each(|it| batch.push(it).unwrap());
-            assert_eq!(batch.is_batch_valid(), is_valid);
-            assert!(batch.entries.iter().all(|entry| entry.verify_alone().is_ok() == is_valid));
+            batch.push(statement).unwrap();
+            batch.list_unconfirmed().count() == 0
+        };
+        for number in 0..2 * TABLE_THRESHOLD_COUNT {
+            assert_eq!(is_confirmed(&sign_statement(number)), number >= TABLE_THRESHOLD_COUNT);
+            sign_statement(number).verify_signature(&committee).unwrap();
+        }
+        let statement = sign_statement(1000);
+        let flip_bit = |bit_index: usize| {
+            let mut altered = statement.clone();
+            altered.signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
+            altered
+        };
+        // Adding the group order, which is -1 + 1, to `s` keeps the equation true.
+        let (mut unreduced, mut carry) = (statement.clone(), true);
+        for (byte, addend) in unreduced.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes())
+        {
+            (*byte, carry) = byte.carrying_add(addend, carry);
+        }
+        let other_content = Signed { signature: statement.signature, ..sign_statement(1001) };
+        for altered in (0..512).map(flip_bit).chain([unreduced, other_content]) {
+            assert!(!is_confirmed(&altered) && altered.verify_signature(&committee).is_err());
         }
     }
 
@@ -214,10 +291,11 @@ mod tests {
             let response = statement.signature.0.last_chunk_mut().unwrap();
             *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         }
-        let committee = create_committee();
-        for _ in 0..2 {
-            let result = verify_signatures(&statements, &committee);
-            assert_eq!(result, Err(PeerFault::Signature(NodeId(2))));
+        for committee in create_committees() {
+            for _ in 0..2 {
+                let result = verify_signatures(&statements, &committee);
+                assert_eq!(result, Err(PeerFault::Signature(NodeId(2))));
+            }
         }
     }
 

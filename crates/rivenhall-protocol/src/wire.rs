@@ -86,7 +86,6 @@ pub enum FetchKind {
 
 #[derive(Serialize, Deserialize)]
 enum Frame<'a> {
-    // `Ack` is the first variant of a log record too, so that one encoding serves as both.
     Ack(Cow<'a, Ack>),
     Batch(Cow<'a, SignedHeader>),
     Certificate(Cow<'a, Certificate>),
@@ -135,7 +134,7 @@ impl PeerMessage {
     pub fn encode(&self) -> Encoded {
         match self {
             Self::Batch(batch) => encode_batch(batch.signed_header(), batch.body()),
-            Self::Ack(ack) => Encoded { metadata: ack.frame.clone(), payload: Bytes::new() },
+            Self::Ack(ack) => encode_ack(ack),
             Self::Certificate(certificate) => encode_certificate(certificate),
             Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
@@ -183,7 +182,7 @@ impl PeerMessage {
     ) -> Result<Self, PeerFault> {
         ack.verify_content(committee)?;
         signatures.push(&ack.statement)?;
-        Ok(Self::Ack(Arc::new(VerifiedAck { frame: encode_ack(&ack).metadata, ack })))
+        Ok(Self::Ack(Arc::new(VerifiedAck(ack))))
     }
 
     /// The message is valid only once `signatures` is verified.

@@ -13,6 +13,9 @@ pub(crate) fn describe_record(record: &Record) -> String {
     match record {
         Record::Batch(batch) => describe_batch(batch.header()),
         Record::Ack(ack) => describe_ack(ack),
+        Record::PeerAck(ack) => {
+            format!("ack {} of {}", ack.statement.counter, ack.statement.signer)
+        }
         Record::Certificate(certificate) => describe_certificate(certificate),
         Record::Quorum(quorum) => format!("quorum {}/{}", quorum.chain, quorum.height),
         Record::Delivery(delivery) => format!("delivery {}/{}", delivery.chain, delivery.height),

@@ -76,7 +76,7 @@ fn sign_ack(
     let delivered = state.delivered_heights().collect();
     let progress = Progress { delivered, released: state.released_heights().to_vec() };
     let ack = Ack::sign(state.node(), counter, knowledge, tips, progress, state.committee(), key);
-    let ack = Arc::new(VerifiedAck::from_own(ack));
+    let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
     tally.insert_ack(Arc::clone(&ack), Some(index));
     ack

@@ -31,6 +31,7 @@ impl WorkList {
             // A visit writes these, and continues until the chain cannot move.
             Record::Quorum(_) | Record::Delivery(_) => {}
             Record::Ack(_)
+            | Record::PeerAck(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
             | Record::ProducerExpiry(_)

@@ -8,13 +8,14 @@ use super::outbox::Outbox;
 use crate::ack::VerifiedAck;
 use crate::committee::Committee;
 use crate::ids::{Height, Incarnation, LogIndex, NodeId};
+use crate::logged_ack::AckStream;
 use crate::record::{Quorum, Record};
 use crate::state::DurableState;
 
 /// Shared equally by the signers (R4). At 64 nodes it holds 400 ms of acks.
-const ACK_BUDGET_BYTES: usize = 16 << 20;
-/// One chain's entry in an ack, decoded and encoded.
-const ACK_ENTRY_BYTES: usize = 100;
+const ACK_BUDGET_BYTES: usize = 12 << 20;
+/// One chain's entry in an ack, in memory.
+const ACK_ENTRY_BYTES: usize = 72;
 
 #[derive(Clone, Debug)]
 struct QueuedAck {
@@ -52,6 +53,7 @@ pub(super) struct Tally {
     /// with only the newest ones a distant receiver might never hold a quorum that it can link.
     queues: Vec<VecDeque<QueuedAck>>,
     max_queue_length: usize,
+    logged_acks: AckStream,
     quorum: usize,
     /// Both are indexed by chain.
     claims: Vec<Claims>,
@@ -67,8 +69,9 @@ impl Tally {
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
         Self {
             queues: vec![VecDeque::new(); node_count],
-            max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(2, 256),
+            max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
+            logged_acks: AckStream::default(),
             quorum: committee.quorum(),
             supports: vec![Support::default(); node_count],
             candidates: BTreeSet::new(),
@@ -123,12 +126,14 @@ impl Tally {
 
     /// The acks in the log that a later quorum may refer to.
     pub(super) fn list_pinned_indexes(&self) -> impl Iterator<Item = LogIndex> {
-        self.queues.iter().flatten().filter_map(|queued| queued.index)
+        let queued = self.queues.iter().flatten().filter_map(|queued| queued.index);
+        queued.chain(self.logged_acks.get_last_index())
     }
 
     /// Unpins the acks up to `last_index`. A peer's ack is written again if a quorum needs it. An
     /// ack of `own_node` is a decision and is written once, so the newest one stays pinned.
     pub(super) fn forget_indexes(&mut self, own_node: NodeId, last_index: LogIndex) {
+        self.logged_acks.forget_indexes(last_index);
         let is_old = |queued: &QueuedAck| queued.index.is_some_and(|index| index <= last_index);
         for (signer_index, queue) in self.queues.iter_mut().enumerate() {
             if signer_index == own_node.index() {
@@ -173,8 +178,11 @@ impl Tally {
         let mut acks = Vec::with_capacity(votes.len());
         for vote in votes {
             let QueuedAck { ack, index } = &mut self.queues[vote.signer_index][vote.queue_index];
-            let append_ack = || outbox.append_record(state, Record::Ack(Arc::clone(ack)));
-            acks.push(*index.get_or_insert_with(append_ack));
+            acks.push(*index.get_or_insert_with(|| {
+                let index = LogIndex(state.last_index().0 + 1);
+                let ack = self.logged_acks.compress_ack(index, ack, state.committee());
+                outbox.append_record(state, Record::PeerAck(ack))
+            }));
         }
         outbox
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));

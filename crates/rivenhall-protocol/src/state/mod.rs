@@ -131,11 +131,11 @@ impl DurableState {
                     self.chains[sender.index()].ack_next();
                 }
             }
-            Record::Ack(ack) if ack.signer() == self.node => {
+            Record::Ack(ack) => {
                 self.ack_counter = ack.statement.counter;
                 self.ack_tips(&ack.tips);
             }
-            Record::Ack(ack) => self.recovery.insert_peer_ack(&ack.statement),
+            Record::PeerAck(ack) => self.recovery.insert_peer_ack(&ack.statement),
             Record::Quorum(quorum) => {
                 self.chains[quorum.chain.index()].certify_stored(quorum.height, index);
             }

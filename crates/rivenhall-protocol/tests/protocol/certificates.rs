@@ -251,7 +251,7 @@ fn b8_ack_that_calls_a_signer_superseded_neither_joins_nor_blocks_a_quorum() {
     assert_eq!(node.list_delivered(), []);
     node.receive_acks([2], &batch);
     node.log
-        .load_proof(node.log.list_deliveries().next().unwrap())
+        .load_proof(node.log.list_deliveries().next().unwrap(), &fixture.committee)
         .verify(&fixture.committee)
         .unwrap();
 }

@@ -60,3 +60,31 @@ fn altered_byte_or_wrong_dictionary_gives_no_valid_ack() {
         }
     }
 }
+
+#[test]
+fn logged_acks_give_the_same_proofs_and_depend_only_on_their_group() {
+    const GROUP_LENGTH: usize = 2 * NODE_COUNT as usize;
+    let fixture = Fixture::with_firms(NODE_COUNT, 1);
+    let (committee, chain, mut stream) = (&fixture.committee, NodeId(5), AckStream::default());
+    let acks = Vec::from_iter(
+        (0..300).map(|it| create_ack(&fixture, it % NODE_COUNT, (it / 64 + it % 3).into(), 1)),
+    );
+    let records = Vec::from_iter((0..).zip(&acks).map(|(index, ack)| {
+        Record::PeerAck(stream.compress_ack(LogIndex(index), ack, committee)).encode()
+    }));
+    let size_bytes: usize = records.iter().map(Encoded::size_bytes).sum();
+    assert!(size_bytes / acks.len() < encode_ack(&acks[0]).size_bytes() / 8, "{size_bytes}");
+
+    let load_proofs = |indexes: &[usize], damaged_index: usize| {
+        let load_record = |index: LogIndex| match index.0 as usize {
+            index if index == damaged_index => Err(None),
+            index => Record::decode(records[index].clone(), committee).map_err(Some),
+        };
+        let indexes = Vec::from_iter(indexes.iter().map(|&index| LogIndex(index as u64)));
+        load_ack_proofs(chain, &indexes, committee, load_record, |_, fault| Some(fault))
+    };
+    let indexes = [0, 7, GROUP_LENGTH, 200, 2 * GROUP_LENGTH - 1, 299];
+    let expected = indexes.map(|index| acks[index].prove_tip(chain));
+    assert_eq!(load_proofs(&indexes, 8).unwrap(), expected);
+    assert_eq!(load_proofs(&indexes, 6), Err(None));
+}

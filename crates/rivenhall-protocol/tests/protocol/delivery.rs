@@ -50,7 +50,8 @@ fn b5_cumulative_acks_certify_up_to_the_lowest_tip() {
     assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
 
     // The certificate lists all four headers, and certifies two at another node too.
-    let certificate = node.log.load_proof(node.log.list_deliveries().next().unwrap());
+    let certificate =
+        node.log.load_proof(node.log.list_deliveries().next().unwrap(), &fixture.committee);
     assert_eq!(certificate.headers.len(), 4);
     let mut other = Node::new(&fixture, 3);
     other.receive_batches(&chain);

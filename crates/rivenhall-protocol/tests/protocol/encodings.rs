@@ -69,7 +69,12 @@ pub(crate) fn create_records(fixture: &Fixture) -> Vec<(&'static str, Record)> {
             count: 8,
         }],
     };
+    let Ok(PeerMessage::Ack(ack)) = fixture.sign_ack(3, 6, &[], &[]).decode_frame(fixture) else {
+        panic!("invalid ack")
+    };
+    let peer_ack = AckStream::default().compress_ack(LogIndex(2), &ack, &fixture.committee);
     let unsigned = [
+        ("peer ack", Record::PeerAck(peer_ack)),
         ("quorum", Record::Quorum(quorum)),
         ("delivery", Record::Delivery(delivery)),
         ("expiry", Record::ProducerExpiry(1 << 40)),

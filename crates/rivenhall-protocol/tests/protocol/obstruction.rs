@@ -145,7 +145,7 @@ fn b8_unproven_incarnations_of_recent_announcers_delay_no_quorum() {
     });
     for node in &cluster.nodes[..5] {
         let delivery = node.log.list_deliveries().next().unwrap();
-        node.log.load_proof(delivery).verify(&fixture.committee).unwrap();
+        node.log.load_proof(delivery, &fixture.committee).verify(&fixture.committee).unwrap();
     }
 }
 

@@ -107,7 +107,8 @@ fn s5_certificate_over_stacked_openings_is_within_the_limit_on_headers() {
     node.receive_acks([2, 3], &chain[8]);
     assert_eq!(node.list_delivered(), expected);
 
-    let certificate = node.log.load_proof(node.log.list_deliveries().next().unwrap());
+    let certificate =
+        node.log.load_proof(node.log.list_deliveries().next().unwrap(), &fixture.committee);
     assert_eq!(certificate.headers.len(), chain.len());
     certificate.decode_frame(&fixture).unwrap();
 }

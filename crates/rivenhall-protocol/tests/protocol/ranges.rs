@@ -201,7 +201,7 @@ fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
     let batches = node.log.list_deliveries().map(|delivery| node.log.get_batch(delivery.batch));
     assert!(batches.map(|batch| batch.to_batch().to_frame()).eq(chain.iter().map(Batch::to_frame)));
     for delivery in node.log.list_deliveries() {
-        node.log.load_proof(delivery).verify(&fixture.committee).unwrap();
+        node.log.load_proof(delivery, &fixture.committee).verify(&fixture.committee).unwrap();
     }
     Some(count_decodings(&node))
 }

@@ -12,11 +12,12 @@ use super::log_model::LogModel;
 use crate::describe::describe_batch;
 
 pub(super) fn check_quorum(history: &mut History, log: &LogModel, quorum: &Quorum) {
-    let acks = quorum.acks.iter().map(|&index| match log.get_record(index) {
-        Record::Ack(ack) => ack,
+    let get_vote = |&index| match log.get_record(index) {
+        Record::Ack(ack) => (&**ack.statement, ack.tips[quorum.chain.index()]),
+        Record::PeerAck(ack) => (&**ack.statement, log.peer_tips[&index][quorum.chain.index()]),
         other => panic!("B5: node {} counts {other:?} as an ack", log.node()),
-    });
-    let votes = acks.map(|ack| (&**ack.statement, ack.tips[quorum.chain.index()])).collect();
+    };
+    let votes = quorum.acks.iter().map(get_vote).collect();
     check_votes(history, log, quorum.chain, quorum.height, votes);
 }
 

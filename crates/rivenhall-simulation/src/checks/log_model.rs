@@ -1,9 +1,11 @@
 //! What one honest machine's log holds durably, as far as the checks need it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rivenhall_protocol::{Digest, DurableState, Height, LogIndex, NodeId, Record, VerifiedAck};
+use rivenhall_protocol::{
+    AckStream, Digest, DurableState, Height, LogIndex, NodeId, Record, Tip, VerifiedAck,
+};
 
 #[derive(Clone)]
 pub(crate) struct LogModel {
@@ -13,6 +15,9 @@ pub(crate) struct LogModel {
     /// The digests of the stored batches and of this node's acks.
     pub(super) digests: BTreeSet<Digest>,
     pub(super) records: Vec<Record>,
+    /// The tips of the peers' acks in `records`.
+    pub(super) peer_tips: BTreeMap<LogIndex, Arc<[Tip]>>,
+    ack_stream: AckStream,
     /// S1: how many records precede the last commit, which proves them synced.
     pub(super) proven_count: usize,
     pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
@@ -27,6 +32,8 @@ impl LogModel {
             delivered: state.delivered_heights().collect(),
             digests: BTreeSet::new(),
             records: Vec::new(),
+            peer_tips: BTreeMap::new(),
+            ack_stream: AckStream::default(),
             proven_count: 0,
             newest_own_ack: None,
             replayed_state: state,
@@ -59,7 +66,13 @@ impl LogModel {
             Record::Batch(batch) => {
                 self.digests.insert(batch.header().digest());
             }
-            Record::Ack(ack) if ack.signer() == self.node() => {
+            Record::PeerAck(ack) => {
+                let (index, committee) =
+                    (self.replayed_state.last_index(), self.replayed_state.committee());
+                let tips = self.ack_stream.expand_tips(index, ack, committee);
+                self.peer_tips.insert(index, tips.expect("a logged ack is readable").into());
+            }
+            Record::Ack(ack) => {
                 self.digests.insert(ack.statement.digest());
                 self.newest_own_ack = Some(ack.clone());
             }

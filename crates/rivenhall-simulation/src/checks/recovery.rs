@@ -13,8 +13,8 @@ pub(crate) fn list_witnesses(world: &World, log: &LogModel) -> Vec<NodeId> {
     let has_newer_ack = |peer: &&LogModel| {
         peer.node() != log.node()
             && peer.records.iter().any(|record| {
-                let Record::Ack(ack) = record else { return false };
-                ack.signer() == log.node() && Some(ack.statement.version()) > version
+                let Record::PeerAck(ack) = record else { return false };
+                ack.statement.signer == log.node() && Some(ack.statement.version()) > version
             })
     };
     let peers = world.list_honest_machines().filter(|machine| machine.disk_loss.is_none());

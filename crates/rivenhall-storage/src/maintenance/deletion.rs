@@ -129,14 +129,14 @@ impl Maintainer {
         live.extend(kept.values().flatten().filter(|it| it.range.is_last).map(|it| it.proof));
         live.retain(|&index| index <= retired_index);
 
-        for index in live.clone() {
-            // Only a proof refers to other records, and those refer to none.
+        let mut unread = live.clone();
+        while let Some(index) = unread.pop_last() {
             let metadata =
                 ignore_unreadable(reader.read_stored(index, SegmentReader::read_metadata))?;
             if metadata.is_some_and(|(header, _)| !header.has_payload())
                 && let Some(record) = ignore_unreadable(reader.load_record(index))?
             {
-                live.extend(record.list_references());
+                unread.extend(record.list_references().filter(|&it| live.insert(it)));
             }
         }
         live.extend(kept.values().flatten().map(|delivery| delivery.batch));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Encoded, Header, LogIndex, NodeId, Patch,
-    Quorum, Record, SignedHeader, VerifiedBatch,
+    Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -188,14 +188,14 @@ impl StoredDelivery<'_> {
     fn assemble_certificate(&self, quorum: &Quorum) -> Result<Certificate> {
         let headers = (quorum.batches.iter())
             .map(|&index| Ok(Header::clone(&self.read_batch(index, Extent::Metadata)?.header)));
-        let acks = quorum.acks.iter().map(|&index| match self.load_record(index)? {
-            Record::Ack(ack) => Ok(ack),
-            _ => Err(StorageError::from_record(index, "expected an ack")),
-        });
-        Ok(Certificate::assemble(
-            headers.collect::<Result<_>>()?,
-            acks.collect::<Result<Vec<_>>>()?,
-        ))
+        let acks = load_ack_proofs(
+            quorum.chain,
+            &quorum.acks,
+            self.committee(),
+            |index| self.load_record(index),
+            StorageError::from_record,
+        );
+        Ok(Certificate { headers: headers.collect::<Result<_>>()?, acks: acks? })
     }
 
     fn read_batch(&self, index: LogIndex, extent: Extent) -> Result<Batch> {

@@ -41,19 +41,29 @@ impl Extract {
         if let Record::Quorum(quorum) =
             decode_record(delivery.proof, proof.clone(), delivery.committee())?
         {
-            let headers = quorum.batches.iter().map(|&index| (index, chain));
-            for (index, chain) in headers.chain(quorum.acks.iter().map(|&index| (index, None))) {
+            for &index in &quorum.batches {
                 if !self.records.contains_key(&index) {
-                    self.insert_record(
-                        index,
-                        chain,
-                        delivery.read_encoded(index, Extent::Metadata)?,
-                    );
+                    let header = delivery.read_encoded(index, Extent::Metadata)?;
+                    self.insert_record(index, chain, header);
                 }
             }
+            quorum.acks.iter().try_for_each(|&index| self.add_ack(delivery, index))?;
         }
         // It is last, so that its presence implies that of the records that it refers to.
         self.insert_record(delivery.proof, chain, proof);
+        Ok(())
+    }
+
+    /// Adds the ack at `index` only together with the earlier ones of its group.
+    fn add_ack(&mut self, delivery: &StoredDelivery, index: LogIndex) -> Result<()> {
+        let (mut next_index, mut acks) = (Some(index), Vec::new());
+        while let Some(index) = next_index.filter(|index| !self.records.contains_key(index)) {
+            let ack = delivery.read_encoded(index, Extent::Metadata)?;
+            let record = decode_record(index, ack.clone(), delivery.committee())?;
+            next_index = record.list_references().find(|&previous| previous < index);
+            acks.push((index, ack));
+        }
+        acks.into_iter().for_each(|(index, ack)| self.insert_record(index, None, ack));
         Ok(())
     }
 

@@ -61,7 +61,7 @@ fn scrub_repairs_a_bit_flip_in_the_length_or_content_of_any_old_record() {
             let repaired_count = cluster.run_until_scrubbed();
             match record {
                 Record::Batch(_) | Record::Quorum(_) => assert!(repaired_count > 0),
-                Record::Ack(_) => repaired_ack_count += repaired_count,
+                Record::Ack(_) | Record::PeerAck(_) => repaired_ack_count += repaired_count,
                 _ => assert_eq!(repaired_count, 0),
             }
             cluster.nodes[0].file_system.lose_power(|_| false);

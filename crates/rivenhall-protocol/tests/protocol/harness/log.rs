@@ -66,33 +66,32 @@ impl Log {
         }
     }
 
-    pub(crate) fn load_proof(&self, delivery: &Delivery) -> Certificate {
-        let get_ack = |&index| match self.get_record(index) {
-            Record::Ack(ack) => Arc::clone(ack),
-            record => panic!("record {index} is {record:?}; expected an ack"),
-        };
+    pub(crate) fn load_proof(&self, delivery: &Delivery, committee: &Committee) -> Certificate {
         let certificate = match self.get_record(delivery.proof) {
             Record::Certificate(certificate) => Certificate::clone(certificate),
             Record::Quorum(Quorum { batches, acks, .. }) => {
                 let headers = batches.iter().map(|&index| self.get_batch(index).header().clone());
-                Certificate::assemble(headers.collect(), acks.iter().map(get_ack))
+                let load_record = |index| Ok(self.get_record(index).clone());
+                let acks =
+                    load_ack_proofs(delivery.chain, acks, committee, load_record, |_, fault| fault);
+                Certificate { headers: headers.collect(), acks: acks.unwrap() }
             }
             record => panic!("the proof of {delivery:?} is {record:?}"),
         };
         certificate.start_at(delivery.height)
     }
 
-    fn load_range(&self, id: RangeId) -> Option<Range> {
+    fn load_range(&self, id: RangeId, committee: &Committee) -> Option<Range> {
         let deliveries: Vec<_> = (self.list_deliveries())
             .filter(|delivery| (delivery.chain, delivery.range.number) == (id.chain, id.number))
             .collect();
         let last = deliveries.last().filter(|delivery| delivery.range.is_last)?;
         let batches = deliveries.iter().map(|delivery| self.get_batch(delivery.batch).to_batch());
-        Some(Range::assemble(&Vec::from_iter(batches), self.load_proof(last)))
+        Some(Range::assemble(&Vec::from_iter(batches), self.load_proof(last, committee)))
     }
 
     fn load_range_response(&self, request: RangeRequest, committee: &Committee) -> PeerMessage {
-        let frame = match (self.load_range(request.id), self.shard_holder) {
+        let frame = match (self.load_range(request.id, committee), self.shard_holder) {
             (Some(range), Some(holder)) => {
                 let proof = (!request.is_shard_only).then_some(&range.proof);
                 encode_shard(&range.compute_shard(holder, committee), proof)
@@ -122,7 +121,9 @@ impl Log {
         };
         let deliveries: Vec<_> = self.list_deliveries().filter(is_requested).collect();
         if let (Some(first), Some(_)) = (deliveries.first(), self.shard_holder)
-            && self.load_range(RangeId { chain: first.chain, number: first.range.number }).is_some()
+            && self
+                .load_range(RangeId { chain: first.chain, number: first.range.number }, committee)
+                .is_some()
         {
             return vec![PeerMessage::FetchDone(request)];
         }
@@ -135,7 +136,7 @@ impl Log {
                 .collect(),
             (FetchKind::Certificate, None) => Vec::new(),
             (FetchKind::Certificate, Some((last, earlier))) => {
-                let mut certificate = self.load_proof(last);
+                let mut certificate = self.load_proof(last, committee);
                 let headers =
                     earlier.iter().map(|delivery| self.get_batch(delivery.batch).header().clone());
                 certificate.headers.splice(..0, headers);
