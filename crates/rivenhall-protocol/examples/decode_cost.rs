@@ -12,23 +12,24 @@ use rivenhall_protocol::{
 const NODE_COUNT: usize = 64;
 /// Two minutes of batches at the reference load.
 const HEIGHT: Height = Height(12_000);
-const REPETITION_COUNT: usize = 100;
+const REPETITION_COUNT: u64 = 100;
 
 fn create_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed([node.0 as u8; 32])
 }
 
-fn create_ack(committee: &Committee, signer: NodeId) -> Bytes {
+fn create_ack(committee: &Committee, signer: NodeId, counter: u64) -> Bytes {
     let tips = vec![Tip { height: HEIGHT, digest: Digest([1; 32]), ..Tip::default() }; NODE_COUNT];
     let heights = vec![HEIGHT; NODE_COUNT];
     let progress = Progress { delivered: heights.clone(), released: heights };
     let key = create_key(signer);
-    encode_ack(&Ack::sign(signer, 1, Default::default(), tips, progress, committee, &key)).metadata
+    encode_ack(&Ack::sign(signer, counter, Default::default(), tips, progress, committee, &key))
+        .metadata
 }
 
-fn create_batch(committee: &Committee, payload_sizes: &[usize]) -> Bytes {
+fn create_batch(committee: &Committee, payload_sizes: &[usize], first_number: u64) -> Bytes {
     let (sender, mut builder) = (NodeId(0), BatchBuilder::default());
-    for (producer_sequence, &size_bytes) in (1..).zip(payload_sizes) {
+    for (producer_sequence, &size_bytes) in (first_number..).zip(payload_sizes) {
         let (producer, subject) = ("settlement-gateway-1", "orders.new");
         let (requires, payload) = (Vec::new().into(), &vec![7; size_bytes]);
         let message = Message { producer, producer_sequence, subject, requires, payload };
@@ -39,19 +40,20 @@ fn create_batch(committee: &Committee, payload_sizes: &[usize]) -> Bytes {
     encode_batch(&batch.header, &batch.body).to_frame()
 }
 
-fn create_committee(members: &[Member]) -> Committee {
-    Committee::new(members.to_vec(), Limits::default()).expect("the limits are valid")
-}
-
-/// Prints the shortest runs. A second run with one committee finds the signatures in its cache.
-fn print_row(label: &str, item_count: usize, frames: &[Bytes], members: &[Member]) {
+/// Prints the shortest runs. A second run with the same frames finds the signatures in its cache.
+fn print_row(
+    label: &str,
+    item_count: usize,
+    committee: &Committee,
+    create_frames: impl Fn(u64) -> Vec<Bytes>,
+) {
     let mut durations = [Duration::MAX; 2];
     for _ in 0..REPETITION_COUNT {
-        let committee = create_committee(members);
+        let frames = create_frames(1 + committee.count_verified_signatures());
         for duration in &mut durations {
             let bundle = frames.iter().cloned().map(UnverifiedMessage::Frame);
             let start = Instant::now();
-            let messages = PeerMessage::decode_bundle(bundle, &committee);
+            let messages = PeerMessage::decode_bundle(bundle, committee);
             black_box(messages.expect("the frames are valid"));
             *duration = (start.elapsed() / item_count as u32).min(*duration);
         }
@@ -64,17 +66,19 @@ fn main() {
         public_key: create_key(NodeId(node)).public_key(),
         firm: format!("firm-{node}"),
     }));
-    let committee = create_committee(&members);
+    let committee = &Committee::new(members, Limits::default()).expect("the limits are valid");
     println!("| Bundle | Per ack or message | Without signatures |");
-    let acks = Vec::from_iter(committee.node_ids().map(|signer| create_ack(&committee, signer)));
     for count in [1, 2, 4, 8, 16, 43] {
-        print_row(&format!("{count} acks"), count, &acks[..count], &members);
+        print_row(&format!("{count} acks"), count, committee, |counter| {
+            committee.node_ids().take(count).map(|it| create_ack(committee, it, counter)).collect()
+        });
     }
+    let print_batch_row = |label: &str, sizes: Vec<usize>| {
+        print_row(label, sizes.len(), committee, |it| vec![create_batch(committee, &sizes, it)]);
+    };
     let sizes = [1, 2, 3, 8, 100].map(|count| (count, 2048));
     for (count, size_bytes) in sizes.into_iter().chain([(1000, 100), (1, 1 << 20)]) {
-        let batch = create_batch(&committee, &vec![size_bytes; count]);
-        print_row(&format!("{count} messages of {size_bytes} B"), count, &[batch], &members);
+        print_batch_row(&format!("{count} messages of {size_bytes} B"), vec![size_bytes; count]);
     }
-    let batch = create_batch(&committee, &Vec::from_iter((1..=100).map(|index| index * 41)));
-    print_row("100 messages of 41 to 4100 B", 100, &[batch], &members);
+    print_batch_row("100 messages of 41 to 4100 B", (1..=100).map(|index| index * 41).collect());
 }

@@ -5,6 +5,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use rivenhall_simulation::{SimulateArguments, run_simulate};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Err(error) = run_simulate(&SimulateArguments::parse()) else { return ExitCode::SUCCESS };
     eprintln!("error: {error}");
