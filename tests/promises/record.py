@@ -1,10 +1,18 @@
 """The record of what clients sent and received: the checks' only input."""
 
+import json
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple
+
+from plan import Plan
 
 # Exit statuses of `rivenhall publish`. KILLED is the recorder's own SIGKILL.
 CERTIFIED, REFUSED, UNKNOWN, KILLED = 0, 3, 4, -9
+# Kinds of events that the checks read, besides those of `DiskKind`.
+EXITED, REPLACED, RECOVERED = "exit", "replaced machine", "recovery"
+STORE_BYTES, MEMORY_BYTES = "store bytes", "memory bytes"
+MARKER_SUBJECT = "order.marker"
 
 
 class MessageId(NamedTuple):
@@ -41,6 +49,7 @@ class Attempt(NamedTuple):
 
     messages: list[Message]
     after: MessageId | None
+    recorder: int
     started_s: float
     receipts: list[Receipt]
     exit_status: int
@@ -60,9 +69,12 @@ class History:
     """One subscriber's output from the beginning, across all of its `subscribe` processes."""
 
     name: str
+    recorder: int
     subject_prefix: str = ""
     deliveries: list[Delivery] = field(default_factory=list)
     is_named_consumer: bool = False
+    # The commands that failed because a node had deleted the next message.
+    deletion_count: int = 0
     # The error with which the history ended early, because its next message was deleted.
     deletion_error: str = ""
 
@@ -74,17 +86,51 @@ class CertificateResult(NamedTuple):
     accepts_other_payload: bool
 
 
+class Accusation(NamedTuple):
+    """A node's status says that `accused` has equivocated or reused a producer's number."""
+
+    node: int
+    accused: int
+    lacks_valid_evidence: bool
+
+
+class Event(NamedTuple):
+    """What a supervisor did to its node, or measured."""
+
+    node: int
+    time_s: float
+    kind: str
+    value: int = 0
+    detail: str = ""
+
+
+def read_events(path: Path) -> list[Event]:
+    return [Event(*json.loads(line)) for line in path.read_text().splitlines()]
+
+
 @dataclass
 class Record:
-    disk_budget_bytes: int
-    max_store_bytes: int = 0
+    plan: Plan
+    events: list[Event] = field(default_factory=list)
+    # Stalls, and commands that failed in a way that the manual does not allow.
+    errors: list[str] = field(default_factory=list)
+    accusations: list[Accusation] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     histories: list[History] = field(default_factory=list)
     certificates: list[CertificateResult] = field(default_factory=list)
     # Retries that a node reported as delivered and deleted, instead of giving a receipt.
     deleted_retries: list[Message] = field(default_factory=list)
-    # Per sender, the sequence of the marker that was published after the last fault.
-    marker_sequences: dict[int, int] = field(default_factory=dict)
+
+    def merge_record(self, other: "Record") -> None:
+        for name, rows in vars(other).items():
+            if isinstance(rows, list):
+                getattr(self, name).extend(rows)
+
+    def list_honest_events(self, *kinds: str) -> list[Event]:
+        return [row for row in self.events if row.kind in kinds and row.node not in self.plan.liars]
+
+    def get_peak(self, kind: str) -> int:
+        return max((event.value for event in self.list_honest_events(kind)), default=0)
 
     def list_certified(self) -> list[tuple[Message, Receipt]]:
         return [

@@ -8,13 +8,17 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from random import Random
-from tempfile import TemporaryFile
+from tempfile import NamedTemporaryFile, TemporaryDirectory, TemporaryFile
 from typing import NamedTuple
 
-from cluster import CONSUMER, HANG_TIMEOUT_S, NODE_COUNT, NODES_PER_FIRM, Cluster
+from commands import HANG_TIMEOUT_S, Commands
+from plan import CONSUMER, Clock, Plan
 from record import (
     CERTIFIED,
+    MARKER_SUBJECT,
+    Accusation,
     Attempt,
     CertificateResult,
     Delivery,
@@ -25,16 +29,17 @@ from record import (
     Record,
 )
 
-MARKER_SUBJECT = "order.marker"
 # The mean is about 12 KB, so that a minute of load is about 128 MiB.
 PAYLOAD_BYTES, PAYLOAD_WEIGHTS = (32, 2048, 65536, 1048576), (300, 620, 75, 5)
+
+Identity = tuple[Message, MessageId, str]
 
 
 class Cause(NamedTuple):
     """A message that was just certified, so that other nodes may not have delivered it yet."""
 
     message: Message
-    id: MessageId
+    receipt: Receipt
 
 
 def generate_payload(seed: int) -> bytes:
@@ -42,21 +47,22 @@ def generate_payload(seed: int) -> bytes:
     return rng.randbytes(rng.choices(PAYLOAD_BYTES, PAYLOAD_WEIGHTS)[0] // 2).hex().encode()
 
 
-def list_profiles(firm: str) -> list[str]:
-    return [firm] + [f"node-{node}" for node in range(NODE_COUNT) if get_firm(node) == firm]
-
-
-def get_firm(node: int) -> str:
-    return f"firm-{node // NODES_PER_FIRM}"
-
-
 class Recorder:
-    def __init__(self, cluster: Cluster, disk_budget_bytes: int) -> None:
-        self.cluster = cluster
-        self.record = Record(disk_budget_bytes)
+    def __init__(self, plan: Plan, index: int, commands: Commands, clock: Clock) -> None:
+        self.plan, self.index, self.commands, self.clock = plan, index, commands, clock
+        self.record = Record(plan)
         self.load_ended = threading.Event()
         self.payload_seeds: dict[Message, int] = {}
         self.latest_cause: Cause | None = None
+        # All histories share one object per message, in memory and in the record's file.
+        self.identities: dict[Identity, Identity] = {}
+
+    def log_progress(self, text: str) -> None:
+        print(f"{self.clock.get_elapsed_s():.0f} s: {text}", flush=True)
+
+    def record_error(self, error: str) -> None:
+        self.log_progress(error)
+        self.record.errors.append(f"at {self.clock.get_elapsed_s():.0f} s: {error}")
 
     def create_messages(self, rng: Random, first: Message, count: int) -> list[Message]:
         """Returns `count` consecutive messages like `first`, each with a unique payload."""
@@ -85,9 +91,9 @@ class Recorder:
             arguments += [f"--producer={first.producer}", f"--first-sequence={first.number}"]
         if after:
             arguments.append(f"--after={after}")
-        started_s = time.monotonic()
+        started_s = self.clock.get_elapsed_s()
         with TemporaryFile() as stdout, TemporaryFile() as stderr:
-            process = self.cluster.spawn_process(arguments, stdout, stderr)
+            process = self.commands.spawn_process(arguments, stdout, stderr)
             assert process.stdin
             with suppress(BrokenPipeError), process.stdin as stdin:
                 for index, message in enumerate(messages):
@@ -103,10 +109,11 @@ class Recorder:
             for row in (json.loads(line) for line in stdout if line.endswith(b"\n")):
                 fields = row["fingerprint"], row["producer_sequence"], row["duplicate"]
                 receipts.append(Receipt(MessageId(row["sender"], row["sequence"]), *fields))
-            attempt = Attempt(messages, after, started_s, receipts, status, stderr.read().decode())
+            error = stderr.read().decode()
+        attempt = Attempt(messages, after, self.index, started_s, receipts, status, error)
         self.record.attempts.append(attempt)
         if receipts and first.producer:
-            self.latest_cause = Cause(messages[len(receipts) - 1], receipts[-1].id)
+            self.latest_cause = Cause(messages[len(receipts) - 1], receipts[-1])
         return attempt
 
     def run_producer(self, rng: Random, firm: str, name: str, max_count: int) -> None:
@@ -116,7 +123,7 @@ class Recorder:
             first, after = Message(firm, name, number, "order.new"), None
             if (cause := self.latest_cause) and rng.random() < 0.6:
                 if rng.random() < 0.5:
-                    after = cause.id
+                    after = cause.receipt.id
                 else:
                     requires = (cause.message.format_requirement(),)
                     first = first._replace(subject="cancellation", requires=requires)
@@ -125,7 +132,7 @@ class Recorder:
             while messages:
                 with ThreadPoolExecutor() as pool:
                     futures = []
-                    for profile in rng.sample(list_profiles(firm), rng.randint(1, 2)):
+                    for profile in rng.sample(self.plan.list_profiles(firm), rng.randint(1, 2)):
                         kill_index = rng.randrange(len(messages)) if rng.random() < 0.25 else None
                         arguments = profile, messages, after, rng.choice([1000, 5000]), kill_index
                         futures.append(pool.submit(self.publish_messages, *arguments))
@@ -142,52 +149,63 @@ class Recorder:
         self.record.deleted_retries += [row for row in messages if row.number < next_number]
         return [row for row in messages if row.number >= next_number]
 
-    def sample_store_sizes(self) -> None:
-        while not self.load_ended.wait(0.1):
-            sizes = map(self.cluster.measure_store_bytes, range(NODE_COUNT))
-            self.record.max_store_bytes = max(self.record.max_store_bytes, *sizes)
+    def publish_through_liars(self, rng: Random) -> None:
+        """Gives the liars batches to lie about. Their responses promise nothing."""
+        while not self.load_ended.wait(rng.uniform(0, 1)):
+            self.commands.run_command(
+                *("publish", f"--profile=node-{rng.choice(self.plan.liars)}/client.toml"),
+                *("--subject=order.liar", f"--producer=p{rng.getrandbits(64)}"),
+                *("--lines", "--timeout=2s"),
+                stdin=b"pay 100\npay 200\npay 300\n",
+            )
 
     def provoke_refusals(self, rng: Random) -> None:
         """Publishes content only once and with a short timeout, so that a refusal is final."""
         while not self.load_ended.wait(rng.uniform(0, 0.3)):
-            first, after = Message(get_firm(rng.randrange(NODE_COUNT)), "", 1, "order.once"), None
+            firm = self.plan.get_firm(rng.choice(self.plan.honest_nodes))
+            first, after = Message(firm, "", 1, "order.once"), None
             if (cause := self.latest_cause) and rng.random() < 0.6:
                 if rng.random() < 0.3:
                     # Other content under a number that the node has delivered.
-                    first, after = cause.message, cause.id
+                    first, after = cause.message, cause.receipt.id
                 else:
                     # A requirement that is satisfied shortly before or after the timeout.
                     later = cause.message._replace(number=cause.message.number + rng.randint(1, 99))
                     first = first._replace(requires=(later.format_requirement(),))
             messages = self.create_messages(rng, first, 1 if first.producer else rng.randint(1, 9))
-            profile = rng.choice(list_profiles(first.firm))
+            profile = rng.choice(self.plan.list_profiles(first.firm))
             self.publish_messages(profile, messages, after, rng.choice([100, 500, 1500]))
 
-    def retry_first_message(self, node: int) -> None:
-        """Repeats the firm's oldest instruction, which `node` may have deleted or skipped."""
+    def publish_final_messages(self, rng: Random, node: int) -> None:
+        """After the faults, `node` must recognize a retry and accept both kinds of producer."""
+        firm, timeout_ms = self.plan.get_firm(node), HANG_TIMEOUT_S * 500
+        # The firm's oldest instruction, which `node` may have deleted or skipped.
         certified = (message for message, _ in self.record.list_certified())
-        message = next(row for row in certified if row.producer and row.firm == get_firm(node))
-        attempt = self.publish_messages(f"node-{node}", [message], None, HANG_TIMEOUT_S * 500)
-        if not attempt.receipts and self.skip_deleted_retries([message], attempt.error):
-            raise RuntimeError(f"node {node} does not recognize a retry: {attempt.error}")
-
-    def publish_marker(self, rng: Random, node: int) -> None:
-        first = Message(get_firm(node), f"marker-{node}", 1, MARKER_SUBJECT)
-        messages = self.create_messages(rng, first, 1)
-        attempt = self.publish_messages(f"node-{node}", messages, None, HANG_TIMEOUT_S * 500)
-        if attempt.exit_status != CERTIFIED:
-            raise RuntimeError(f"node {node} certifies nothing after the faults: {attempt.error}")
-        self.record.marker_sequences[node] = attempt.receipts[0].id.sequence
+        named = (row for row in certified if row.producer and row.subject != MARKER_SUBJECT)
+        if oldest := [row for row in named if row.firm == firm][:1]:
+            attempt = self.publish_messages(f"node-{node}", oldest, None, timeout_ms)
+            if not attempt.receipts and self.skip_deleted_retries(oldest, attempt.error):
+                self.record_error(f"node {node} does not recognize a retry: {attempt.error}")
+        marker = Message(firm, f"marker-{self.index}-{node}", 1, MARKER_SUBJECT)
+        for first in Message(firm, "", 1, "order.final"), marker:
+            messages = self.create_messages(rng, first, 1)
+            attempt = self.publish_messages(f"node-{node}", messages, None, timeout_ms)
+            if attempt.exit_status != CERTIFIED:
+                self.record_error(f"node {node} does not certify {first.subject}: {attempt.error}")
 
     def run_subscriber(self, rng: Random, history: History, fixed_node: int | None = None) -> None:
         """Reads until every marker. Without `fixed_node`, it keeps resuming on other nodes."""
         self.record.histories.append(history)
         cursor_arguments: list[str] = []
-        pending_markers = set(range(NODE_COUNT))
+        nodes, recorders = self.plan.honest_nodes, range(self.plan.recorder_count)
+        pending_markers = {f"marker-{index}-{node}" for index in recorders for node in nodes}
+        # The nodes that have not reported the next message as deleted.
+        sources = nodes if fixed_node is None else [fixed_node]
+        candidates = sources
         while pending_markers:
-            node = rng.randrange(NODE_COUNT) if fixed_node is None else fixed_node
+            node = rng.choice(candidates)
             has_failover = fixed_node is None and rng.random() < 0.3
-            profile = get_firm(node) if has_failover else f"node-{node}"
+            profile = self.plan.get_firm(node) if has_failover else f"node-{node}"
             arguments = ["subscribe", f"--profile={profile}/client.toml", *cursor_arguments]
             if fixed_node is None:
                 arguments += [f"--count={rng.randint(1, 600)}", "--idle-timeout=2s"]
@@ -195,7 +213,9 @@ class Recorder:
                 arguments.append(f"--consumer={CONSUMER}")
             if history.subject_prefix:
                 arguments.append(f"--subject={history.subject_prefix}>")
-            with self.cluster.spawn_process(arguments, subprocess.PIPE, subprocess.PIPE) as process:
+            with self.commands.spawn_process(
+                arguments, subprocess.PIPE, subprocess.PIPE
+            ) as process:
                 assert process.stdout and process.stderr
                 while pending_markers and (line := process.stdout.readline()):
                     row = json.loads(line)
@@ -205,37 +225,66 @@ class Recorder:
                         requires=tuple(row["requires"]),
                         payload_digest=hashlib.sha256(row["payload"].encode()).hexdigest(),
                     )
-                    identity = MessageId(row["sender"], row["sequence"]), row["fingerprint"]
-                    source = None if has_failover else node, time.monotonic()
-                    history.deliveries.append(Delivery(message, *identity, *source))
-                    cursor_arguments = [f"--cursor={row['cursor']}"]
-                    if message.subject == MARKER_SUBJECT:
-                        pending_markers.discard(row["sender"])
+                    identity = (
+                        message,
+                        MessageId(row["sender"], row["sequence"]),
+                        row["fingerprint"],
+                    )
+                    identity = self.identities.setdefault(identity, identity)
+                    source = None if has_failover else node, self.clock.get_elapsed_s()
+                    history.deliveries.append(Delivery(*identity, *source))
+                    cursor_arguments, candidates = [f"--cursor={row['cursor']}"], sources
+                    pending_markers.discard(producer)
                 if not pending_markers:
                     process.kill()
                     return
                 error, status = process.stderr.read().decode(), process.wait()
             if status == 1 and "--from earliest" in error:
+                history.deletion_count += 1
+                if candidates := [other for other in candidates if other != node]:
+                    continue
                 history.deletion_error = error
                 return
             can_resume = fixed_node is None or history.is_named_consumer
             is_unreachable = status == 1 and "no node is reachable" in error
-            if not can_resume or (status and not is_unreachable):
-                raise RuntimeError(f"{arguments}: exit status {status}: {error}")
+            is_expected = can_resume and (not status or is_unreachable)
+            if not is_expected and not self.commands.closed.wait(1):
+                self.record_error(f"{arguments}: exit status {status}: {error}")
 
-    def verify_certificate(self, node: int, message: Message, receipt: Receipt) -> None:
-        directory, run_command = self.cluster.directory, self.cluster.run_command
-        profile = f"--profile={directory}/node-{node}/client.toml"
+    def sample_certificates(self, rng: Random) -> None:
+        """During the faults a node may fail to respond, but must return no wrong certificate."""
+        while not self.load_ended.wait(1):
+            if cause := self.latest_cause:
+                self.verify_certificate(rng.choice(self.plan.honest_nodes), *cause)
+
+    def verify_certificate(self, node: int, message: Message, receipt: Receipt) -> str:
+        """Records the result, or returns the error if `node` provides no certificate."""
+        run_command, profile = self.commands.run_command, f"--profile=node-{node}/client.toml"
         response = run_command("certificate", "get", profile, str(receipt.id))
         if response.returncode:
-            raise RuntimeError(f"no certificate for {receipt.id}: {response.stderr.decode()}")
-        (directory / "certificate").write_bytes(response.stdout)
-        arguments = ["certificate", "verify", f"--committee={directory}/committee.toml"]
-        arguments += [f"--payload={directory}/payload", f"{directory}/certificate"]
+            return f"exit status {response.returncode}: {response.stderr.decode()}"
         is_valid = []
-        for suffix in (b"", b"\n"):
-            payload = generate_payload(self.payload_seeds[message]) + suffix
-            (directory / "payload").write_bytes(payload)
-            is_valid.append(run_command(*arguments).returncode == 0)
+        with TemporaryDirectory() as directory:
+            Path(directory, "certificate").write_bytes(response.stdout)
+            arguments = ["certificate", "verify", "--committee=committee.toml"]
+            arguments += [f"--payload={directory}/payload", f"{directory}/certificate"]
+            for suffix in (b"", b"\n"):
+                payload = generate_payload(self.payload_seeds[message]) + suffix
+                Path(directory, "payload").write_bytes(payload)
+                is_valid.append(run_command(*arguments).returncode == 0)
         fingerprint = json.loads(response.stdout)["fingerprint"]
         self.record.certificates.append(CertificateResult(receipt, fingerprint, *is_valid))
+        return ""
+
+    def record_accusations(self, node: int) -> None:
+        for accused, member in enumerate(self.commands.get_status(node)["members"]):
+            if member["equivocating"] or member["conflict_count"]:
+                is_unproven = member["equivocating"] and not self.verify_evidence(node, accused)
+                self.record.accusations.append(Accusation(node, accused, is_unproven))
+
+    def verify_evidence(self, node: int, accused: int) -> bool:
+        run_command, profile = self.commands.run_command, f"--profile=node-{node}/client.toml"
+        with NamedTemporaryFile(buffering=0) as file:
+            file.write(run_command("evidence", "export", profile, str(accused)).stdout)
+            response = run_command("evidence", "verify", "--committee=committee.toml", file.name)
+        return response.returncode == 0
