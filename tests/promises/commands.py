@@ -22,12 +22,13 @@ class Commands:
         self.closed = threading.Event()
 
     def spawn_process(
-        self, arguments: list[str], stdout: Stream, stderr: Stream
+        self, arguments: list[str], stdout: Stream, stderr: Stream, is_liar: bool = False
     ) -> subprocess.Popen[bytes]:
         with self.spawn_lock:
             if self.closed.is_set():
                 raise RuntimeError(f"cannot run {arguments}: the run has ended")
-            command = [str(self.binary), *arguments]
+            binary = self.binary.with_name("rivenhall-testbed") if is_liar else self.binary
+            command = [str(binary), *arguments]
             process = subprocess.Popen(
                 command, cwd=self.directory, stdin=subprocess.PIPE, stdout=stdout, stderr=stderr
             )

@@ -51,16 +51,14 @@ def parse_options() -> argparse.Namespace:
 
 
 def run_node(plan: Plan, options: argparse.Namespace) -> None:
-    node, binary = options.index, options.binary
-    if node in plan.liars:
-        binary = binary.with_name("rivenhall-testbed")
+    node = options.index
     # A power loss can leave the file system full, or this copy incomplete.
     (options.data_directory / f"node-{node}/filler").unlink(missing_ok=True)
     shutil.copytree(options.directory, options.data_directory, dirs_exist_ok=True)
     with (
         suppress(KeyboardInterrupt),
         ThreadPoolExecutor() as pool,
-        closing(Commands(binary, options.data_directory)) as commands,
+        closing(Commands(options.binary, options.data_directory)) as commands,
     ):
         supervisor = Supervisor(plan, node, commands, options.start_time, options.output_directory)
         tasks = [pool.submit(supervisor.run_node), pool.submit(supervisor.run_disk_losses)]

@@ -31,6 +31,8 @@ from record import (
 
 # The mean is about 12 KB, so that a minute of load is about 128 MiB.
 PAYLOAD_BYTES, PAYLOAD_WEIGHTS = (32, 2048, 65536, 1048576), (300, 620, 75, 5)
+# `subscribe` exits with status 1 once no node has been reachable for this long.
+UNREACHABLE_TIMEOUT_S = 30
 
 Identity = tuple[Message, MessageId, str]
 
@@ -208,11 +210,15 @@ class Recorder:
             profile = self.plan.get_firm(node) if has_failover else f"node-{node}"
             arguments = ["subscribe", f"--profile={profile}/client.toml", *cursor_arguments]
             if fixed_node is None:
-                arguments += [f"--count={rng.randint(1, 600)}", "--idle-timeout=2s"]
+                arguments += [
+                    f"--count={rng.randint(1, int(600 * self.plan.time_scale))}",
+                    "--idle-timeout=2s",
+                ]
             if history.is_named_consumer:
                 arguments.append(f"--consumer={CONSUMER}")
             if history.subject_prefix:
                 arguments.append(f"--subject={history.subject_prefix}>")
+            active_s = self.clock.get_elapsed_s()
             with self.commands.spawn_process(
                 arguments, subprocess.PIPE, subprocess.PIPE
             ) as process:
@@ -231,7 +237,8 @@ class Recorder:
                         row["fingerprint"],
                     )
                     identity = self.identities.setdefault(identity, identity)
-                    source = None if has_failover else node, self.clock.get_elapsed_s()
+                    active_s = self.clock.get_elapsed_s()
+                    source = None if has_failover else node, active_s
                     history.deliveries.append(Delivery(*identity, *source))
                     cursor_arguments, candidates = [f"--cursor={row['cursor']}"], sources
                     pending_markers.discard(producer)
@@ -246,7 +253,8 @@ class Recorder:
                 history.deletion_error = error
                 return
             can_resume = fixed_node is None or history.is_named_consumer
-            is_unreachable = status == 1 and "no node is reachable" in error
+            has_timed_out = self.clock.get_elapsed_s() - active_s >= UNREACHABLE_TIMEOUT_S
+            is_unreachable = status == 1 and (has_timed_out or "no node is reachable" in error)
             is_expected = can_resume and (not status or is_unreachable)
             if not is_expected and not self.commands.closed.wait(1):
                 self.record_error(f"{arguments}: exit status {status}: {error}")

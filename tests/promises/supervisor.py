@@ -125,13 +125,15 @@ class Supervisor:
             self.start_process()
 
     def start_process(self) -> None:
-        if self.node in self.plan.liars:
+        if is_liar := self.node in self.plan.liars:
             self.choose_behaviors()
         if (self.directory / "data/checkpoint").exists():
             self.log_event("start from a checkpoint")
         arguments = ["node", "run", f"--config={self.directory}/node.toml", "--stop-on-stdin-close"]
         with self.log_path.open("ab") as log:
-            self.process = self.commands.spawn_process(arguments + self.next_flags, log, log)
+            self.process = self.commands.spawn_process(
+                arguments + self.next_flags, log, log, is_liar
+            )
         self.next_flags = []
 
     def choose_behaviors(self) -> None:
