@@ -23,7 +23,7 @@ BEHAVIORS = """ack_everything withhold_acks false_progress zero_progress false_i
     wrong_attestations replay"""
 # These can close the liar's chain or stop its replica, so they start in the second half of a run.
 FINAL_BEHAVIORS = """equivocate invent_dependencies omit_dependencies skip_heights reuse_numbers
-    conflicting_content fork_by_recovery bogus_opening flood bad_signatures"""
+    conflicting_content fork_by_recovery bogus_opening withhold_opening flood bad_signatures"""
 
 
 def copy_durably(source: str, destination: str) -> None:
