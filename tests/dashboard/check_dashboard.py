@@ -16,7 +16,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import HANG_TIMEOUT_S, find_base_port
+from commands import HANG_TIMEOUT_S, find_base_port
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
 REGIONS = ["virginia", "oregon", "sao-paulo", "dublin", "frankfurt", "mumbai", "singapore", "tokyo"]

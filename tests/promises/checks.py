@@ -227,6 +227,10 @@ def check_certificates(record: Record) -> Iterator[str]:
             yield f"invalid: {result}"
 
 
+def check_digests(record: Record) -> Iterator[str]:
+    return (f"one range has the digests {row}" for row in record.digests if len(set(row)) > 1)
+
+
 def check_accusations(record: Record) -> Iterator[str]:
     for accusation in record.accusations:
         if accusation.accused not in record.plan.liars or accusation.lacks_valid_evidence:

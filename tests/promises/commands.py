@@ -1,9 +1,12 @@
 """Runs the `rivenhall` command line in a generated directory, and owns its processes."""
 
 import json
+import random
 import signal
+import socket
 import subprocess
 import threading
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -63,6 +66,17 @@ class Commands:
         for process in self.processes:
             process.kill()
             process.wait()
+
+
+def find_base_port(port_count: int) -> int:
+    """Stays below the ephemeral range, so no outgoing connection takes a killed node's port."""
+    candidates = range(2000, 7000, port_count)
+    for base_port in random.sample(candidates, len(candidates)):
+        with suppress(OSError), ExitStack() as listeners:
+            for port in range(base_port, base_port + port_count):
+                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base_port
+    raise RuntimeError(f"no {port_count} consecutive free ports in {candidates}")
 
 
 def handle_termination(*_: object) -> None:

@@ -77,6 +77,7 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
     yield checks.check_outcomes, replace_attempt(attempt._replace(receipts=[]))
     yield checks.check_outcomes, replace_attempt(attempt._replace(receipts=wrong_receipts))
     yield checks.check_certificates, replace(record, certificates=[certificate])
+    yield checks.check_digests, replace(record, digests=[[b"first", b"second"]])
     yield checks.check_filters, replace(record, histories=[unfiltered])
     yield checks.check_accusations, replace(record, accusations=[Accusation(0, 1, False)])
     yield checks.check_progress, replace(record, errors=["timeout"])

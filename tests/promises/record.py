@@ -118,6 +118,8 @@ class Record:
     attempts: list[Attempt] = field(default_factory=list)
     histories: list[History] = field(default_factory=list)
     certificates: list[CertificateResult] = field(default_factory=list)
+    # For each range between two cursors, the outputs of `digest` on several nodes.
+    digests: list[list[bytes]] = field(default_factory=list)
     # Retries that a node reported as delivered and deleted, instead of giving a receipt.
     deleted_retries: list[Message] = field(default_factory=list)
 

@@ -265,6 +265,18 @@ class Recorder:
             if cause := self.latest_cause:
                 self.verify_certificate(rng.choice(self.plan.honest_nodes), *cause)
 
+    def sample_digests(self, rng: Random) -> None:
+        nodes, since = self.plan.honest_nodes, list[str]()
+        while not self.load_ended.wait(self.plan.time_scale):
+            if cursor := self.commands.get_status(rng.choice(nodes)).get("cursor"):
+                arguments = ["digest", f"--at={cursor}", *since, "--timeout=2s"]
+                responses = [
+                    self.commands.run_command(*arguments, f"--profile=node-{node}/client.toml")
+                    for node in rng.sample(nodes, 3)
+                ]
+                self.record.digests.append([row.stdout for row in responses if not row.returncode])
+                since = [f"--since={cursor}"]
+
     def verify_certificate(self, node: int, message: Message, receipt: Receipt) -> str:
         """Records the result, or returns the error if `node` provides no certificate."""
         run_command, profile = self.commands.run_command, f"--profile=node-{node}/client.toml"

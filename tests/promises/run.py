@@ -1,13 +1,11 @@
 """Records clients while nodes fail under load on this machine, and checks the record."""
 
 import argparse
-import random
 import signal
-import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -19,19 +17,7 @@ from supervisor import Supervisor
 from workload import Workload
 
 NODE_COUNT = 7
-PORT_COUNT = 3 * NODE_COUNT
 SMALL_BUDGET_BYTES = 32 << 20
-
-
-def find_base_port() -> int:
-    """Stays below the ephemeral range, so no outgoing connection takes a killed node's port."""
-    candidates = range(2000, 7000, PORT_COUNT)
-    for base_port in random.sample(candidates, len(candidates)):
-        with suppress(OSError), ExitStack() as listeners:
-            for port in range(base_port, base_port + PORT_COUNT):
-                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"no {PORT_COUNT} consecutive free ports in {candidates}")
 
 
 def record_run(plan: Plan, binary: Path, directory: Path, output_directory: Path) -> None:
@@ -62,7 +48,12 @@ def main() -> int:
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, handle_termination)
     plan = Plan(
-        *(options.seed, options.duration_s, ["127.0.0.1"] * NODE_COUNT, find_base_port()),
+        *(
+            options.seed,
+            options.duration_s,
+            ["127.0.0.1"] * NODE_COUNT,
+            find_base_port(3 * NODE_COUNT),
+        ),
         disk_budget_bytes=SMALL_BUDGET_BYTES if options.small_disks else DEFAULT_BUDGET_BYTES,
     )
     with TemporaryDirectory(prefix="rivenhall-promises-") as directory:

@@ -100,7 +100,8 @@ class Workload:
             firm, name = firms[(2 * index + offset) % len(firms)], f"{name}{index}"
             arguments = self.fork_rng(), firm, name, max(5, max_count // (index + 1) ** 2)
             tasks |= self.start_task(f"{firm}/{name}", recorder.run_producer, *arguments)
-        functions = [recorder.provoke_refusals] * 2 + [recorder.sample_certificates]
+        functions = [recorder.provoke_refusals] * 2
+        functions += [recorder.sample_certificates, recorder.sample_digests]
         for function in functions + [recorder.publish_through_liars] * bool(plan.liars):
             tasks |= self.start_task(function.__name__, function, self.fork_rng())
         while remaining_s := recorder.clock.get_remaining_s(plan.duration_s):
