@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from commands import Commands, handle_termination
+from commands import Commands, find_base_port, handle_termination
 from plan import DEFAULT_BUDGET_BYTES, Clock, Plan
 from recorder import Recorder
 from report import check_outputs
@@ -48,12 +48,10 @@ def main() -> int:
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, handle_termination)
     plan = Plan(
-        *(
-            options.seed,
-            options.duration_s,
-            ["127.0.0.1"] * NODE_COUNT,
-            find_base_port(3 * NODE_COUNT),
-        ),
+        options.seed,
+        options.duration_s,
+        ["127.0.0.1"] * NODE_COUNT,
+        find_base_port(3 * NODE_COUNT),
         disk_budget_bytes=SMALL_BUDGET_BYTES if options.small_disks else DEFAULT_BUDGET_BYTES,
     )
     with TemporaryDirectory(prefix="rivenhall-promises-") as directory:
