@@ -66,3 +66,19 @@ the previous ack. With 16 nodes at 2,000 messages/s, acks are calculated to be a
 | LZ4 over each part | 5.6% less with incompressible payloads (`liblz4` on three nodes' parts). The machine was shared, and its nodes verified 330 signatures/s instead of 1,430. A starved run at 80 signatures/s still gave 5.0%, so not all of the gain is from acks. |
 
 The cost is that one flipped bit damages a whole part, like a lost object, and no longer one record.
+
+## A chunk without an index
+
+G3 says that a damaged object is fetched again, but a chunk that lost both copies of its index stayed unreadable.
+
+| Option | Verdict |
+|---|---|
+| A third copy, among the parts | It moves the limit by one object. |
+| Replay the batches through `DurableState` | Exact, but it needs the producers' numbers at the chunk's start. Only a scan of every earlier index gives those: three a second of peak traffic. |
+| Derive the order and the duplicates from the chunk's own batches | Chosen. Dependencies are in the headers. A required number that no batch of the chunk holds was reached before it. Copies are found by comparing with every concurrent sibling batch. |
+
+Each run's predecessor in its chain stays unknown, so a rebuilt index counts as lost for D2 and G5. The new order can swap an original
+and its duplicate, so a subscription that is inside the archive plans its replay again after any rebuild.
+
+The first two tests for a header without its body passed without the fix. An upload ends before a batch that has no patch yet, so
+the header and the delivery share a chunk only if the repair precedes the upload.

@@ -53,7 +53,10 @@ siblings filled every disk first, and no command could free them. Three remedies
 |---|---|
 | Drop the digests on abandonment | The silent node may hold a copy, which some nodes would then show twice. |
 | Every node stops acking at a part of its own budget | Honest nodes would again differ for good on one batch, and a liar could stall recoveries. |
-| The sender refuses at a part of its own budget | Chosen. It stops only the firm that can start the node. Two faulty nodes of one firm remain bounded by the committee's limit alone. |
+| The sender refuses at a part of its own budget | Chosen. It stops only the firm that can start the node. |
+
+That let two faulty nodes of one firm fill every small disk, so the second option was added later, at 10/32 against the sender's 6/32.
+The objection to it was wrong: on a full disk honest nodes also stop acking at different batches, and then on every chain.
 
 ## Measurements
 

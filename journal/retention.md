@@ -75,3 +75,21 @@ number of producers.
   size, and nothing checked the space for them. Six of about 100 seeds exceeded budgets of 7 to 10 MB; the one that was traced logged about 20
   acks per quorum. Reserving a quorum for each stored batch would let liars hold that space with batches that are never certified. So quorums
   have the limits of certificates, and both stop at 1/32 free. For the protocol that is the same as late acks.
+
+## A hard limit, and a reserve for proofs
+
+Seed 8505 at 64 nodes (7e4e37c) exceeded its budget by 2,579 bytes. The budget rested on the replica's estimates and on every writer
+of maintenance staying within a reserve. The metered file system now refuses the write itself, and the existing handling of a full
+disk takes over. It cannot do so from the start: a store whose budget was lowered must write a manifest before it can delete.
+
+Refusing quorums below 1/32 had weakened G4, because a full node could no longer deliver all that it had acked.
+
+| Option | Verdict |
+|---|---|
+| Reserve a quorum for every possible batch | 64 x 256 x 141 kB is 2.3 GB, all the time. |
+| One quorum per chain, for the acked tip | A prefix may be certified while the tip never is. |
+| A quorum per stored batch, without a limit | 21 liars' uncertifiable batches would reserve 1.5 GB and stop a healthy node of 6 GiB. |
+| The same, up to 4/32 and only under pressure | Chosen. It stays below the level at which maintenance deletes, so it costs a healthy node nothing. |
+
+The sender's share of `capacity / 4n` is 24.1 MB at the reference budget. The reference burst has 21 MB in flight at 400 ms, which
+`share_of_the_disk_does_not_narrow_the_window_of_the_reference_burst` checks. It would throttle that burst from about 460 ms on.

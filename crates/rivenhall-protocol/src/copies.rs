@@ -31,6 +31,15 @@ pub(crate) fn find_overlaps(
     })
 }
 
+/// For a search without the producers of `sibling`, which then reads its whole range.
+pub(crate) fn list_possible_overlaps(
+    runs: &[ProducerRun],
+    sibling: NodeId,
+) -> impl Iterator<Item = Overlap> {
+    let last_numbers = runs.iter().map(ProducerRun::last_number).enumerate();
+    last_numbers.map(move |(run_index, last_number)| Overlap { sibling, run_index, last_number })
+}
+
 /// Compares a batch with those of its siblings above `after` and up to `until`.
 #[derive(Clone, Debug)]
 pub struct CopySearch {

@@ -42,6 +42,7 @@ mod query;
 mod range;
 mod record;
 mod recovery_message;
+mod redelivery;
 mod replica;
 mod signed;
 mod simd_hash;
@@ -96,6 +97,7 @@ pub use range::{
 };
 pub use record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use recovery_message::{RecoveryMessage, Statements};
+pub use redelivery::Redelivery;
 pub use replica::{
     Blocker, BufferUsage, MemberDiagnosis, ProducerProgress, Replica, Settings, format_nodes,
 };

@@ -29,6 +29,13 @@ impl Outline {
         Self { chain, height, runs, fingerprints: Arc::default(), body_bytes: 0 }
     }
 
+    /// Its runs name their predecessors only within `batch`.
+    pub fn from_batch(batch: &VerifiedBatch) -> Self {
+        let (header, runs) = (batch.header(), batch.summary.runs.clone());
+        let (fingerprints, body_bytes) = (Arc::clone(&batch.fingerprints), header.body_bytes);
+        Self { chain: header.sender, height: header.height, runs, fingerprints, body_bytes }
+    }
+
     pub fn with_fingerprints(self, batch: &VerifiedBatch) -> Self {
         Self {
             fingerprints: Arc::clone(&batch.fingerprints),

@@ -54,6 +54,16 @@ impl DamageQueue {
         state.entries.truncate(MAX_DAMAGED_BATCHES);
     }
 
+    /// Queues `id` behind all others if there is room, or corrects its `range_number`.
+    pub(crate) fn insert_last(&self, id: BatchId, range_number: u64) {
+        let entries = &mut self.0.lock().entries;
+        match entries.iter_mut().find(|entry| entry.id == id) {
+            Some(entry) => entry.range_number = range_number,
+            None => entries.push_back(Entry { id, range_number, has_failed: false }),
+        }
+        entries.truncate(MAX_DAMAGED_BATCHES);
+    }
+
     pub(crate) fn contains(&self, id: BatchId) -> bool {
         self.0.lock().entries.iter().any(|entry| entry.id == id)
     }

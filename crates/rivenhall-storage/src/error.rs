@@ -103,3 +103,11 @@ pub(crate) fn ignore_deleted<T>(result: Result<T>) -> Result<Option<T>> {
         result => result.map(Some),
     }
 }
+
+/// Turns the loss of data into `None`, for a caller that must not wait for a repair.
+pub(crate) fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        result => ignore_deleted(result),
+    }
+}

@@ -125,6 +125,10 @@ impl LogProgress {
         self.snapshot_cursor.iter().copied().collect()
     }
 
+    pub(crate) fn has_snapshot(&self) -> bool {
+        !self.skipped.is_empty()
+    }
+
     pub(crate) fn get_skipped(&self, chain: NodeId) -> ChainProgress {
         self.skipped.get(&chain).copied().unwrap_or_default()
     }

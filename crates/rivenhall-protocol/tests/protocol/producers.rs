@@ -237,6 +237,21 @@ fn d5_requirement_is_met_first_even_if_the_sender_omits_the_dependency() {
 }
 
 #[test]
+fn d5_redelivery_meets_a_requirement_first_even_if_the_sender_omits_the_dependency() {
+    let (fixture, mut node) = create_observer();
+    let orders = fixture.create_chain(6, 3, "a");
+    let batch = fixture.draft_first(3).add_message(create_cancellation("firm-2/p/2")).sign();
+    node.receive_certified_batches(&orders);
+    node.receive_certified_batches(from_ref(&batch));
+    let start = vec![Height(0); fixture.committee.size()];
+    let mut redelivery = Redelivery::new(fixture.committee.clone(), start);
+    node.log.list_deliveries().for_each(|it| redelivery.push_batch(&node.log.get_batch(it.batch)));
+    let deliveries = redelivery.create_deliveries(node.id, &node.log).unwrap().unwrap();
+    let ids = Vec::from_iter(deliveries.iter().map(|it| (it.chain.0, it.height.0)));
+    assert_eq!(ids, [(6, 1), (6, 2), (3, 1), (6, 3)]);
+}
+
+#[test]
 fn d5_only_earlier_messages_of_the_same_firm_meet_a_requirement_within_a_chain() {
     let (fixture, mut node) = create_observer();
     let (order, cancellation) = (create_message("p", 1, "a"), create_cancellation("firm-1/p/1"));

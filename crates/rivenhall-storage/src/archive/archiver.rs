@@ -7,12 +7,16 @@ use bytes::Bytes;
 use rivenhall_protocol::{LogIndex, NodeId};
 
 use super::objects::seal_body;
+use super::rebuild::IndexRebuild;
 use super::upload::Draft;
 use super::{Archive, ArchiveBackend, ArchiveOptions};
 use crate::envelope::encode_body;
 use crate::error::Result;
 use crate::reader::{Extract, StoreReader};
 use crate::summary::LogProgress;
+
+/// Beyond this, the oldest is dropped. Its patches stay, and the next read or scrub resumes it.
+const MAX_REBUILDS: usize = 4;
 
 /// Its steps wait for the object store, so they need a thread that nothing else depends on.
 pub struct Archiver {
@@ -27,6 +31,7 @@ pub struct Archiver {
     scrub_at: Duration,
     /// The scrub continues below this chunk.
     scrubbed_number: u64,
+    rebuilds: Vec<IndexRebuild>,
 }
 
 impl Archiver {
@@ -51,6 +56,7 @@ impl Archiver {
             flush_at: Duration::ZERO,
             scrub_at: Duration::ZERO,
             scrubbed_number: 0,
+            rebuilds: Vec::new(),
         }
     }
 
@@ -81,7 +87,25 @@ impl Archiver {
         }
         self.archive.write_patches(&self.reader)?;
         self.reader.run_archive_task()?;
+        self.rebuild_indexes()?;
         Ok(is_due)
+    }
+
+    fn rebuild_indexes(&mut self) -> Result<()> {
+        let lost_number = self.archive.lost_number.lock().take();
+        if let Some(number) = lost_number
+            && !self.rebuilds.iter().any(|rebuild| rebuild.numbers.contains(&number))
+            && let Some(rebuild) = IndexRebuild::plan_rebuild(&self.archive, number)?
+        {
+            self.rebuilds.insert(0, rebuild);
+            self.rebuilds.truncate(MAX_REBUILDS);
+        }
+        for index in (0..self.rebuilds.len()).rev() {
+            if self.rebuilds[index].run_step(&self.archive, &self.reader)? {
+                self.rebuilds.remove(index);
+            }
+        }
+        Ok(())
     }
 
     /// Returns where to continue: at the end of the archive if the log passes through exactly that

@@ -78,6 +78,11 @@ impl Chunk {
         self.index.list_deliveries(LogIndex(0))
     }
 
+    pub(crate) fn is_rebuilt(&self) -> bool {
+        let first = self.deliveries().first().map(|entry| &entry.delivery);
+        first.is_some_and(|delivery| delivery.batch == LogIndex(0) && !delivery.is_skip())
+    }
+
     pub(super) fn encode(&self) -> Vec<u8> {
         crate::envelope::encode_body(&(&self.header, &self.records, self.deliveries()))
     }

@@ -10,12 +10,14 @@ mod layout;
 #[cfg(feature = "simulation")]
 mod memory;
 mod objects;
+mod rebuild;
 mod scrub;
 mod search;
 mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,6 +81,10 @@ pub(crate) struct Archive {
     parts: Cache<Bytes, (u64, usize)>,
     pub(crate) damage: DamageQueue,
     unwritten_patches: Mutex<BTreeMap<BatchId, Patch>>,
+    /// A chunk without a readable index, until the archiver takes it.
+    lost_number: Mutex<Option<u64>>,
+    /// A rebuilt index has another order, so a subscription plans its replay again.
+    rebuild_count: AtomicU64,
     pub(crate) status: Mutex<ArchiveStatus>,
 }
 
@@ -99,6 +105,8 @@ impl Archive {
             parts: Cache::new(options.chunk_bytes * 3 / 2, Bytes::len),
             damage: DamageQueue::default(),
             unwritten_patches: Mutex::default(),
+            lost_number: Mutex::default(),
+            rebuild_count: AtomicU64::default(),
             status: Mutex::default(),
         }
     }
@@ -133,7 +141,10 @@ impl Archive {
             return Ok(chunk);
         }
         let chunk = self.read_index(number)?.and_then(|body| Chunk::decode(&body, &self.committee));
-        let chunk = Arc::new(chunk.ok_or_else(|| self.describe_damage(number))?);
+        let Some(chunk) = chunk.map(Arc::new) else {
+            *self.lost_number.lock() = Some(number);
+            return Err(self.describe_damage(number));
+        };
         self.chunks.insert(number, chunk.clone());
         Ok(chunk)
     }
@@ -217,6 +228,13 @@ impl Archive {
         }
         let header = self.read_index(number)?.and_then(|body| postcard::from_bytes(&body).ok());
         Ok(header.map(Arc::new).inspect(|header| self.headers.insert(number, Arc::clone(header))))
+    }
+
+    /// Like [`Self::load_header`], but first drops what the caches hold of the chunk.
+    fn reload_header(&self, number: u64) -> Result<Option<Arc<ChunkHeader>>> {
+        self.headers.remove(number);
+        self.chunks.remove(number);
+        self.load_header(number)
     }
 
     fn read_index(&self, number: u64) -> Result<Option<Bytes>> {

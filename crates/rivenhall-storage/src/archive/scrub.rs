@@ -14,7 +14,8 @@ impl Archive {
     pub(super) fn scrub_chunk(&self, reader: &StoreReader, number: u64) -> Result<()> {
         if !self.mirror_index(number)? {
             let error = self.describe_damage(number);
-            tracing::error!(%error, "both copies of an index are lost; restore one from a backup");
+            tracing::error!(%error, "both copies of an index are lost; trying to rebuild it");
+            *self.lost_number.lock() = Some(number);
             return Ok(());
         }
         let chunk = self.load_chunk(number)?;

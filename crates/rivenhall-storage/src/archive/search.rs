@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{Cursor, Delivery, NodeId, ProducerKey, ProducerRun};
 
@@ -22,6 +23,7 @@ pub(crate) struct Replay {
     pub(crate) numbers: RangeInclusive<u64>,
     /// Messages that this does not cover are left to a later generation or to the log.
     pub(crate) limit: Cursor,
+    rebuild_count: u64,
 }
 
 impl Archive {
@@ -51,6 +53,7 @@ impl Archive {
         floor: Cursor,
         mut visit: impl FnMut(&Delivery),
     ) -> Result<Replay> {
+        let rebuild_count = self.rebuild_count.load(Ordering::SeqCst);
         for (generation, start, limit) in self.get_layout()?.list_spans(floor) {
             let numbers = self.find_chunk(generation, |end| !cursor.includes(&end.to_cursor()))?
                 ..=generation.last_number;
@@ -67,10 +70,15 @@ impl Archive {
                 }
             }
             if cursor.includes(&start) {
-                return Ok(Replay { numbers, limit });
+                return Ok(Replay { numbers, limit, rebuild_count });
             }
         }
         Err(StorageError::Deleted)
+    }
+
+    /// Whether an index has been rebuilt since `replay` was planned.
+    pub(crate) fn is_outdated(&self, replay: &Replay) -> bool {
+        replay.rebuild_count != self.rebuild_count.load(Ordering::SeqCst)
     }
 
     /// D1: visits the producer runs that overlap `numbers`, newest chunk first, until `visit`

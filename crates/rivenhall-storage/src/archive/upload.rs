@@ -1,4 +1,4 @@
-//! Writes one chunk. Creating its index commits it, and no index is ever replaced by another.
+//! Writes one chunk. Creating its index commits it, and no intact index is ever replaced.
 
 use std::sync::Arc;
 
@@ -39,13 +39,7 @@ impl Archive {
         let keys = records.part_hashes.iter().map(|hash| self.objects.get_part_key(number, hash));
         self.objects.write_missing_objects(keys.zip(parts).collect())?;
 
-        let index = index_deliveries(deliveries, &self.committee);
-        let producers = self.merge_filters(number, index.build_producer_filter())?;
-        let chunk = Chunk {
-            header: ChunkHeader { generation: generation.clone(), start, producers },
-            records,
-            index,
-        };
+        let chunk = self.create_chunk(generation.clone(), start, records, deliveries)?;
         let body = chunk.encode();
         let [(key, content), copy] =
             self.objects.get_index_keys(number).map(|key| seal_body(key, &body));
@@ -57,6 +51,20 @@ impl Archive {
         layout.add_chunk(generation);
         *self.layout.lock() = Some(Arc::new(layout));
         Ok(())
+    }
+
+    /// The chunk that ends `generation`.
+    pub(super) fn create_chunk(
+        &self,
+        generation: Generation,
+        start: LogProgress,
+        records: RecordTable,
+        deliveries: Vec<IndexedDelivery>,
+    ) -> Result<Chunk> {
+        let index = index_deliveries(deliveries, &self.committee);
+        let producers =
+            self.merge_filters(generation.last_number, index.build_producer_filter())?;
+        Ok(Chunk { header: ChunkHeader { generation, start, producers }, records, index })
     }
 
     pub(super) fn write_patch(&self, patch: &Patch) -> Result<()> {

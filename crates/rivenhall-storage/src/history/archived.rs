@@ -6,8 +6,7 @@
 use rivenhall_protocol::position::{compute_union, is_within};
 use rivenhall_protocol::{Height, Snapshot};
 
-use super::maintenance::ignore_lost;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_lost};
 use crate::reader::StoreReader;
 use crate::store::Store;
 

@@ -8,7 +8,7 @@ use rivenhall_protocol::{Delivery, Height, LogIndex, Outline};
 use super::Base;
 use super::files::OutlineFile;
 use crate::checkpoint::read_checkpoint;
-use crate::error::{Result, ignore_deleted};
+use crate::error::{Result, ignore_lost};
 use crate::maintenance::Step;
 use crate::reader::StoreReader;
 use crate::store::Store;
@@ -163,12 +163,4 @@ fn add_delivery(
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
     file.set.ranges.insert(chain, height..=height);
     Ok(())
-}
-
-/// Turns the loss of data into `None`. Waiting for a repair could block deletion forever.
-pub(super) fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.is_damage() => Ok(None),
-        result => ignore_deleted(result),
-    }
 }

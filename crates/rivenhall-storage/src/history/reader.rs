@@ -136,7 +136,12 @@ impl HistoryReader<'_> {
         let result = self.reader.query_index(|it| is_reached(it.get_chain(chain)), list_deliveries);
         match (result, self.archive) {
             (Err(StorageError::Deleted), Some(archive)) => {
-                Ok(list_deliveries(&archive.find_delivery(chain, is_reached)?.0.index))
+                let (chunk, _) = archive.find_delivery(chain, is_reached)?;
+                // The outlines of a rebuilt index are incomplete, so they count as lost.
+                if chunk.is_rebuilt() {
+                    return Err(StorageError::Deleted);
+                }
+                Ok(list_deliveries(&chunk.index))
             }
             (result, _) => result,
         }

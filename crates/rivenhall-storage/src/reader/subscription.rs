@@ -229,7 +229,12 @@ impl Subscription {
     /// Returns false if `visit` ended the read.
     fn read_chunk(&mut self, mut replay: Replay, visit: &mut impl BatchVisitor) -> Result<bool> {
         let number = replay.numbers.next().ok_or(StorageError::Deleted)?;
-        let chunk = self.reader.store.get_archive()?.load_chunk(number)?;
+        let archive = self.reader.store.get_archive()?;
+        let chunk = archive.load_chunk(number)?;
+        if archive.is_outdated(&replay) {
+            self.source = Source::Unknown;
+            return Ok(true);
+        }
         let entries = chunk.index.list_deliveries(self.next_index).iter();
         let entries = entries.filter(|entry| replay.limit.covers(get_last_id(&entry.delivery)));
         let is_complete = self.read_deliveries(entries, Tier::Archive(&chunk), visit)?;

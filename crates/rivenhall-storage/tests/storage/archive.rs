@@ -9,7 +9,7 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem,
-    StorageError, StoreOptions, StoreReader,
+    StorageError, StoreOptions, StoreReader, Subscription,
 };
 
 use crate::cluster::{Cluster, Node, create_payload};
@@ -376,7 +376,7 @@ fn part_with_a_damaged_size_prefix_is_reported_as_damage() {
 }
 
 #[test]
-fn chunk_without_any_index_is_an_error_only_for_its_own_messages() {
+fn chunk_that_cannot_be_rebuilt_is_an_error_only_for_its_own_messages() {
     let (mut cluster, archive) = create_cluster();
     cluster.publish_rounds(10);
     cluster.delete_history();
@@ -387,6 +387,54 @@ fn chunk_without_any_index_is_an_error_only_for_its_own_messages() {
     let errors =
         Vec::from_iter(ids.iter().filter_map(|&id| cluster.reader().get_certificate(id).err()));
     assert!(errors.iter().all(StorageError::is_damage) && (1..=24).contains(&errors.len()));
+}
+
+#[test]
+fn lost_indexes_are_rebuilt_from_a_peer_with_each_instruction_once() {
+    const INSTRUCTION_COUNT: u64 = 12;
+    for lost_numbers in [&[1][..], &[3], &[2, 3, 5]] {
+        let (mut cluster, archive) =
+            (create_cluster_with_retaining_peer(), MemoryArchive::default());
+        cluster.reopen_node(NODE, Some(&archive));
+        cluster.run_until_ready();
+        for number in 1..=INSTRUCTION_COUNT {
+            for node in [2, 1, 0].map(NodeId) {
+                cluster.publish(node, "orders", number..=number, |_| vec![7; 3000]);
+            }
+            cluster.run_until_delivered();
+        }
+        let copies = cluster.published.clone();
+        for number in 1..=10 {
+            cluster.publish(NodeId(3), "filler", number..=number, create_payload);
+            cluster.run_until_delivered();
+        }
+        cluster.run_until(|it| it.reader().get_floor_cursor().includes(&copies));
+        let expected_count = audit_messages(cluster.reader()).unwrap().len();
+        // Each stops after another number of batches, in the order that is about to be lost.
+        let subscriptions = Vec::from_iter((0..12).map(|batch_count| {
+            let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
+            (0..batch_count).for_each(|_| drop(subscription.read_next(1).unwrap()));
+            subscription
+        }));
+        let list_lost_keys = |number| list_keys(&archive, &format!("/000/000/{number:03}."));
+        let keys = Vec::from_iter(lost_numbers.iter().flat_map(list_lost_keys));
+        keys.iter().for_each(|key| archive.remove_object(key));
+        cluster.run_until(|_| keys.iter().all(|key| archive.list_keys().contains(key)));
+
+        let assert_each_once = |mut subscription: Subscription| {
+            let covered = (0..3).map(|node| subscription.cursor().get(NodeId(node)).0).max();
+            let ids = read_visible_ids(&mut subscription).unwrap();
+            let numbers = ids.iter().filter(|&&id| copies.covers(id)).map(|id| id.sequence.0);
+            assert!(numbers.eq(covered.unwrap() + 1..=INSTRUCTION_COUNT), "{covered:?}: {ids:?}");
+        };
+        subscriptions.into_iter().for_each(assert_each_once);
+        cluster.reopen_node(NODE, Some(&archive));
+        assert_eq!(audit_messages(cluster.reader()).unwrap().len(), expected_count);
+        for sequence in 1..=INSTRUCTION_COUNT {
+            let cursor = Cursor::from_iter([create_id(2, sequence)]);
+            assert_each_once(cluster.reader().subscribe(cursor).unwrap().unwrap());
+        }
+    }
 }
 
 #[test]

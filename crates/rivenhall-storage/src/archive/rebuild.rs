@@ -1,0 +1,191 @@
+//! Rebuilds the index of a chunk that has lost both copies.
+//!
+//! The neighbouring indexes say which batches it held. Each is fetched again as a patch, and the new
+//! index has no record of its own.
+
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rivenhall_protocol::{
+    BatchId, Height, History, LogIndex, NodeId, Outline, ProducerRun, Redelivery, SignedHeader,
+    VerifiedBatch,
+};
+
+use super::Archive;
+use super::chunk::RecordTable;
+use super::layout::Generation;
+use super::objects::seal_body;
+use crate::error::{Result, StorageError, ignore_lost};
+use crate::index::IndexedDelivery;
+use crate::reader::StoreReader;
+use crate::summary::LogProgress;
+
+/// Bounds the memory of the batches' headers and summaries.
+const MAX_ADJACENT_CHUNKS: u64 = 16;
+/// How many batches of one chain wait for their patches at a time.
+const MAX_QUEUED_BATCHES: usize = 16;
+
+pub(super) struct IndexRebuild {
+    /// Adjacent lost chunks. The last one gets the deliveries of all.
+    pub(super) numbers: RangeInclusive<u64>,
+    /// Up to and including the last of them.
+    generation: Generation,
+    start: LogProgress,
+    /// Each chain's next batch, and the number of its range.
+    next_batches: Vec<(BatchId, u64)>,
+    /// `None` once the rebuild has proven impossible.
+    redelivery: Option<Redelivery>,
+}
+
+impl IndexRebuild {
+    /// Returns `None` if chunk `number` has an index, or its content is unknown.
+    pub(super) fn plan_rebuild(archive: &Archive, number: u64) -> Result<Option<Self>> {
+        let layout = archive.get_layout()?;
+        let mut generations = layout.generations.iter();
+        let generation =
+            generations.find(|it| (it.first_number..=it.last_number).contains(&number));
+        let (Some(generation), None) = (generation, archive.reload_header(number)?) else {
+            return Ok(None);
+        };
+        let (mut first_number, mut last_number) = (number, number);
+        let (mut start, mut end) = (None, None);
+        while last_number - first_number < MAX_ADJACENT_CHUNKS {
+            if start.is_none() && first_number > generation.first_number {
+                start =
+                    archive.reload_header(first_number - 1)?.map(|it| it.generation.end.clone());
+                first_number -= u64::from(start.is_none());
+            } else if end.is_none() && last_number < generation.last_number {
+                end = archive.reload_header(last_number + 1)?.map(|it| it.start.clone());
+                last_number += u64::from(end.is_none());
+            } else if start.is_none() && generation.base.has_snapshot() {
+                // D3: only the lost skips linked the copies that earlier generations hold.
+                break;
+            } else {
+                let start = start.unwrap_or_else(|| generation.base.clone());
+                let end = end.unwrap_or_else(|| generation.end.clone());
+                let generation = Generation { last_number, end, ..generation.clone() };
+                return Ok(Some(Self::new(archive, first_number, generation, start)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn new(
+        archive: &Archive,
+        first_number: u64,
+        generation: Generation,
+        start: LogProgress,
+    ) -> Self {
+        let committee = &archive.committee;
+        let next_batches = committee.node_ids().map(|chain| {
+            let progress = start.get_chain(chain);
+            (BatchId { chain, height: progress.height.next() }, progress.closed_range_count)
+        });
+        Self {
+            numbers: first_number..=generation.last_number,
+            next_batches: next_batches.collect(),
+            redelivery: Some(Redelivery::new(committee.clone(), start.to_position(committee))),
+            generation,
+            start,
+        }
+    }
+
+    /// Returns whether the indexes are written.
+    pub(super) fn run_step(&mut self, archive: &Archive, reader: &StoreReader) -> Result<bool> {
+        let Some(redelivery) = &mut self.redelivery else { return Ok(false) };
+        let mut is_complete = true;
+        for (id, range_number) in &mut self.next_batches {
+            let last_height = self.generation.end.get_chain(id.chain).height;
+            while id.height <= last_height
+                && !archive.damage.contains(*id)
+                && let Some(patch) = archive.read_patch(*id)?
+            {
+                redelivery.push_batch(patch.batch());
+                id.height = id.height.next();
+                *range_number += u64::from(patch.batch().header().range.is_last);
+            }
+            let queued_count = if archive.damage.contains(*id) { 1 } else { MAX_QUEUED_BATCHES };
+            for height in (id.height.0..=last_height.0).map(Height).take(queued_count) {
+                archive.damage.insert_last(BatchId { height, ..*id }, *range_number);
+                is_complete = false;
+            }
+        }
+        if !is_complete {
+            return Ok(false);
+        }
+        let history = PatchedHistory { archive, reader, start: &self.start };
+        let result = redelivery.create_deliveries(reader.store.identity.node(), &history);
+        let Some(deliveries) = ignore_lost(result)?.flatten() else {
+            tracing::error!(numbers = ?self.numbers, "cannot rebuild lost archive indexes; restore them from a backup");
+            self.redelivery = None;
+            return Ok(false);
+        };
+        let entries = (deliveries.into_iter().map(Arc::new).zip(self.start.next_index().0..))
+            .map(|(delivery, index)| IndexedDelivery { index: LogIndex(index), delivery });
+        self.write_indexes(archive, entries.collect()).map(|()| true)
+    }
+
+    /// In ascending order, so that an interruption leaves lost chunks with the same batches.
+    fn write_indexes(&self, archive: &Archive, deliveries: Vec<IndexedDelivery>) -> Result<()> {
+        archive.rebuild_count.fetch_add(1, Ordering::SeqCst);
+        let empty_chunks = (*self.numbers.start()..*self.numbers.end()).map(|last_number| {
+            let end = self.start.clone();
+            (Generation { last_number, end, ..self.generation.clone() }, Vec::new())
+        });
+        for (generation, deliveries) in empty_chunks.chain([(self.generation.clone(), deliveries)])
+        {
+            let (start, records) = (self.start.clone(), RecordTable::default());
+            let chunk = archive.create_chunk(generation, start, records, deliveries)?;
+            let (keys, body) = (archive.objects.get_index_keys(chunk.number()), chunk.encode());
+            archive.objects.write_objects(&keys.map(|key| seal_body(key, &body)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Reads the batches after `start` from their patches.
+struct PatchedHistory<'a> {
+    archive: &'a Archive,
+    reader: &'a StoreReader,
+    start: &'a LogProgress,
+}
+
+impl PatchedHistory<'_> {
+    fn load_batch(&self, chain: NodeId, height: Height) -> Result<Arc<VerifiedBatch>> {
+        if height > self.start.get_chain(chain).height {
+            let patch = self.archive.read_patch(BatchId { chain, height })?;
+            return Ok(patch.ok_or(StorageError::Deleted)?.batch().clone());
+        }
+        let delivery = self.reader.locate_delivery(chain, |it| it.height >= height)?;
+        delivery.filter(|it| it.height == height).ok_or(StorageError::Deleted)?.load_batch()
+    }
+}
+
+impl History for PatchedHistory<'_> {
+    type Error = StorageError;
+
+    fn visit_runs(
+        &self,
+        after: &[Height],
+        until: &[Height],
+        mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        for chain in self.archive.committee.node_ids() {
+            for height in (after[chain.index()].0 + 1..=until[chain.index()].0).map(Height) {
+                if visit(chain, height, &self.load_outline(chain, height)?.runs)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline> {
+        Ok(Outline::from_batch(&*self.load_batch(chain, height)?))
+    }
+
+    fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {
+        Ok(self.load_batch(chain, height)?.signed_header().clone())
+    }
+}
