@@ -1,9 +1,9 @@
 //! Fuzz targets for the decoders, and their seed corpora. `docs/verification.md` lists them.
 
 mod draft;
+mod files;
 mod node;
 mod sample;
 mod targets;
 
-pub use sample::{SAMPLE, Sample};
 pub use targets::{TARGETS, Target};

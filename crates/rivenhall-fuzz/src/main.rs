@@ -8,7 +8,7 @@ mod fuzzer {
     use std::alloc::System;
     use std::sync::LazyLock;
 
-    use rivenhall_fuzz::{SAMPLE, TARGETS, Target};
+    use rivenhall_fuzz::{TARGETS, Target};
 
     /// What one input may allocate. libFuzzer's own limit works only with a sanitizer.
     const MAX_ALLOCATED_BYTES: usize = 16 << 20;
@@ -21,7 +21,8 @@ mod fuzzer {
         TARGETS.iter().find(|target| target.name == name).expect("FUZZ_TARGET names no target")
     });
 
-    libfuzzer_sys::fuzz_target!(init: LazyLock::force(&SAMPLE), |input: &[u8]| {
+    // Listing the seeds records the sample that the target needs.
+    libfuzzer_sys::fuzz_target!(init: (TARGET.list_seeds)(), |input: &[u8]| {
         ALLOCATOR.set_limit(ALLOCATOR.allocated() + MAX_ALLOCATED_BYTES).unwrap();
         (TARGET.run_input)(input);
     });

@@ -8,9 +8,11 @@ use rivenhall_protocol::{
     Committee, Limits, Member, NodeId, Output, PeerMessage, Record, Replica, Settings, SigningKey,
 };
 use rivenhall_storage::{
-    Maintainer, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter, open_store,
-    prepare_store,
+    ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StorageError,
+    StoreOptions, StoreReader, StoreWriter, open_store, prepare_store,
 };
+
+pub(crate) const SALT: [u8; 32] = [0; 32];
 
 /// The smallest size at which a shard is not a whole range. Firms have two nodes, for D2 to D4.
 pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
@@ -54,24 +56,48 @@ pub(crate) struct Node {
     pub(crate) records: Vec<Record>,
     writer: StoreWriter,
     maintainer: Maintainer,
+    archiver: Option<Archiver>,
     now: Duration,
 }
 
 impl Node {
     pub(crate) fn start(id: NodeId, disk: MemoryFileSystem) -> Result<Self, StorageError> {
+        Self::start_with(id, disk, StoreOptions::default().disk_budget_bytes, None)
+    }
+
+    /// Starts with a budget that a short run fills.
+    pub(crate) fn start_deleting(
+        id: NodeId,
+        disk: MemoryFileSystem,
+        archive: Option<MemoryArchive>,
+    ) -> Result<Self, StorageError> {
+        Self::start_with(id, disk, 128 << 10, archive)
+    }
+
+    fn start_with(
+        id: NodeId,
+        disk: MemoryFileSystem,
+        disk_budget_bytes: u64,
+        archive: Option<MemoryArchive>,
+    ) -> Result<Self, StorageError> {
         let options = StoreOptions {
+            disk_budget_bytes,
             segment_bytes: 16 << 10,
             checkpoint_interval_bytes: 16 << 10,
             ..StoreOptions::default()
         };
+        let settings = Settings { has_archive: archive.is_some(), ..Settings::default() };
         let files = Arc::new(disk.clone());
         prepare_store(files.clone(), &COMMITTEE, id, [1; 32], false)?;
         let (state, writer, reader) = open_store(files, COMMITTEE.clone(), id, options)?;
-        let mut replica = Replica::new(state, get_key(id).clone(), Settings::default(), 0);
+        let mut replica = Replica::new(state, get_key(id).clone(), settings, 0);
         list_peers(id).for_each(|peer| replica.handle_connected(peer));
         let (maintainer, now) = (Maintainer::new(&reader)?, Duration::ZERO);
         replica.handle_maintenance(now, maintainer.create_initial_report()?);
-        Ok(Self { replica, reader, disk, records: Vec::new(), writer, maintainer, now })
+        let options = ArchiveOptions { chunk_bytes: 8 << 10, ..ArchiveOptions::default() };
+        let archiver =
+            archive.map(|it| Archiver::new(&reader, Arc::new(it), Bytes::new(), options));
+        Ok(Self { replica, reader, disk, records: Vec::new(), writer, maintainer, archiver, now })
     }
 
     /// Returns whether `frame` decodes.
@@ -89,6 +115,8 @@ impl Node {
         self.records.extend(records.iter().map(|(_, record)| record.clone()));
         self.writer.commit(records)?;
         replica.handle_durable(self.writer.get_durable_index());
+        // An error is in the status.
+        let _ = self.archiver.as_mut().map(|archiver| archiver.run_step(*now));
         let (sender, mut sent) = (replica.durable_state().node(), Vec::new());
         let mut send_outgoing = |receiver, outgoing| {
             let frames = reader.load_outgoing(outgoing)?.into_iter();

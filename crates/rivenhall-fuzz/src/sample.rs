@@ -1,21 +1,26 @@
-//! One run of a cluster, whose frames, records and files are the seeds.
+//! Runs of a cluster, whose frames, records and files are the seeds.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rivenhall_protocol::*;
-use rivenhall_storage::{MemoryFileSystem, StoreReader, format_store};
+use rivenhall_storage::{
+    ArchiveBackend, MemoryArchive, MemoryFileSystem, StoreReader, format_store,
+};
 
-use crate::node::{COMMITTEE, Node, SentFrame, get_key};
+use crate::node::{COMMITTEE, Node, SALT, SentFrame, get_key};
 
 /// The node under test.
 pub(crate) const RECEIVER: NodeId = NodeId(0);
 /// The one node whose key the `replica` target has.
 pub(crate) const LIAR: NodeId = NodeId(1);
+/// The node that has an archive in [`RetentionSample`].
+pub(crate) const ARCHIVING_NODE: NodeId = NodeId(2);
 
-pub static SAMPLE: LazyLock<Sample> = LazyLock::new(record_sample);
+pub(crate) static SAMPLE: LazyLock<Sample> = LazyLock::new(record_sample);
 
-pub struct Sample {
+pub(crate) struct Sample {
     /// The disk of [`RECEIVER`] in the middle of the run.
     pub(crate) disk: MemoryFileSystem,
     /// What the nodes sent after that.
@@ -28,21 +33,51 @@ pub struct Sample {
     pub(crate) reader: StoreReader,
 }
 
+/// What remains of a run in which [`LIAR`] stops and the other nodes delete.
+pub(crate) struct RetentionSample {
+    /// That of [`RECEIVER`], with shard and outline files.
+    pub(crate) disk: MemoryFileSystem,
+    pub(crate) archiving_disk: MemoryFileSystem,
+    /// Each with its key.
+    pub(crate) objects: Vec<(String, Bytes)>,
+}
+
 #[derive(Default)]
 struct Cluster {
     nodes: Vec<Node>,
     frames: Vec<SentFrame>,
     checkpoints: Vec<Vec<u8>>,
+    isolated_node: Option<NodeId>,
+}
+
+pub(crate) fn record_retention() -> RetentionSample {
+    let archive = MemoryArchive::default();
+    let mut cluster = Cluster::start(|id, disk| match id {
+        RECEIVER => Node::start_deleting(id, disk, None).unwrap(),
+        ARCHIVING_NODE => Node::start_deleting(id, disk, Some(archive.clone())).unwrap(),
+        _ => Node::start(id, disk).unwrap(),
+    });
+    for number in 1..=36 {
+        cluster.isolated_node = (number > 4).then_some(LIAR);
+        cluster.publish_message(&[RECEIVER, ARCHIVING_NODE, NodeId(3)], number);
+    }
+    // A rebuilt index has patches.
+    for key in archive.list_keys().iter().filter(|key| key.contains("/000/000/002.")) {
+        archive.remove_object(key);
+    }
+    let Node { reader, disk, .. } = &cluster.nodes[ARCHIVING_NODE.index()];
+    let archiving_disk = disk.clone();
+    let _ = reader.subscribe(Cursor::default()).map(|it| it.unwrap().read_next(usize::MAX));
+    cluster.run_steps(40);
+    assert!(archive.list_keys().iter().any(|key| key.contains("/patches/")));
+    let keys = archive.list_keys();
+    let objects = archive.get_objects(&Vec::from_iter(keys.iter().map(String::as_str))).unwrap();
+    let objects = keys.into_iter().zip(objects.into_iter().flatten()).collect();
+    RetentionSample { disk: cluster.nodes[RECEIVER.index()].disk.clone(), archiving_disk, objects }
 }
 
 fn record_sample() -> Sample {
-    let mut cluster = Cluster::default();
-    for id in COMMITTEE.node_ids() {
-        let disk = MemoryFileSystem::new();
-        format_store(Arc::new(disk.clone()), &COMMITTEE, id, [0; 32]).unwrap();
-        cluster.nodes.push(Node::start(id, disk).unwrap());
-    }
-    cluster.run_steps(3);
+    let mut cluster = Cluster::start(|id, disk| Node::start(id, disk).unwrap());
     for number in 1..=4 {
         cluster.publish_message(&[RECEIVER, LIAR, NodeId(2)], number);
     }
@@ -67,7 +102,7 @@ fn record_sample() -> Sample {
     cluster.send_from_liar(PeerMessage::Recovery(RecoveryMessage::Request { nonce: 0 }).encode());
     cluster.run_steps(2);
 
-    let Cluster { nodes, frames, checkpoints } = cluster;
+    let Cluster { nodes, frames, checkpoints, .. } = cluster;
     let records = [RECEIVER, LIAR].map(|id| nodes[id.index()].records.clone()).concat();
     let reader = nodes[RECEIVER.index()].reader.clone();
     Sample { disk, frames, records, checkpoints, evidence, reader }
@@ -107,6 +142,17 @@ fn create_evidence(header: &SignedHeader) -> Evidence {
 }
 
 impl Cluster {
+    fn start(start_node: impl Fn(NodeId, MemoryFileSystem) -> Node) -> Self {
+        let mut cluster = Self::default();
+        for id in COMMITTEE.node_ids() {
+            let disk = MemoryFileSystem::new();
+            format_store(Arc::new(disk.clone()), &COMMITTEE, id, SALT).unwrap();
+            cluster.nodes.push(start_node(id, disk));
+        }
+        cluster.run_steps(3);
+        cluster
+    }
+
     fn publish_message(&mut self, senders: &[NodeId], number: u64) {
         for &sender in senders {
             let (producer, after) = ("orders".parse().unwrap(), Cursor::default());
@@ -138,7 +184,9 @@ impl Cluster {
     }
 
     fn send_frame(&mut self, sent: SentFrame) {
-        for id in COMMITTEE.node_ids().filter(|&id| sent.is_sent_to(id)) {
+        for id in
+            COMMITTEE.node_ids().filter(|&id| sent.is_sent_to(id) && Some(id) != self.isolated_node)
+        {
             assert!(self.nodes[id.index()].receive_frame(sent.sender, sent.frame.clone()));
         }
         self.frames.push(sent);

@@ -1,23 +1,23 @@
 //! The fuzz targets. Each fails by a panic, in the code under test or in a check of its result.
 
 use std::collections::BTreeSet;
-use std::io::IoSlice;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rivenhall_protocol::*;
-use rivenhall_storage::{FileSystem, MemoryFileSystem};
+use rivenhall_storage::MemoryFileSystem;
 use serde::Serialize;
 
 use crate::draft::{Draft, Signer};
+use crate::files::*;
 use crate::node::{COMMITTEE, Node, list_peers};
 use crate::sample::{LIAR, RECEIVER, SAMPLE};
 
 /// Long enough for a few steps to reach the timeouts of repair and recovery.
-const STEP_DURATION: Duration = Duration::from_millis(400);
+pub(crate) const STEP_DURATION: Duration = Duration::from_millis(400);
 
-type Seeds = BTreeSet<Vec<u8>>;
+pub(crate) type Seeds = BTreeSet<Vec<u8>>;
 
 pub struct Target {
     pub name: &'static str,
@@ -54,7 +54,18 @@ pub const TARGETS: &[Target] = &[
         run_input: decode_checkpoint,
         list_seeds: || SAMPLE.checkpoints.iter().cloned().collect(),
     },
-    Target { name: "store_file", run_input: open_damaged_store, list_seeds: list_file_seeds },
+    Target {
+        name: "store_file",
+        run_input: open_damaged_store,
+        list_seeds: || list_file_seeds(&SAMPLE.disk, &[""]),
+    },
+    Target { name: "shard_file", run_input: read_shard_file, list_seeds: list_shard_seeds },
+    Target { name: "outline_file", run_input: read_outline_file, list_seeds: list_outline_seeds },
+    Target {
+        name: "archive_object",
+        run_input: read_archive_object,
+        list_seeds: list_archive_seeds,
+    },
     Target {
         name: "cursor",
         run_input: parse_text,
@@ -172,11 +183,7 @@ fn list_replica_seeds() -> Seeds {
 
 /// With any content in one file, a store fails or serves only batches that were delivered.
 fn open_damaged_store(input: &[u8]) -> Option<()> {
-    let (&file_index, content) = input.split_first()?;
-    let disk = SAMPLE.disk.copy_disk();
-    let file = disk.create_file(disk.list_files().unwrap().get(usize::from(file_index))?).unwrap();
-    file.write_all_at(&mut [IoSlice::new(content)], 0).unwrap();
-    let mut node = Node::start(RECEIVER, disk).ok()?;
+    let mut node = Node::start(RECEIVER, replace_file(&SAMPLE.disk, &[""], input)?).ok()?;
     node.run_step(STEP_DURATION).ok()?;
     let mut subscription = node.reader.subscribe(Cursor::default()).ok()??;
     for delivered in subscription.read_next(usize::MAX).ok()? {
@@ -187,16 +194,6 @@ fn open_damaged_store(input: &[u8]) -> Option<()> {
         assert!(SAMPLE.records.iter().any(is_equal), "{delivered:?} was never stored");
     }
     Some(())
-}
-
-fn list_file_seeds() -> Seeds {
-    let read_file = |(name, file_index): (String, u8)| {
-        let file = SAMPLE.disk.open_file(&name).unwrap();
-        let mut seed = vec![file_index; 1 + file.get_size_bytes().unwrap() as usize];
-        file.read_exact_at(&mut seed[1..], 0).unwrap();
-        seed
-    };
-    SAMPLE.disk.list_files().unwrap().into_iter().zip(0..).map(read_file).collect()
 }
 
 /// Cursors, and the other text that users pass.

@@ -55,6 +55,7 @@ mod summary;
 mod tip_dictionary;
 mod verifier;
 mod warning;
+mod well_formed;
 mod wire;
 
 pub use ack::{Ack, AckProof, AckStatement, Progress, ReleaseProof, VerifiedAck};

@@ -60,7 +60,7 @@ impl Outline {
 }
 
 /// Ranges of heights, by chain.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightRanges(Vec<(NodeId, RangeInclusive<Height>)>);
 
 impl HeightRanges {

@@ -92,3 +92,17 @@ impl Envelope<'_> {
 pub(crate) fn encode_body(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard encodes every collection of known length")
 }
+
+/// Gives the envelopes at the start of `content` valid checksums, so that a fuzzer reaches the
+/// decoders. A body that is longer than `content` is shortened.
+#[cfg(feature = "simulation")]
+pub fn update_checksums(mut content: &mut [u8], salt: &[u8]) {
+    while let Some((prefix, remainder)) = content.split_at_mut_checked(PREFIX_BYTES as usize)
+        && prefix.starts_with(b"RVNH")
+    {
+        let body_bytes = (&prefix[16..]).get_u64_le().min(remainder.len() as u64);
+        let body;
+        (body, content) = remainder.split_at_mut(body_bytes as usize);
+        prefix[8..].copy_from_slice(&Envelope { magic: &[0; 8], salt }.encode_prefix(body)[8..]);
+    }
+}

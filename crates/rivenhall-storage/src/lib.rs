@@ -35,6 +35,8 @@ mod writer;
 #[cfg(feature = "simulation")]
 pub use archive::MemoryArchive;
 pub use archive::{ArchiveBackend, ArchiveOptions, Archiver};
+#[cfg(feature = "simulation")]
+pub use envelope::update_checksums;
 pub use error::{Damage, StorageError};
 pub use file_system::{File, FileSystem, OsFileSystem};
 #[cfg(feature = "simulation")]

@@ -92,14 +92,20 @@ pub(crate) struct ShardFiles {
 }
 
 impl ShardFiles {
-    pub(crate) fn open(directory: &Directory, salt: Salt) -> Result<Self> {
+    pub(crate) fn open(directory: &Directory, salt: Salt, committee: &Committee) -> Result<Self> {
         let files = Self { salt, table: RwLock::default() };
         for name in directory.list_files()? {
             if let FileName::Shards(number) = name
                 && let Some(file) = directory.open_file(name)?
             {
                 let body = files.read_entries(&file)?.unwrap_or_default();
-                let entries: Vec<_> = postcard::from_bytes(&body).unwrap_or_else(|_| {
+                let entries =
+                    postcard::from_bytes::<Vec<ShardEntry>>(&body).ok().filter(|entries| {
+                        entries.iter().all(|it| {
+                            committee.contains(it.id.chain) && it.first_height > Height(0)
+                        })
+                    });
+                let entries = entries.unwrap_or_else(|| {
                     tracing::warn!(%name, "a shard file is unreadable; rebuilding it from peers");
                     Vec::new()
                 });

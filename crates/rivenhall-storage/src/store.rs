@@ -105,7 +105,7 @@ pub fn open_store(
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
-        shards: ShardFiles::open(&directory, identity.salt)?,
+        shards: ShardFiles::open(&directory, identity.salt, &committee)?,
         directory,
         committee,
         identity,

@@ -100,6 +100,14 @@ impl LogProgress {
         self.last_index = entry.index;
     }
 
+    pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
+        let values =
+            self.chains.iter().flat_map(|it| [it.height.0, it.sequence.0, it.closed_range_count]);
+        self.chains.len() <= committee.size()
+            && values.chain([self.last_index.0]).all(|value| value <= 1 << 63)
+            && self.snapshot_cursor.iter().all(|id| committee.contains(id.sender))
+    }
+
     pub(crate) fn next_index(&self) -> LogIndex {
         LogIndex(self.last_index.0 + 1)
     }
@@ -192,6 +200,10 @@ impl ProducerFilter {
 
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
         size_of_val(&self.ranges[..])
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.dropped_bits < u64::BITS
     }
 
     pub(crate) fn may_contain(

@@ -62,6 +62,21 @@ pub(super) fn index_deliveries(
 }
 
 impl ChunkHeader {
+    /// Decodes the start of the index of chunk `number`, and returns the rest of `body` too.
+    pub(super) fn decode_prefix<'a>(
+        body: &'a [u8],
+        number: u64,
+        committee: &Committee,
+    ) -> Option<(Self, &'a [u8])> {
+        postcard::take_from_bytes(body).ok().filter(|(header, _): &(Self, _)| {
+            let Generation { first_number, last_number, base, end } = &header.generation;
+            (1..=number).contains(first_number)
+                && *last_number == number
+                && [base, &header.start, end].iter().all(|it| it.is_well_formed(committee))
+                && header.producers.is_well_formed()
+        })
+    }
+
     pub(super) fn estimate_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + 3 * self.generation.end.estimate_memory_bytes()
@@ -87,9 +102,17 @@ impl Chunk {
         crate::envelope::encode_body(&(&self.header, &self.records, self.deliveries()))
     }
 
-    pub(super) fn decode(body: &[u8], committee: &Committee) -> Option<Self> {
-        let (header, records, deliveries) = postcard::from_bytes(body).ok()?;
-        Some(Self { header, records, index: index_deliveries(deliveries, committee) })
+    pub(super) fn decode(body: &[u8], number: u64, committee: &Committee) -> Option<Self> {
+        let (header, body) = ChunkHeader::decode_prefix(body, number, committee)?;
+        let (records, deliveries): (RecordTable, Vec<IndexedDelivery>) =
+            postcard::from_bytes(body).ok()?;
+        let is_well_formed = deliveries.iter().all(|it| it.delivery.is_well_formed(committee))
+            && records.locations.values().all(|it| it.part_index < records.part_hashes.len());
+        is_well_formed.then(|| Self {
+            header,
+            records,
+            index: index_deliveries(deliveries, committee),
+        })
     }
 
     pub(super) fn estimate_memory_bytes(&self) -> usize {
@@ -142,7 +165,7 @@ impl Location {
     /// Returns `None` if the record is damaged. It is copied, so that it does not retain `part`.
     pub(super) fn read_record(self, part: &[u8]) -> Option<Encoded> {
         let record =
-            part.get(self.offset..self.offset + self.metadata_bytes + self.payload_bytes)?;
+            part.get(self.offset..)?.get(..self.metadata_bytes.checked_add(self.payload_bytes)?)?;
         let mut metadata = Bytes::copy_from_slice(record);
         let payload = metadata.split_off(self.metadata_bytes);
         (crc32_iscsi(record) == self.checksum).then_some(Encoded { metadata, payload })

@@ -23,8 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Committee, Cursor, Encoded, Height, LogIndex, NodeId, Patch, Record,
-    Refetched,
+    ArchiveStatus, BatchId, Committee, Cursor, Encoded, Height, LogIndex, NodeId, Patch, Refetched,
 };
 
 pub use self::archiver::Archiver;
@@ -39,7 +38,6 @@ pub(crate) use self::search::Replay;
 use crate::cache::Cache;
 use crate::damage::{DamageQueue, decode_patch};
 use crate::error::{Result, StorageError};
-use crate::reader::Extent;
 
 /// While the archive is unreachable, further patches are dropped and fetched again later.
 const MAX_UNWRITTEN_PATCHES: usize = 8;
@@ -140,7 +138,8 @@ impl Archive {
         if let Some(chunk) = self.chunks.get(number) {
             return Ok(chunk);
         }
-        let chunk = self.read_index(number)?.and_then(|body| Chunk::decode(&body, &self.committee));
+        let chunk =
+            self.read_index(number)?.and_then(|body| Chunk::decode(&body, number, &self.committee));
         let Some(chunk) = chunk.map(Arc::new) else {
             *self.lost_number.lock() = Some(number);
             return Err(self.describe_damage(number));
@@ -149,11 +148,12 @@ impl Archive {
         Ok(chunk)
     }
 
+    /// A record that fails `is_expected` counts as damaged.
     pub(crate) fn read_record(
         &self,
         chunk: &Chunk,
         index: LogIndex,
-        extent: Extent,
+        is_expected: impl FnOnce(&Encoded) -> bool,
     ) -> Result<Encoded> {
         let number = chunk.number();
         // A chunk lacks the records that were already damaged in the log.
@@ -172,7 +172,7 @@ impl Archive {
             }
         };
         (location.read_record(&part))
-            .filter(|record| extent == Extent::Metadata || !is_body_missing(record))
+            .filter(is_expected)
             .ok_or_else(|| StorageError::DamagedObject { key: get_key() })
     }
 
@@ -226,7 +226,9 @@ impl Archive {
         if let Some(header) = self.headers.get(number) {
             return Ok(Some(header));
         }
-        let header = self.read_index(number)?.and_then(|body| postcard::from_bytes(&body).ok());
+        let header = self
+            .read_index(number)?
+            .and_then(|body| Some(ChunkHeader::decode_prefix(&body, number, &self.committee)?.0));
         Ok(header.map(Arc::new).inspect(|header| self.headers.insert(number, Arc::clone(header))))
     }
 
@@ -246,10 +248,4 @@ impl Archive {
         let [key, _] = self.objects.get_index_keys(number);
         StorageError::DamagedObject { key }
     }
-}
-
-/// For a certificate, a chunk holds the header of a batch even if its body was damaged in the log.
-fn is_body_missing(record: &Encoded) -> bool {
-    record.payload.is_empty()
-        && Record::decode_header(&record.metadata).is_ok_and(|header| header.body_bytes > 0)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader, SnapshotHeaders,
+    Committee, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
+    SnapshotHeaders,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,13 @@ pub(super) struct FileSummary {
     pub(super) ranges: HeightRanges,
     /// The encoded size of each chain's outlines and headers.
     chain_bytes: BTreeMap<NodeId, u64>,
+}
+
+impl FileSummary {
+    fn is_well_formed(&self, committee: &Committee) -> bool {
+        self.ranges.is_well_formed(committee)
+            && self.chain_bytes.keys().all(|&chain| committee.contains(chain))
+    }
 }
 
 /// Both lists are sorted by chain and height.
@@ -85,7 +93,8 @@ impl Store {
     pub(super) fn recover_outline_files(&self) -> Result<()> {
         for name in self.directory.list_files()? {
             let FileName::Outlines(number) = name else { continue };
-            match self.read_value(name, &[RANGES_MAGIC])? {
+            let summary = self.read_value::<FileSummary>(name, &[RANGES_MAGIC])?;
+            match summary.filter(|it| it.is_well_formed(&self.committee)) {
                 Some(summary) => self.publish_outline_file(number, summary),
                 None => self.remove_outline_file(number)?,
             }
@@ -168,7 +177,14 @@ impl Store {
         if let Some(file) = self.history.cache.get(key) {
             return Ok(Some(file));
         }
-        let file = self.read_value(name, &[RANGES_MAGIC, OUTLINES_MAGIC])?.map(Arc::new);
+        let file = self.read_value::<OutlineFile>(name, &[RANGES_MAGIC, OUTLINES_MAGIC])?;
+        let is_well_formed = |file: &OutlineFile| {
+            let summaries = &self.history.catalog.read().files;
+            summaries.get(&number).is_some_and(|summary| summary.ranges == file.set.ranges)
+                && file.set.is_well_formed(&self.committee)
+                && file.headers.iter().all(|it| it.dependencies.len() == self.committee.size())
+        };
+        let file = file.filter(is_well_formed).map(Arc::new);
         match &file {
             Some(file) => self.history.cache.insert(key, Arc::clone(file)),
             None => self.remove_outline_file(number)?,

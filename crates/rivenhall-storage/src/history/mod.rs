@@ -96,7 +96,10 @@ impl Store {
     /// A lost base reads as the empty snapshot. Deriving a position from that fails at the first
     /// deleted batch, and maintenance then replaces it.
     fn read_base(&self) -> Result<Base> {
-        let base = self.read_value(FileName::Base, &[BASE_MAGIC])?;
+        let base = self.read_value(FileName::Base, &[BASE_MAGIC])?.filter(|base: &Base| {
+            base.snapshot.is_well_formed(&self.committee)
+                && base.skips.iter().all(|skip| skip.is_well_formed(&self.committee))
+        });
         Ok(base.unwrap_or_else(|| Base {
             snapshot: Snapshot::new(&self.committee),
             skips: Vec::new(),

@@ -212,8 +212,20 @@ impl StoredDelivery<'_> {
     pub(super) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
         match &self.chunk {
             None => self.reader.read_encoded(index, extent),
-            Some((archive, chunk)) => archive.read_record(chunk, index, extent),
+            Some((archive, chunk)) => archive.read_record(chunk, index, |record| {
+                index != self.batch || self.is_own_batch(record, extent)
+            }),
         }
+    }
+
+    /// For a certificate, a chunk holds a header even if the body was damaged in the log.
+    fn is_own_batch(&self, record: &Encoded, extent: Extent) -> bool {
+        Record::decode_header(&record.metadata).is_ok_and(|header| {
+            (header.sender, header.height, header.first_sequence, header.message_count)
+                == (self.chain, self.height, self.first_sequence, self.message_count)
+                && (extent == Extent::Metadata
+                    || record.payload.len() == header.body_bytes as usize)
+        })
     }
 }
 

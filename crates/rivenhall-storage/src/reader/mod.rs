@@ -15,8 +15,8 @@ use std::sync::Arc;
 use rivenhall_protocol::{Batch, Cursor, Delivery, LogIndex, NodeId, Record, VerifiedBatch};
 
 pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
-use self::delivery::decode_raw_batch;
-pub(crate) use self::delivery::{Extent, StoredDelivery};
+pub(crate) use self::delivery::StoredDelivery;
+use self::delivery::{Extent, decode_raw_batch};
 pub(crate) use self::extract::Extract;
 pub use self::subscription::{BatchVisitor, Subscription};
 use crate::directory::FileName;

@@ -268,6 +268,9 @@ impl Subscription {
             if delivery.is_skip() {
                 return Err(StorageError::Deleted);
             }
+            if delivery.first_sequence.0 - 1 > self.cursor.get(delivery.chain).0 {
+                return Err(StorageError::from_record(*index, "its index lacks earlier messages"));
+            }
             let reader = &self.reader;
             let load_batch =
                 |chunk| reader.open_delivery_in(chunk, delivery.clone()).load_stored_batch();
