@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::outbox::Outbox;
 use crate::ack::VerifiedAck;
 use crate::committee::Committee;
+use crate::header::Tip;
 use crate::ids::{Height, Incarnation, LogIndex, NodeId};
 use crate::logged_ack::AckStream;
 use crate::record::{Quorum, Record};
@@ -41,10 +42,22 @@ pub(super) struct Claims {
 }
 
 /// How many signers have acked a chain above `floor`, which is at most its certified height.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Support {
     floor: Height,
     signer_count: usize,
+    /// The last search found no quorum. With the same inputs, none exists until this many acks have
+    /// changed. Without that, every ack would cost a search of all queues for each forked chain.
+    missing_vote_count: usize,
+    searched_inputs: Box<SearchInputs>,
+}
+
+/// What a search for a quorum depends on, besides the acks and the floor.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct SearchInputs {
+    stored_tip: Tip,
+    incarnations: Vec<(NodeId, Incarnation)>,
+    recent_announcers: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -103,11 +116,18 @@ impl Tally {
             return false;
         }
         let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
+        let previous = self.queues[signer.index()].back().map(|queued| &queued.ack);
+        let previous = previous.filter(|it| it.statement.knowledge == ack.statement.knowledge);
         let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
         for (((claims, support), tip), chain) in chains {
             let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
             support.signer_count += usize::from(tip.height > support.floor);
             support.signer_count -= usize::from(old_height > support.floor);
+            if support.missing_vote_count > 0
+                && previous.is_none_or(|it| it.tips[usize::from(chain)] != *tip)
+            {
+                support.missing_vote_count -= 1;
+            }
             if support.signer_count >= self.quorum && tip.height > support.floor {
                 self.candidates.insert(NodeId(chain));
             }
@@ -167,11 +187,7 @@ impl Tally {
         {
             return;
         }
-        let mut votes = self.find_quorum(sender, &[], state);
-        if votes.is_none() && !recent_announcers.is_empty() {
-            votes = self.find_quorum(sender, recent_announcers, state);
-        }
-        let Some(votes) = votes else { return };
+        let Some(votes) = self.find_new_quorum(sender, recent_announcers, state) else { return };
         let height = votes[votes.len() - 1].height;
         let batch_count = votes[0].height.count_above(chain.certified_height());
         let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
@@ -192,18 +208,50 @@ impl Tally {
         let (claims, support) = (&self.claims[chain.index()], &mut self.supports[chain.index()]);
         if support.floor != floor {
             let signer_count = claims.acked.iter().filter(|&&height| height > floor).count();
-            *support = Support { floor, signer_count };
+            (support.floor, support.signer_count) = (floor, signer_count);
+            support.missing_vote_count = 0;
         }
         support.signer_count
     }
 
-    /// The q highest votes of one sender incarnation (B8), highest first.
+    /// Like [`Self::find_quorum`], but repeats no search that must fail again.
+    fn find_new_quorum(
+        &mut self,
+        sender: NodeId,
+        recent_announcers: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vec<Vote>> {
+        let get_inputs = || SearchInputs {
+            stored_tip: Tip::from_header(state.get_chain(sender).stored_header()),
+            incarnations: state.announcements().map(|it| (it.node, it.incarnation)).collect(),
+            recent_announcers: recent_announcers.to_vec(),
+        };
+        let support = &self.supports[sender.index()];
+        if support.missing_vote_count > 0 && *support.searched_inputs == get_inputs() {
+            return None;
+        }
+        let mut result = self.find_quorum(sender, &[], state);
+        if let Err(count) = result
+            && !recent_announcers.is_empty()
+        {
+            result = self.find_quorum(sender, recent_announcers, state).map_err(|it| it.min(count));
+        }
+        let support = &mut self.supports[sender.index()];
+        result
+            .map_err(|count| {
+                (support.missing_vote_count, *support.searched_inputs) = (count, get_inputs())
+            })
+            .ok()
+    }
+
+    /// The q highest votes of one sender incarnation (B8), highest first. The error is a lower
+    /// bound of the number of missing votes.
     fn find_quorum(
         &self,
         sender: NodeId,
         excluded: &[NodeId],
         state: &DurableState,
-    ) -> Option<Vec<Vote>> {
+    ) -> Result<Vec<Vote>, usize> {
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
         votes.extend(
@@ -212,10 +260,11 @@ impl Tally {
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
-            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)?;
+            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)
+            .ok_or(quorum.saturating_sub(votes.len()).max(1))?;
         votes.drain(..start);
         votes.truncate(quorum);
-        Some(votes)
+        Ok(votes)
     }
 
     /// The signer's newest vote for a stored, uncertified batch of `sender`.
