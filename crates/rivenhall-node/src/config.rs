@@ -114,7 +114,10 @@ impl StorageConfig {
     pub(crate) fn to_options(&self, committee: &Committee) -> Result<StoreOptions> {
         let (limits, node_count) = (committee.limits(), committee.size());
         let (min_bytes, reason) = std::cmp::max(
-            (limits.get_min_disk_budget_bytes(node_count), "twice limits.max_batch_bytes"),
+            (
+                committee.get_min_disk_budget_bytes(),
+                "two quorums of acks, or twice limits.max_batch_bytes",
+            ),
             (limits.get_min_range_budget_bytes(node_count), "eight ranges of limits.range_bytes"),
         );
         if self.disk_budget.as_u64() < min_bytes {

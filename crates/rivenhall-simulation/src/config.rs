@@ -158,8 +158,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn get_min_budget_bytes(&self) -> u64 {
-        self.limits.get_min_disk_budget_bytes(self.node_count)
+    fn get_min_budget_bytes(&self) -> u64 {
+        self.create_committee().get_min_disk_budget_bytes()
     }
 
     pub(crate) fn create_committee(&self) -> Committee {

@@ -39,13 +39,15 @@ const DIGEST_RESERVE: u64 = 2;
 /// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
 const PEER_DIGEST_QUOTA: u64 = 10;
 
-impl Limits {
-    /// Every chain may exceed its share of the quota by one batch. With a smaller budget, those
-    /// batches alone could fill the disk.
-    pub fn get_min_disk_budget_bytes(&self, node_count: usize) -> u64 {
-        2 * (node_count * self.max_batch_bytes) as u64
+impl Committee {
+    /// Every chain may exceed its share of the quota by one batch, and keeps the last quorum of its
+    /// open range. With a smaller budget, those alone could fill the disk.
+    pub fn get_min_disk_budget_bytes(&self) -> u64 {
+        2 * (self.size() * self.limits().max_batch_bytes.max(estimate_quorum_bytes(self))) as u64
     }
+}
 
+impl Limits {
     /// G2: the budget from which a node keeps the stable start of every open range. Without that
     /// start, nobody can encode the range for a peer that has lost the rest with its disk.
     pub fn get_min_range_budget_bytes(&self, node_count: usize) -> u64 {

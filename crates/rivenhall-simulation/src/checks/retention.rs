@@ -14,7 +14,8 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
         return;
     }
     let used_bytes = machines[index].disk.get_peak_used_bytes();
-    let budget_bytes = config.store_options.disk_budget_bytes.max(config.get_min_budget_bytes());
+    let budget_bytes =
+        config.store_options.disk_budget_bytes.max(world.committee.get_min_disk_budget_bytes());
     assert!(
         used_bytes <= budget_bytes,
         "P7: node {index} uses {used_bytes} of {budget_bytes} bytes"

@@ -74,7 +74,7 @@ pub(super) fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is
 
 /// A budget that a few batches fill tests safety, but promises no progress.
 pub(super) fn raise_unsupported_budget(world: &mut World) {
-    let min_budget_bytes = world.config.get_min_budget_bytes();
+    let min_budget_bytes = world.committee.get_min_disk_budget_bytes();
     if world.config.store_options.disk_budget_bytes < min_budget_bytes {
         world.config.store_options.disk_budget_bytes = min_budget_bytes;
         (0..world.machines.len()).for_each(|index| machine::stop_process(world, index));

@@ -3,7 +3,7 @@
 use rivenhall_protocol::{CommitId, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings};
 use rivenhall_storage::StoreOptions;
 
-use crate::cluster::Cluster;
+use crate::cluster::{COMMITTEE, Cluster};
 use crate::fixture::{HistoryStore, NODE, format_node, list_files, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -134,7 +134,7 @@ fn node_deletes_stable_data_when_another_program_fills_the_file_system() {
 #[test]
 fn carry_file_of_a_batch_above_the_segment_size_fits_beside_a_full_log() {
     let limits = Limits::default();
-    let mut cluster = Cluster::new(create_options(limits.get_min_disk_budget_bytes(4)));
+    let mut cluster = Cluster::new(create_options(COMMITTEE.get_min_disk_budget_bytes()));
     cluster.run_idle_steps();
     let disk = cluster.nodes[0].replica.get_status().retention.disk;
     assert!(disk.capacity_bytes + (limits.max_batch_bytes as u64) < disk.budget_bytes, "{disk:?}");
