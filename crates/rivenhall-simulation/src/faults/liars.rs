@@ -23,9 +23,9 @@ pub(super) fn start_liars(world: &mut World) {
     chosen.extend(random.random_bool(0.25).then_some(Behavior::Equivocate));
     chosen.extend(random.random_bool(0.5).then_some(Behavior::AckEverything));
     // S4: an unackable opening obstructs a recovery, and few seeds have room for both within f.
-    if config.faulty_nodes.len() < (config.node_count - 1) / 3 && random.random_bool(0.75) {
-        chosen.push(Behavior::BogusOpening);
-        chosen.extend(random.random_bool(0.5).then_some(Behavior::WithholdOpening));
+    if config.faulty_nodes.len() < (config.node_count - 1) / 3 {
+        let obstructions = [Behavior::BogusOpening, Behavior::WithholdOpening];
+        chosen.extend(obstructions.into_iter().filter(|_| random.random_bool(0.75)));
     }
     if config.has_absent_member || (config.has_backlog && random.random_bool(0.5)) {
         chosen.push(random.draw_one([
