@@ -30,6 +30,9 @@ pub(crate) struct DamageQueue(Mutex<State>);
 #[derive(Default)]
 struct State {
     entries: VecDeque<Entry>,
+    /// The last patches that have no file yet. G3: a full disk may get room for them only once the
+    /// archive has read them.
+    unwritten: VecDeque<Patch>,
     repaired_count: u64,
 }
 
@@ -83,13 +86,30 @@ impl DamageQueue {
         }
     }
 
+    /// Serves `patch` from memory if its batch is damaged. A displaced one is found damaged again.
+    pub(crate) fn insert_unwritten(&self, patch: &Patch) {
+        let mut state = self.0.lock();
+        if state.remove(patch.id()).is_some() {
+            state.unwritten.push_front(patch.clone());
+            state.unwritten.truncate(MAX_REPORTED_BATCHES);
+        }
+    }
+
+    pub(crate) fn list_unwritten(&self) -> Vec<Patch> {
+        self.0.lock().unwritten.iter().cloned().collect()
+    }
+
     pub(crate) fn mark_repaired(&self, id: BatchId) {
         let mut state = self.0.lock();
-        state.repaired_count += u64::from(state.remove(id).is_some());
+        let index = state.unwritten.iter().position(|patch| patch.id() == id);
+        let patch = index.and_then(|index| state.unwritten.remove(index));
+        state.repaired_count += u64::from(state.remove(id).is_some() || patch.is_some());
     }
 
     pub(crate) fn retain(&self, is_needed: impl Fn(&BatchId) -> bool) {
-        self.0.lock().entries.retain(|entry| is_needed(&entry.id));
+        let mut state = self.0.lock();
+        state.entries.retain(|entry| is_needed(&entry.id));
+        state.unwritten.retain(|patch| is_needed(&patch.id()));
     }
 
     pub(crate) fn list_first(&self) -> Vec<BatchId> {
@@ -109,7 +129,8 @@ impl DamageQueue {
     }
 
     pub(crate) fn count_damaged(&self) -> u64 {
-        self.0.lock().entries.len() as u64
+        let state = self.0.lock();
+        (state.entries.len() + state.unwritten.len()) as u64
     }
 
     pub(crate) fn count_repaired(&self) -> u64 {
@@ -126,6 +147,9 @@ impl State {
 impl Store {
     /// Returns `None` if the patch file is missing or damaged.
     pub(crate) fn read_patch(&self, id: BatchId) -> Result<Option<Patch>> {
+        if let Some(patch) = self.damage.list_unwritten().into_iter().find(|it| it.id() == id) {
+            return Ok(Some(patch));
+        }
         let Some(file) = self.directory.open_file(FileName::Patch(id))? else { return Ok(None) };
         let body =
             Envelope { magic: PATCH_MAGIC, salt: &self.identity.salt }.read_body(&file, 0)?;

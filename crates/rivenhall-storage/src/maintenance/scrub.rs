@@ -42,8 +42,16 @@ impl Scrubber {
             .flat_map(|range| Patch::from_range(range, is_damaged))
             .map(|patch| Refetched { id: patch.id(), patch: Some(patch) });
         for result in step.request.refetched.iter().cloned().chain(rebuilt) {
-            self.store_patch(store, &result, &mut free_bytes)?;
+            if let Some(archive) = store.archive.get() {
+                archive.handle_refetched(&result);
+            }
+            match &result.patch {
+                Some(patch) => store.damage.insert_unwritten(patch),
+                None => store.damage.postpone(&result),
+            }
+            self.write_patches(store, &mut free_bytes)?;
         }
+        self.write_patches(store, &mut free_bytes)?;
         self.remove_obsolete_patches(store)?;
         if step.request.now >= self.next_step_at {
             // B1: damage here blocks the node's chain. The error stops the node, and its next start
@@ -81,25 +89,15 @@ impl Scrubber {
         };
     }
 
-    fn store_patch(
-        &mut self,
-        store: &Store,
-        result: &Refetched,
-        free_bytes: &mut u64,
-    ) -> Result<()> {
-        if let Some(archive) = store.archive.get() {
-            archive.handle_refetched(result);
-        }
-        let body =
-            result.patch.as_ref().filter(|_| store.damage.contains(result.id)).map(encode_patch);
-        match body.filter(|body| body.len() as u64 <= *free_bytes) {
-            Some(body) => {
-                store.write_patch(result.id, &body)?;
-                *free_bytes -= body.len() as u64;
-                self.patch_files.insert(result.id);
-                store.damage.mark_repaired(result.id);
+    fn write_patches(&mut self, store: &Store, free_bytes: &mut u64) -> Result<()> {
+        for patch in store.damage.list_unwritten() {
+            let (id, body) = (patch.id(), encode_patch(&patch));
+            if let Some(remaining_bytes) = free_bytes.checked_sub(body.len() as u64) {
+                store.write_patch(id, &body)?;
+                *free_bytes = remaining_bytes;
+                self.patch_files.insert(id);
+                store.damage.mark_repaired(id);
             }
-            None => store.damage.postpone(result),
         }
         Ok(())
     }

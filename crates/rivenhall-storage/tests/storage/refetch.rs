@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rivenhall_protocol::{DamageStatus, MessageId, Output, Record};
-use rivenhall_storage::{FileSystem, Maintainer, StoreOptions};
+use rivenhall_storage::{FileSystem, Maintainer, MemoryArchive, StoreOptions};
 
 use crate::cluster::Cluster;
 use crate::fixture::{
@@ -133,4 +133,29 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
     cluster.reconnect_node();
     cluster.reopen_node(NODE, None);
     cluster.publish_rounds(1);
+}
+
+/// An archive that waits for this batch would otherwise keep the disk full.
+#[test]
+fn patch_is_read_from_memory_until_the_disk_has_room_for_it() {
+    let (mut cluster, expected) = create_cluster();
+    let file_system = cluster.nodes[0].file_system.clone();
+    let content = read_file(&file_system, FIRST_SEGMENT);
+    let offset = content.windows(11).position(|window| window == b"instruction").unwrap();
+    file_system.flip_bit(FIRST_SEGMENT, 8 * offset as u64).unwrap();
+    // An archive that fails keeps the node from deleting.
+    let archive = MemoryArchive::default();
+    archive.fail_after_requests(0);
+    cluster.reopen_node(NODE, Some(&archive));
+    // This is less than the reserve of maintenance.
+    file_system.set_capacity_bytes(file_system.get_used_bytes() + 8000);
+    assert!(audit_messages(&cluster.nodes[0].reader).unwrap_err().is_damage());
+    cluster.run_until(|it| audit_messages(&it.nodes[0].reader).is_ok_and(|ids| ids == expected));
+    assert_eq!(list_files(&file_system, ".patch"), [""; 0]);
+    cluster.run_idle_steps();
+    assert_eq!(cluster.get_damage_status().damaged_count, 1);
+
+    file_system.set_capacity_bytes(u64::MAX);
+    assert_eq!(cluster.run_until_scrubbed(), 1);
+    assert_eq!(list_files(&file_system, ".patch").len(), 1);
 }
