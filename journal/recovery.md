@@ -46,9 +46,49 @@ faults that need a liar with exact timing. Each was first reproduced by a test.
 | A snapshot that skipped past a contradicted height left the chain unable to cover any tip. | `<=` for `==` | |
 | A node with a closed chain halted whenever a peer held the longer branch. | It treats that chain as another node's. | |
 
-Still open: an ack that names an unproven incarnation is left out of quorums, although only the named
-node's ack conflicts with it. A second attempt that leaves out the `f` nodes that announced last would
-remove the delay that this lets liars cause.
+## Three limits that were defects
+
+**A forgotten announcement.** Seed 3103000976 (at 5db4a48) announced incarnation 6 to one peer, lost the disk, and
+recovered as another incarnation 6 with lower random bits. The peer revealed the first later, and the intact node recovered again.
+Had it been signing, it would have halted. That was a documented limit, thought to cost one restart. But a liar can collect such
+announcements of several nodes and reveal them together, and over `f` simultaneous recoveries never end.
+
+| Option | Result |
+|---|---|
+| Recover in place instead of halting | Still an unplanned recovery, and two clones would supersede each other forever. |
+| The wall clock in the high bits | One wrong clock brings the defect back. |
+| Ignore a higher announcement of the opened count | Peers that recorded it first never vote for the opening. Restarts also raise the count without bound. |
+| **Two rounds, each once `q` peers have recorded the previous one** | A forgotten round is at most one above what S2 shows. The simulator now accepts no halt at all. |
+
+The second round waits out the peers' rate limit, so the shortest recovery takes about 600 ms more. Catch-up runs meanwhile.
+
+**Unreported chains.** In seed 30003375 (at 29eaa7a), a node deferred a superseded tip whose fetch was merely late. The next
+node to recover inherited that, and each then needed the other's report, as did the sender.
+
+| Option | Result |
+|---|---|
+| Defer after a timeout | A partition of that length has the same effect. |
+| Store the deferred tips, and report once they are covered | A liar's invented tip is never covered. |
+| **Defer only behind a higher opening or a full quota, and wait 5 s for `q` reports** | A sender that has not finished its recovery has no opening, so no delay makes its chain unreported. |
+
+The narrower rule exposed a stall that deferral had hidden, in 1 of 33,513 seeds. Honest nodes acked an opening that
+overstated its parent's incarnation. It displaced no other branch, so a node that stored one could never cover it.
+`Opening::list_tips` now includes the parent as stated. The rule also made unreported chains rare, in 9 of 25,743 seeds, so the
+simulator got a liar that causes them (`withhold_opening`): 180 of 31,063.
+
+**The quota.** A recovering node had no room for a peer's tip, and the peers were too full to deliver it, since the node's hold
+ended only with its recovery. Two earlier fixes had adjusted the shares. A third attempt, a warning that asked for a larger
+budget, rested on the guess that only liars or unequal budgets get there. A seed with neither refuted it: capacities differ by
+the size of a checkpoint, 0.3% there. Exempting a recovery from the quota would let liars fill its disk for good.
+The node now signs its releases while it recovers, which removes the cycle. Unsigned releases would leave a floor
+unprovable after a second disk loss.
+
+## Selectively shown incarnations
+
+An ack that named an unproven incarnation joined no quorum until the proof was fetched. Liars could add that delay to every
+batch. At 64 nodes the tally holds 400 ms of acks, less than a distant fetch takes, so by computation they could also stop delivery.
+A second attempt now leaves out the `f` most recent announcers, whose incarnations then need no proof. Without the expiry
+after a minute, a node that recovered once would stay excluded, and the attempt would fail beside `f` silent liars.
 
 ## Cost
 

@@ -72,7 +72,7 @@ an oversubscribed machine, and the two builds also differ in other commits.
 | An archived message was reported as deleted (seed 151000199) | A new disk was ahead of the lost one on one chain when it skipped on another. The two generations reached the next one only together, and readers ignored both. Now the later one serves what the earlier ones lack, and the archive keeps a skip's links between their copies. |
 | An empty disk never recovered, with no liar | G5 asked `f+1` peers to confirm a release, but the node's last acks had reached them unevenly, and a peer's floor could pass what it remembered as released. |
 | At 4 nodes, an empty disk asked for `--rejoin` although it was never abandoned | Its last release was known to one peer only. An abandoned peer then rejoined at that peer's floor, so only one floor was within the release that `f+1` peers confirm. An offer now carries a signed proof of the release ([snapshots](snapshots.md)). At 15e00d0, seeds 19000737, 114000526, 115000703, 120000285, 124000119, 127000205, 130000907, 132000556, 141000048 and 162000225 stalled so. All pass there if the stalled node accepts one peer's release. With the proof (19d5855), 114000526, 124000119, 127000205, 130000907 and 141000048 still stalled, on the newer limit to stable heights, which bfc04eb relaxes. |
-| Seed 162000225 of those stalled without any warning | A floor covered a batch that the node had released during its recovery, when it signs no ack. The selection now counts the local release, which alone ends that stall. Counting deliveries instead would skip what a named consumer has not committed. Open: while such a consumer holds the release, the node still waits without `RejoinNeeded`. |
+| Seed 162000225 of those stalled without any warning | A floor covered a batch that the node had released during its recovery, when it signs no ack. The selection now counts the local release, which alone ends that stall. Counting deliveries instead would skip what a named consumer has not committed. While such a consumer holds the release, the node shows `RejoinNeeded`. |
 | An archived message's certificate was reported as deleted | Seen once, shortly before a fix of reads whose delivery is in the log and whose batch is only archived ([archive](archive.md)). That this was its cause is not confirmed. |
 
 A campaign at commit 29eaa7a passed 77,294 seeds and failed the first five below, none with a liar. The sixth is
@@ -83,8 +83,8 @@ from a separate run at 64 nodes. Each cause was read from the trace of that comm
 | 41004217 | An empty disk never got a snapshot | A peer wrote its base, and failed before it had saved the releases that justified it. Its floor then stayed above what it could confirm. | The releases are saved first. |
 | 43003074 | Catch-up stopped, and sent no request | Shard restoration and catch-up wanted the same range. The response went to the first, and cancelled the timeout of the second. | Both get each response. |
 | 40002060 | A recovery never ended, and the peers were full | Other chains' undelivered batches filled the quota, so the node did not fetch its own last batch. The peers could not deliver those before it released data. | Its own chain is exempt. Exempting all would let liars fill the disk, so the rest is a documented limit. |
-| 30003375 | A recovery never ended | Two of 7 nodes recovered in turn during a third's recovery, and both listed its chain as unreported. At most `f = 2` were recovering at once. | **Open.** `status` warns of an unreported chain. Counting such a node toward `f` in the simulator hid the stall, and was reverted. Proposed: defer a tip only after `TARGET_TIMEOUT`, store the deferred tips, and clear the chain once they are covered. |
-| 41000754 | A node halted without a clone | A paused peer held an announcement from the node's previous lost disk. The documented limit had named only liars. | The simulator restarts the node after this kind of halt. |
+| 30003375 | A recovery never ended | Two of 7 nodes recovered in turn during a third's recovery, and both listed its chain as unreported. At most `f = 2` were recovering at once. | Counting such a node toward `f` in the simulator hid the stall, and was reverted. A tip is now deferred only if it is obstructed ([recovery](recovery.md)). |
+| 41000754 | A node halted without a clone | A paused peer held an announcement from the node's previous lost disk. The documented limit had named only liars. | The simulator first excused this halt. A second round now removes its cause ([recovery](recovery.md)). |
 | 1103 | A committed archive part was damaged | A corrupted upload had the name, and so the intended content, of a part that a chunk already referred to, and replaced it. | Parts are read first, and uploaded only if they differ. That costs one more request per part. |
 
 Seeds 129000016, 112000395, 140000215, 123000758, 123000335, 167000455, 153000202 and 133000728 at commit 15e00d0 stalled
@@ -94,18 +94,28 @@ signed proof of a release now allows.
 Seed 135000108 at the same commit reached the limit left by 40002060 with no liar. Three honest senders had each filled the
 common quota on their own disks, and the recovering node had no room for all three tips. A sender now publishes only within
 its chain's share. That narrows its window if the capacity is below `4n window_bytes`; the effect on throughput is not
-measured. Still open: a liar's chain, or that of a sender with a larger capacity, can exceed the recovering node's quota.
+measured. That was not enough: a recovering node now also states its releases ([recovery](recovery.md)).
 
 A campaign of about 8 core-hours at 2502472 passed about 93,500 seeds and failed 46.
 
 | Seeds | Symptom | State |
 |---|---|---|
 | 3105000499, 3105000798, 3106001602, 3110000132 | A subscriber skipped messages, without an error | The batch had an empty body. A chunk stores a header alone for a certificate, under the log index of its batch, and omits a body that is damaged in the log. The checksum of that record is valid. Such a read now reports damage. The first guess, an error in the simulator's cursor, was wrong. |
-| 41, such as 396003208, 398001803, 399000342, 3101000339 and 3112000331 | No outcome after 600 s | **Open.** Most have 4 nodes, and a recovering node that gets no snapshot from abandoned or rejoined peers. In 880000239 at 7e4e37c, the node chooses a position that only one peer attests. |
-| 3103000976 | A node recovers an intact disk | **Open**, and not analyzed. |
+| 41, such as 396003208, 398001803, 399000342, 3101000339 and 3112000331 | No outcome after 600 s | A rejoining node beside `f` silent peers ([snapshots](snapshots.md#termination)). The other 36 were not traced. |
+| 3103000976 | A node recovers an intact disk | A forgotten announcement, revealed at a restart ([recovery](recovery.md)) |
 
 Of 112 seeds at 64 nodes (7e4e37c), 75 passed and 36 had not finished after 16 minutes. Seed 8505 exceeded a disk budget of
 6,358,656 bytes by 2,579, which is **open**.
+
+Three campaigns after those fixes ran 116,744 seeds and failed 12. Eight are described in the same two files. The other four are from fce8ac3 with
+a more frequent `withhold_opening`:
+
+| Seed | Symptom | Cause | Change |
+|---|---|---|---|
+| 5049000628 (4 nodes) | A recovery never ended, and the peers were full | The quota again | A recovering node states its releases. |
+| 5049002048 (4 nodes) | A full node never freed space | Its archive waited for a damaged batch, and the patch did not fit on the disk. | The last four patches are read from memory until they fit. |
+| 5051001286 | A node never fetched a certified batch | A liar's other batch of that height waited for room in the reorder buffer, and each fetch excluded the buffered heights. | A fetch never excludes its first height. |
+| 5050001490 | `TOO_OLD_TO_COMPARE` without any deletion | A faulty node of the firm had skipped the number, which is outside the assumptions. | The check accepts exactly that case. |
 
 No seed has shown a fork, a wrong receipt, or a message shown twice.
 

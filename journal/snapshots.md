@@ -77,6 +77,23 @@ Ranking floors by their sum let a liar offer zero on every chain but one, and so
 nodes that cost 30 of that chain's 30 replayable messages. Floors are now ranked by their excess over
 the `f+1`-th highest floor of each chain.
 
+## Termination
+
+After the fixes above, 41 of about 93,500 seeds still stalled. The guess was a recovering node beside rejoined peers. All five
+that were traced had no disk loss. An abandoned node ran with `--rejoin` beside `f` silent liars, so it had `2f` offers,
+one too few for the exception. With `--rejoin` it also showed no warning.
+
+The selection had grown one condition per seed. It is now three limits and one timer, and [protocol](../docs/protocol.md#when-a-transfer-ends)
+lists the outcome of every case. The last case is a warning, so a blocked transfer no longer waits silently.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| May a node pass what is stable with `2f` offers? | Only with `--rejoin` | Always: a liar and one honest peer would move the position during a member's absence. |
+| When does it ask for `--rejoin`? | If an honest floor is beyond its release, or after a minute with a floor excluded | Comparing floors with its deliveries, which hid a consumer's hold |
+| Does it need a snapshot if only `f` floors are beyond it? | After 30 s without progress, if the peers that lack shards make that `f+1` | After any stall: one liar could then ask the operator of a full node to skip messages. |
+
+The last question arose once the simulator let only some peers abandon a node. With a damaged shard at another peer, 7 of 34,168 seeds stalled.
+
 ## Limits
 
 A lying firm can force one search over all its needed digests for each of its batches. That runs off

@@ -103,10 +103,6 @@ impl Ack {
         AckProof::new(self.statement.clone(), &self.tips, chain)
     }
 
-    pub fn prove_release(&self) -> ReleaseProof {
-        ReleaseProof { statement: self.statement.clone(), progress: self.progress.clone() }
-    }
-
     /// Checks that every vector can be indexed by chain.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
@@ -175,10 +171,16 @@ pub struct ReleaseProof {
 }
 
 impl ReleaseProof {
-    pub(crate) fn is_signed_by(&self, node: NodeId, committee: &Committee) -> bool {
-        self.statement.signer == node
-            && self.statement.progress_digest == self.progress.digest()
-            && self.statement.verify_signature(committee).is_ok()
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        self.statement.validate(committee)?;
+        let Progress { delivered, released } = &*self.progress;
+        let is_valid = [delivered.len(), released.len()] == [committee.size(); 2]
+            && self.statement.progress_digest == self.progress.digest();
+        ensure(
+            is_valid,
+            PeerFault::Ack("progress is incomplete or differs from the signed digest"),
+        )?;
+        self.statement.verify_signature(committee)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ack::AckStatement;
+use crate::ack::{AckStatement, ReleaseProof};
 use crate::committee::Committee;
 use crate::error::{PeerFault, ensure};
 use crate::header::{Evidence, SignedHeader};
@@ -22,6 +22,8 @@ pub enum RecoveryMessage {
         nonce: u128,
         statements: Arc<Statements>,
     },
+    /// G1: from a node that recovers, and so signs no ack.
+    Release(Arc<ReleaseProof>),
 }
 
 /// The newest statements that a node holds from the requester, and the proofs of its
@@ -40,6 +42,7 @@ impl RecoveryMessage {
             Self::Announcement(announcement) => announcement.verify_signature(committee),
             Self::Request { .. } => Ok(()),
             Self::Response { statements, .. } => statements.verify(committee),
+            Self::Release(proof) => proof.verify(committee),
         }
     }
 }

@@ -27,11 +27,6 @@ pub enum Warning {
          a lost disk; do not replace another disk until that node has recovered"
     )]
     UnreportedChain(NodeId),
-    #[error(
-        "this node's recovery has no room for the undelivered batches of node {0}; if that lasts, \
-         raise storage.disk_budget"
-    )]
-    RecoveryExceedsQuota(NodeId),
     #[error("{0}")]
     Limit(LimitUsage),
 }

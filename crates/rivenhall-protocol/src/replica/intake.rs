@@ -93,10 +93,12 @@ impl Intake {
         (height > state.get_chain(sender).stored_height()).then_some(height)
     }
 
-    /// The buffered heights of `sender` from `first` on.
+    /// The buffered heights of `sender` above `first`. A batch that waits at `first` could not be
+    /// stored, and must not keep out another one of that height (B7).
     pub(super) fn build_mask(&self, sender: NodeId, first: Height) -> HeightMask {
         let mut mask = HeightMask::default();
-        let batches = self.buffers[sender.index()].batches.range(first..first + HeightMask::LENGTH);
+        let batches =
+            self.buffers[sender.index()].batches.range(first.next()..first + HeightMask::LENGTH);
         batches.for_each(|(height, _)| mask.insert(height.count_above(first)));
         mask
     }

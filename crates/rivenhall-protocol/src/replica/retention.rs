@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use crate::ack::ReleaseProof;
 use crate::consumer::{CommitId, ReleaseBlocker};
 use crate::error::InvalidInput;
 use crate::ids::{Height, NodeId};
@@ -107,15 +108,18 @@ impl Replica {
         }
         self.tally.forget_indexes(self.state.node(), report.retired_index);
         let pinned = self.state.list_pinned_indexes().chain(self.tally.list_pinned_indexes());
-        let get_release = |node| self.tally.get_newest_ack(node).map(|ack| ack.prove_release());
+        let get_release = |node| {
+            let (statement, progress) = self.get_peer_release(node)?;
+            Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
+        };
         let request = MaintenanceRequest {
             now,
             last_index: self.state.last_index(),
             released: self.state.released_heights().to_vec(),
             archived: self.state.archived_heights().map(<[_]>::to_vec),
-            refetched: self.refetcher.take_results(),
             stable: self.compute_stable_heights(),
             peer_releases: self.state.committee().node_ids().map(get_release).collect(),
+            refetched: self.refetcher.take_results(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
             restored_ranges: self.repair.bulk.take_restored_ranges(),
             horizon: self.state.list_horizon_heights(),
@@ -204,8 +208,8 @@ impl Replica {
         (self.state.committee().node_ids())
             .filter(|&peer| peer != self.state.node() && !self.state.is_abandoned(peer))
             .map(|peer| {
-                let ack = self.tally.get_newest_ack(peer);
-                (peer, ack.map_or(&[][..], |ack| &ack.progress.released))
+                let release = self.get_peer_release(peer);
+                (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
             })
     }
 }

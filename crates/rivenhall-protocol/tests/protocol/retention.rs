@@ -142,10 +142,6 @@ fn recovering_node_stores_its_own_batches_beyond_the_quota() {
     node.receive_batches(&fixture.create_chain(1, 40, &payload));
     fixture.create_chain(0, 6, &payload).iter().for_each(|batch| node.receive_frame(1, batch));
     assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 9]);
-
-    assert_eq!(node.replica.get_status().warnings, []);
-    node.receive_acks([2], &fixture.create_chain(1, 10, &payload)[9]);
-    assert_eq!(node.replica.get_status().warnings, [Warning::RecoveryExceedsQuota(NodeId(1))]);
 }
 
 #[test]
@@ -243,4 +239,41 @@ fn sender_stays_within_the_share_that_a_recovering_peer_can_store() {
     }
     // The third batch exceeds the share of 64 KiB. The other messages wait without a refusal.
     assert_eq!((node.take_events(1), node.get_member(0).stored_height), (Vec::new(), Height(3)));
+}
+
+/// The sender's other batch at height 1 depends on the future, and has no room in the quota.
+#[test]
+fn r1_buffered_batch_that_cannot_be_stored_does_not_exclude_its_height_from_a_fetch() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 3, "a");
+    let payload = "x".repeat(100_000);
+    let other = fixture.draft_first(1).add_message(create_message("p", 1, &payload));
+    let mut node = Node::new(&fixture, 0);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    node.receive_batches([&other.set_dependency(2, 1).sign(), &chain[2]]);
+    node.receive_acks([2, 3], &chain[2]);
+    node.run_for(SECOND / 2);
+    let mut fetches = node.sent.iter().filter_map(|(_, message)| match message {
+        PeerMessage::Fetch(fetch) if fetch.kind == FetchKind::Batches => Some(fetch),
+        _ => None,
+    });
+    assert!(fetches.any(|fetch| fetch.first == Height(1) && !fetch.is_excluded(Height(1))));
+}
+
+#[test]
+fn g1_recovering_node_releases_what_it_has_delivered() {
+    let fixture = Fixture::new();
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    // Node 0 cannot cover the tip of node 2.
+    cluster.nodes[2].submit_numbers(1, 1..=1, "b");
+    cluster.run_with_network(3 * SECOND, |_, destination, message| {
+        let is_withheld = matches!(message, PeerMessage::Batch(it) if it.header().sender.0 == 2);
+        (destination != 0 || !is_withheld).then_some(MILLISECOND)
+    });
+    assert!(cluster.nodes[0].replica.durable_state().is_recovering());
+    let request = report_disk(&mut cluster.nodes[3], CAPACITY_BYTES, CAPACITY_BYTES, None);
+    assert_eq!(request.stable, [0, 1, 0, 0].map(Height));
+    assert_eq!(request.peer_releases[0].as_ref().unwrap().progress.released, request.stable);
 }

@@ -18,10 +18,8 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
         previous.map(|it| &it.progress),
         describe_heights(&log.delivered)
     );
-    check_released(history, node, &progress.released);
+    check_release(history, log, &progress.released);
     for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
-        let released = &mut history.released[node.index()][chain.index()];
-        *released = progress.released[chain.index()].max(*released);
         let previous_tip = previous.map_or(Tip::default(), |it| it.tips[chain.index()]);
         if history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
             check_branch_change(history, log, ack, chain, previous_tip);
@@ -88,8 +86,12 @@ fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previ
 }
 
 /// G5: a node with an empty disk starts at these heights, so they must be causally closed.
-fn check_released(history: &History, node: NodeId, released: &[Height]) {
+pub(super) fn check_release(history: &mut History, log: &LogModel, released: &[Height]) {
+    let node = log.node();
+    assert!(log.has_delivered(released), "G1: node {node} releases undelivered batches");
     for (chain, &height) in history.committee.node_ids().zip(released) {
+        let highest = &mut history.released[node.index()][chain.index()];
+        *highest = height.max(*highest);
         let Some(known) = history.get_delivered(chain, height) else { continue };
         assert!(
             is_at_most(&known.header().dependencies, released),

@@ -1,8 +1,9 @@
 //! What an honest node may send: it signs one statement per slot, states only what is durable, and
 //! accuses no honest node.
 
-use rivenhall_protocol::{PeerMessage, Status};
+use rivenhall_protocol::{PeerMessage, RecoveryMessage, Status};
 
+use super::acks::check_release;
 use crate::describe::describe_message;
 use crate::world::World;
 
@@ -20,6 +21,9 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
                 ("B3", node, statement.knowledge.get_incarnation(node), statement.counter),
                 statement.digest(),
             )
+        }
+        PeerMessage::Recovery(RecoveryMessage::Release(proof)) => {
+            return check_release(&mut world.history, log, &proof.progress.released);
         }
         _ => return,
     };

@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
-    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, Tip, covers_heights,
+    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, ReleaseProof, Tip,
+    covers_heights,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -38,7 +39,13 @@ impl HistoryStore {
             last_index,
             released: heights.to_vec(),
             stable: heights.to_vec(),
-            peer_releases: vec![Some(ack.prove_release()); heights.len()],
+            peer_releases: vec![
+                Some(ReleaseProof {
+                    statement: ack.statement,
+                    progress: ack.progress
+                });
+                heights.len()
+            ],
             pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
             ..Default::default()
         }

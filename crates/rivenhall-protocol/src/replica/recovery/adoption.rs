@@ -12,8 +12,8 @@ use super::coverage::{
     View, is_covered, is_current_reply, is_reply, list_unreported_chains, store_unreported_chains,
 };
 use super::exchange::{Exchange, send_message};
-use crate::ack::VerifiedAck;
-use crate::crypto::SigningKey;
+use crate::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
+use crate::crypto::{Digest, SigningKey};
 use crate::header::HeaderFields;
 use crate::ids::{Incarnation, NodeId};
 use crate::incarnation::{Announcement, SignedAnnouncement};
@@ -24,7 +24,9 @@ use crate::recovery_message::RecoveryMessage;
 use crate::replica::intake;
 use crate::replica::outbox::Outbox;
 use crate::replica::tally::Tally;
+use crate::signed::{Hashed, Signed};
 use crate::state::{DurableState, RecoveryRecord};
+use crate::wire::PeerMessage;
 
 /// A scan compares every peer's tips with this node's.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
@@ -109,7 +111,11 @@ impl Adoption {
         } else if quorum.is_some() || state.get_incarnation(state.node()) == Incarnation(0) {
             self.start_round(now, key, state, outbox);
         }
-        self.send_announcement(now, tally, state, outbox);
+        if now >= self.announce_at {
+            self.announce_at = now + ANNOUNCEMENT_INTERVAL;
+            send_announcement(tally, state, outbox);
+            send_release(key, state, outbox);
+        }
     }
 
     /// S3: a round starts only once q peers have recorded the previous one. So no announcement is
@@ -128,27 +134,6 @@ impl Adoption {
         intake::store_announcement(&announcement, state, outbox);
         self.announcement = (incarnation.round() >= self.min_round).then_some(announcement);
         self.announce_at = now;
-    }
-
-    /// Repeats this node's highest announcement to the peers whose acks do not name it.
-    fn send_announcement(
-        &mut self,
-        now: Duration,
-        tally: &Tally,
-        state: &DurableState,
-        outbox: &mut Outbox,
-    ) {
-        let node = state.node();
-        if now >= self.announce_at
-            && let Some(announcement) = state.announcements().find(|it| it.node == node)
-        {
-            self.announce_at = now + ANNOUNCEMENT_INTERVAL;
-            for peer in state.committee().node_ids().filter(|&peer| peer != node) {
-                if tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state)) {
-                    send_message(peer, RecoveryMessage::Announcement(announcement.clone()), outbox);
-                }
-            }
-        }
     }
 
     fn find_ack(
@@ -174,6 +159,36 @@ impl Adoption {
         }
         None
     }
+}
+
+/// Repeats this node's highest announcement to the peers whose acks do not name it.
+fn send_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
+    let node = state.node();
+    let Some(announcement) = state.announcements().find(|it| it.node == node) else { return };
+    for peer in state.committee().node_ids().filter(|&peer| peer != node) {
+        if tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state)) {
+            send_message(peer, RecoveryMessage::Announcement(announcement.clone()), outbox);
+        }
+    }
+}
+
+/// G1: peers that are full because of this node could not deliver the tips that it has no room to
+/// cover. The statement has the counter before the first ack and no tip, so it is no vote or report.
+fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
+    let progress =
+        Progress { delivered: state.get_position(), released: state.released_heights().to_vec() };
+    let (progress, committee) = (Hashed::new(progress), state.committee());
+    let statement = AckStatement {
+        epoch: committee.epoch(),
+        signer: state.node(),
+        counter: 0,
+        knowledge: state.get_knowledge(),
+        tips_root: Digest::default(),
+        progress_digest: progress.digest(),
+    };
+    let proof = ReleaseProof { statement: Signed::new(statement, committee, key), progress };
+    let message = PeerMessage::Recovery(RecoveryMessage::Release(Arc::new(proof)));
+    outbox.push_output(Output::Broadcast(Outgoing::Message(message)));
 }
 
 /// S4: moves the tips as an ack would.

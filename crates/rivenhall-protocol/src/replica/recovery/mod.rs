@@ -6,7 +6,8 @@ mod announcers;
 mod coverage;
 mod exchange;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::adoption::Adoption;
@@ -16,15 +17,15 @@ use self::exchange::Exchange;
 use super::outbox::Outbox;
 use super::tally::Tally;
 use super::{Replica, intake};
-use crate::ack::{Ack, AckStatement};
+use crate::ack::{Ack, AckStatement, Progress, ReleaseProof};
 use crate::header::{Header, Tip};
 use crate::ids::NodeId;
 use crate::incarnation::SignedAnnouncement;
 use crate::output::{Outgoing, Output, Phase};
 use crate::record::Record;
 use crate::recovery_message::{RecoveryMessage, Statements};
+use crate::signed::{Hashed, Signed};
 use crate::state::DurableState;
-use crate::warning::Warning;
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Debug)]
@@ -42,6 +43,8 @@ pub(super) struct Recovery {
     mode: Mode,
     exchange: Exchange,
     announcers: Announcers,
+    /// What each peer has released during its last recovery.
+    peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
 
 impl Recovery {
@@ -51,6 +54,7 @@ impl Recovery {
             mode: Mode::Checking(BTreeSet::new()),
             exchange: Exchange::default(),
             announcers: Announcers::default(),
+            peer_releases: BTreeMap::new(),
         }
     }
 
@@ -116,6 +120,11 @@ impl Recovery {
                         .push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack))));
                 }
                 self.handle_announcement(now, peer, &announcement, state, outbox);
+            }
+            RecoveryMessage::Release(proof) => {
+                if proof.statement.signer == peer {
+                    self.peer_releases.insert(peer, proof);
+                }
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
@@ -197,7 +206,7 @@ impl Recovery {
 impl Replica {
     pub(super) fn advance_recovery(&mut self, now: Duration) {
         let Self { recovery, key, peers, tally, intake, state, outbox, .. } = self;
-        let Recovery { nonce, mode, exchange, announcers } = recovery;
+        let Recovery { nonce, mode, exchange, announcers, .. } = recovery;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
             if responders.len() + 1 < state.committee().quorum() {
@@ -226,17 +235,14 @@ impl Replica {
         exchange.send_requests(now, *nonce, outbox);
     }
 
-    pub(super) fn list_recovery_warnings(&self) -> impl Iterator<Item = Warning> {
-        let Self { state, tally, outbox, .. } = self;
-        let exceeds_quota = |&chain: &NodeId| {
-            let stored_height = state.get_chain(chain).stored_height();
-            state.is_recovering()
-                && !outbox.space.can_fetch_batches(chain, state)
-                && tally.get_claims(chain).acked.iter().any(|&height| height > stored_height)
-        };
-        let blocked = state.committee().node_ids().find(exceeds_quota);
-        (state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
-            .chain(blocked.map(Warning::RecoveryExceedsQuota))
+    /// G1: the newest statement of what `peer` has released.
+    pub(super) fn get_peer_release(
+        &self,
+        peer: NodeId,
+    ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
+        let ack = self.tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
+        let proof = self.recovery.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
+        ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())
     }
 }
 

@@ -173,7 +173,7 @@ impl Replica {
         let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = self.retention.report.is_missing_shards.then_some(Warning::MissingShards);
         (rejoin.into_iter().chain(shards).chain(holders))
-            .chain(self.list_recovery_warnings())
+            .chain(self.state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(limits.map(Warning::Limit))
             .collect()
     }

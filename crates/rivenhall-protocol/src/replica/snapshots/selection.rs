@@ -86,7 +86,8 @@ impl Selection {
     ) {
         if let Some(proof) = &offer.release_proof
             && !is_within(&proof.progress.released, state.released_heights())
-            && proof.is_signed_by(state.node(), state.committee())
+            && proof.statement.signer == state.node()
+            && proof.verify(state.committee()).is_ok()
         {
             self.raise_signed_release(&proof.progress.released);
         }
