@@ -113,6 +113,11 @@ impl Liar {
             {
                 return None;
             }
+            PeerMessage::RangeResponse(response)
+                if response.id().chain == context.node && chain.has_diverged() =>
+            {
+                return None;
+            }
             PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {
                 return None;
             }
