@@ -41,6 +41,8 @@ class ProducerOptions(TypedDict, total=False):
 class SubscribeOptions(TypedDict, total=False):
     """The keyword arguments of `subscribe`. Timeouts are in seconds."""
 
+    until: Cursor | str
+    """Returns only the messages that this cursor covers, and then closes the subscriber."""
     subjects: Sequence[str]
     """Patterns in which `*` matches one token and a final `>` one or more. Default: all."""
     from_earliest: bool

@@ -252,6 +252,7 @@ class Client:
         self,
         cursor: Cursor | str | None,
         *,
+        until: Cursor | str | None = None,
         subjects: Sequence[str] | None = None,
         from_earliest: bool | None = None,
         request_fingerprints: bool | None = None,

@@ -38,7 +38,7 @@ class InvalidResponseError(RivenhallError):
 
 
 class SubscriberClosedError(RivenhallError):
-    """The subscriber was closed before or during the read."""
+    """The subscriber was closed before or during the read, or has reached its `until` cursor."""
 
 
 class PublishError(RivenhallError):

@@ -105,12 +105,13 @@ impl Client {
     }
 
     #[pyo3(signature = (
-        cursor, *, subjects=None, from_earliest=None, request_fingerprints=None, timeout=None,
-        failover_timeout=None, preferred_node=None,
+        cursor, *, until=None, subjects=None, from_earliest=None, request_fingerprints=None,
+        timeout=None, failover_timeout=None, preferred_node=None,
     ))]
     fn subscribe(
         &self,
         cursor: Option<TextOr<Bound<'_, Cursor>>>,
+        until: Option<TextOr<Bound<'_, Cursor>>>,
         subjects: Option<Vec<String>>,
         from_earliest: Option<bool>,
         request_fingerprints: Option<bool>,
@@ -119,11 +120,12 @@ impl Client {
         preferred_node: Option<u16>,
     ) -> PyResult<Subscriber> {
         let default = SubscribeOptions::default();
-        let cursor = cursor.map(|cursor| cursor.to_cursor(self.inner.committee()));
+        let [cursor, until] =
+            [cursor, until].map(|it| it.map(|cursor| cursor.to_cursor(self.inner.committee())));
         let subjects = subjects.iter().flatten().map(|pattern| parse_text(pattern));
         let options = SubscribeOptions {
             cursor: cursor.transpose()?.unwrap_or_default(),
-            until: None,
+            until: until.transpose()?,
             subjects: subjects.collect::<PyResult<_>>()?,
             from_earliest: from_earliest.unwrap_or(default.from_earliest),
             request_fingerprints: request_fingerprints.unwrap_or(default.request_fingerprints),

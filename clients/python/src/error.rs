@@ -30,7 +30,7 @@ pub(crate) fn convert_error(error: impl Into<Error>) -> PyErr {
         Error::NotFound(_) => exceptions::NotFoundError::new_err,
         Error::Deleted(_) => exceptions::DeletedError::new_err,
         Error::InvalidResponse { .. } => exceptions::InvalidResponseError::new_err,
-        Error::Closed => exceptions::SubscriberClosedError::new_err,
+        Error::Closed | Error::EndOfSubscription => exceptions::SubscriberClosedError::new_err,
         _ if error.is_temporary() => exceptions::UnavailableError::new_err,
         _ => exceptions::RejectedError::new_err,
     };

@@ -60,6 +60,22 @@ def test_refusal_stops_the_producer_until_resume(client: Client, name: str) -> N
     assert producer.publish(name, b"").wait().producer_sequence == 2
 
 
+def test_missing_permission_is_final(private_cluster: LocalCluster) -> None:
+    directory = private_cluster.directory / "firm-0"
+    command = ["rivenhall", "client", "issue", f"--dir={directory}", "desk", "--publish=orders"]
+    subprocess.run(command, check=True)
+    for node in (0, 1):
+        private_cluster.kill_node(node)
+        private_cluster.start_node(node)
+    client = Client.connect(directory / "client-desk/client.toml")
+    producer = client.create_producer()
+    producer.publish("orders", b"").wait()
+    with pytest.raises(rivenhall.RefusedError, match="PERMISSION_DENIED"):
+        producer.publish("limits", b"").wait()
+    with pytest.raises(rivenhall.RejectedError, match="desk"):
+        client.subscribe(subjects=["orders"]).read_message()
+
+
 def test_missing_dependency_is_refused_by_name(client: Client, name: str) -> None:
     producer = client.create_producer(name, dependency_timeout=0.01)
     with pytest.raises(rivenhall.RefusedError, match="MISSING_REQUIREMENT.*firm-1/absent/7"):
@@ -71,18 +87,16 @@ def test_missing_dependency_is_refused_by_name(client: Client, name: str) -> Non
 
 def test_unknown_message_is_delivered_once_after_a_retry(private_cluster: LocalCluster) -> None:
     client = Client.connect(private_cluster.get_profile("node-0"))
-    # The node holds the second message, since its requirement does not exist yet.
     producer = client.create_producer("payments", timeout=5)
     producer.publish("orders", b"first").wait()
     private_cluster.processes[0].send_signal(signal.SIGSTOP)
     with pytest.raises(rivenhall.UnknownOutcomeError) as caught:
-        producer.publish("orders", b"second", requires=["firm-0/risk/1"]).wait()
+        producer.publish("orders", b"second").wait()
     assert (caught.value.code, caught.value.expected_sequence) == ("TIMEOUT", 2)
 
     private_cluster.processes[0].send_signal(signal.SIGCONT)
-    client.create_producer("risk").publish("limits", b"").wait()
     with client.create_producer("payments", first_sequence=2) as producer:
-        producer.publish("orders", b"second", requires=["firm-0/risk/1"])
+        producer.publish("orders", b"second")
         producer.publish("orders", b"third")
     subscriber = client.subscribe(subjects=["orders"])
     assert [next(subscriber).payload for _ in range(3)] == [b"first", b"second", b"third"]

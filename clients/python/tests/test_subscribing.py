@@ -25,6 +25,8 @@ def test_each_cursor_resumes_after_its_message_on_another_node(
     for message in messages[:-1]:
         with other_client.subscribe(str(message.cursor), subjects=[name]) as resumed:
             assert resumed.read_message().producer_sequence == message.producer_sequence + 1
+    bounded = other_client.subscribe(messages[1].cursor, until=messages[4].cursor, subjects=[name])
+    assert [message.producer_sequence for message in bounded] == [3, 4, 5]
 
 
 def test_cursors_compare_and_merge_like_sets(cluster: LocalCluster, name: str) -> None:

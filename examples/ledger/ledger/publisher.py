@@ -15,7 +15,7 @@ MAX_BATCH_ROW_COUNT = 5000
 POLL_INTERVAL_SECONDS = 0.02
 
 # Any other failure can end by itself, such as a requirement whose publisher is down.
-PERMANENT_CODES = {"INVALID_INPUT", "REJECTED", "SEQUENCE_CONFLICT"}
+PERMANENT_CODES = {"INVALID_INPUT", "PERMISSION_DENIED", "REJECTED", "SEQUENCE_CONFLICT"}
 
 
 def run_publisher(conninfo: str, client: Client, producer_name: str) -> None:

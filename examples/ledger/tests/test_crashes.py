@@ -17,7 +17,7 @@ from deployment import SERVICES, Firm, Rows, read_shared_tables
 from ledger import outbox
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.database import Connection, run_with_retries
-from rivenhall import Client
+from rivenhall import Client, Producer
 from rivenhall.testing import LocalCluster
 
 # Seven nodes tolerate two faults: the lying node, and one that is killed. firm-3 has only node 6.
@@ -28,6 +28,8 @@ LYING_FIRM, LYING_FIRM_PROFILE, LYING_NODE = "firm-2", "node-4", 5
 ACCOUNTS = ["bonds", "fx", "repo"]
 FAULTS = [*SERVICES, "second consumer", "database", "node", "node"]
 ROUND_COUNT = 3
+# A count and not a rate: the lying node delivers nothing, so it is sent only 512 batches per chain.
+LYING_ITERATIONS_PER_FAULT = 5
 
 
 def submit_instructions(firm: Firm, rng: random.Random, stop: threading.Event) -> list[str]:
@@ -53,11 +55,9 @@ def submit_instructions(firm: Firm, rng: random.Random, stop: threading.Event) -
     return keys
 
 
-def publish_conflicts(client: Client, stop: threading.Event) -> int:
-    """Returns the number of iterations. Each moves 100 + 101 + 101 to firm-0 in the end."""
-    payments, risk = map(client.create_producer, outbox.PRODUCERS)
-    iteration_count = 0
-    while not stop.wait(0.1):
+def publish_conflicts(payments: Producer, risk: Producer) -> None:
+    """Each iteration uses five numbers, and in the end moves 100 + 101 + 101 to firm-0."""
+    for _ in range(LYING_ITERATIONS_PER_FAULT):
         limit = risk.publish("ledger.limit", b"fx 100")
         requires = [f"{LYING_FIRM}/risk/{limit.producer_sequence}"]
         # Only the second content of the limit change allows 101, and neither allows 102.
@@ -65,8 +65,7 @@ def publish_conflicts(client: Client, stop: threading.Event) -> int:
             order = payments.publish("ledger.order", b"fx firm-0 %d" % amount, requires=requires)
         order_key = f"{LYING_FIRM}/payments/{order.producer_sequence}"
         risk.publish("ledger.cancel", b"", requires=[order_key]).wait()
-        iteration_count += 1
-    return iteration_count
+        time.sleep(0.1)
 
 
 def inject_fault(fault: str, cluster: LocalCluster, firm: Firm, rng: random.Random) -> None:
@@ -134,23 +133,29 @@ def test_tables_end_equal_after_crashes_and_conflicts(seed: str, tmp_path: Path)
     rng, stop = random.Random(seed), threading.Event()
     with ExitStack() as stack:
         cluster, firms = start_consortium(stack, tmp_path / "cluster")
-        pool = stack.enter_context(ThreadPoolExecutor(len(firms) + 1))
+        pool = stack.enter_context(ThreadPoolExecutor(len(firms)))
+        lying_pool = stack.enter_context(ThreadPoolExecutor(1))
         stack.callback(stop.set)
         loads = [
             pool.submit(submit_instructions, firm, random.Random(rng.random()), stop)
             for firm in firms
         ]
         lying_client = Client.connect(cluster.get_profile(LYING_FIRM_PROFILE))
-        lying_load = pool.submit(publish_conflicts, lying_client, stop)
+        lying_producers = [lying_client.create_producer(name) for name in outbox.PRODUCERS]
+        lying_loads = []
         for fault in rng.sample(FAULTS * ROUND_COUNT, len(FAULTS) * ROUND_COUNT):
             wait_for_consumer_progress(rng.choice(firms))
+            lying_loads.append(lying_pool.submit(publish_conflicts, *lying_producers))
             time.sleep(rng.uniform(0, 0.3))
             inject_fault(fault, cluster, rng.choice(firms), rng)
         stop.set()
 
         confirmed_keys = {key for load in loads for key in load.result()}
         submitted = sorted(row for firm in firms for row in read_outbox(firm))
-        conflict_count = 5 * lying_load.result()
+        for lying_load in lying_loads:
+            lying_load.result()
+        lying_iteration_count = LYING_ITERATIONS_PER_FAULT * len(lying_loads)
+        conflict_count = 5 * lying_iteration_count
         instruction_count = len(submitted) + 2 * conflict_count
         tables = []
         for firm in firms:
@@ -165,7 +170,7 @@ def test_tables_end_equal_after_crashes_and_conflicts(seed: str, tmp_path: Path)
     assert [row for row in applied if not row[0].startswith(LYING_FIRM)] == submitted
     assert len(tables[0]["conflicts"]) == conflict_count > 0
     expected_positions = compute_positions(submitted)
-    lying_amount = 302 * lying_load.result()
+    lying_amount = 302 * lying_iteration_count
     expected_positions.update({"firm-0": lying_amount, LYING_FIRM: -lying_amount})
     assert Counter(dict(tables[0]["positions"])) == expected_positions
     assert "rolled-back" not in expected_positions

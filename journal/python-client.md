@@ -1,0 +1,52 @@
+# Python client
+
+The package must have the Rust client's retry, failover and outcomes, carry 50,000 messages of 2 KB per second, and lose
+nothing to Ctrl-C or a cancelled task.
+
+## How Python waits
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| A second client on `grpcio` | The rules for "refused" and "unknown" would exist twice |
+| A Tokio task per call that completes an asyncio future | The task takes a message, and the future is cancelled before the loop sets its result. The message is lost, although the Rust call is cancel-safe. Tokio's threads also need the GIL |
+| The blocking calls in `asyncio.to_thread` | The same loss, and a thread per wait |
+| **Python polls the Rust future** | About 200 lines of our own |
+
+The poll that takes a message runs in the task that returns it, with no `await` between. A waker only unparks a thread, or
+appends a token to a queue whose socket the event loop watches. A coroutine that is always ready would starve the loop and
+its own timeout, so it yields every 2 ms, before it polls.
+
+No library can close one window: Python may raise `KeyboardInterrupt` between the return of a read and the assignment of its
+result. So each message carries its own cursor, at one small allocation per message.
+
+Forks showed a defect in the Rust client. Children inherit the state of `rand::rng()`, so two that created an unnamed
+producer in one millisecond would get the same name, and equal messages would count as retries. Names now come from the
+system's random source.
+
+## Speed
+
+The first version met the target ([figures](../docs/python.md#performance)), so nothing was tuned. CPU per 2 KiB message, of
+all threads and with the benchmark's own loop:
+
+| Interface | Publish and await the receipt | Receive and compare |
+|---|---|---|
+| Blocking | 11.9 to 13.4 µs | 5.1 to 5.7 µs |
+| asyncio | 17.9 to 19.5 µs | 6.1 to 7.0 µs |
+
+Publishing small messages is bound by the Python thread, at a quarter of the rate of `rivenhall publish`. A profile of the
+blocking publisher at 100 B has no single hot spot. Of the process's samples, that thread has 20% in the interpreter, 16% in
+the module, 9% in the kernel and 8% in libc. The `getpid` calls that detect a fork are 4.6%. A call that takes a list of
+messages is the next step if an application needs more.
+
+## Build time
+
+maturin builds one package, so Cargo selects other features than for the workspace: of `syn`, `tower`, `hyper-util`,
+`tokio-stream` and `sync_wrapper`. Through `syn`, that invalidates every crate that uses a procedural macro.
+
+| Option | Result |
+|---|---|
+| An optional dependency on the node or the testbed, to get their features | `cargo tree` still differs in `rustix`, so the storage and node crates would compile again for nothing |
+| Listing the missing features | Any new dependency silently outdates the list |
+| **A `CARGO` wrapper that builds the workspace** | Only PyO3 and the module compile |
