@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use rivenhall_protocol::{NodeId, Settings};
 use rivenhall_simulation::liar::{Behavior, Coalition};
-use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, compute_p99};
+use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
 use serde::Deserialize;
 
 /// What 64 nodes use.
@@ -21,16 +21,23 @@ struct Arguments {
     seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How many of the regions to use
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=8))]
-    regions: u8,
+    /// The names of the regions to use [default: all]
+    #[arg(long, value_delimiter = ',')]
+    regions: Vec<String>,
     /// What node 0 publishes per interval
     #[arg(long, default_value_t = 20_000)]
     hot_payload_bytes: usize,
     /// Node k publishes 1/(k+1) of what node 0 does, instead of one byte
     #[arg(long)]
     zipf: bool,
-    /// Double the payloads after 1.5 s, for this long
+    /// Between regions
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=200))]
+    loss_per_mille: u16,
+    #[arg(long, default_value_t = 60_000, value_parser = clap::value_parser!(u16).range(576..))]
+    packet_bytes: u16,
+    #[arg(long, default_value_t = 2)]
+    burst_factor: usize,
+    /// Multiply the payloads by `--burst-factor` after 1.5 s, for this long
     #[arg(long, default_value_t = 0)]
     burst_seconds: u64,
     /// The nodes whose ingress is `--slow-percent` of the load after 1.5 s
@@ -87,13 +94,19 @@ fn main() {
             traffic.cross_region_ack_count as f64 / traffic.signed_ack_count as f64,
         );
     }
+    let second_half = completions.iter().filter(|it| it.published_at >= run.duration / 2);
+    println!("p99 of the second half: {} ms", compute_p99(second_half).as_millis());
 }
 
 fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Regions) -> LatencyRun {
     let nodes = (0..arguments.nodes).map(NodeId);
-    let region_count = usize::from(arguments.regions);
+    let names = if arguments.regions.is_empty() { regions } else { &arguments.regions };
+    let indexes = Vec::from_iter(names.iter().map(|name| {
+        let index = regions.iter().position(|it| it == name);
+        index.unwrap_or_else(|| panic!("unknown region {name}; expected one of {regions:?}"))
+    }));
     // The hot sender is in the last region, which is the most remote.
-    let get_region = |node: NodeId| (node.index() + region_count - 1) % region_count;
+    let get_region = |node: NodeId| indexes[(node.index() + indexes.len() - 1) % indexes.len()];
     let list_round_trips = |source| {
         let row = &round_trip_ms[get_region(source)];
         nodes.clone().map(|target| Duration::from_millis(row[get_region(target)])).collect()
@@ -110,6 +123,11 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         message_interval: INTERVAL,
         payload_sizes: (1..=sender_count).map(|rank| arguments.hot_payload_bytes / rank).collect(),
         burst_period: FAULT_START..FAULT_START + Duration::from_secs(arguments.burst_seconds),
+        burst_factor: arguments.burst_factor,
+        tcp_model: Some(TcpModel {
+            packet_bytes: arguments.packet_bytes.into(),
+            loss_probability: f64::from(arguments.loss_per_mille) / 1000.0,
+        }),
         duration: Duration::from_secs(arguments.seconds),
         ..LatencyRun::default()
     };

@@ -1,7 +1,7 @@
 //! A run without random faults that measures, in simulated time, the latency and traffic of
 //! honest senders.
 //!
-//! Links have a delay, only an [`IngressLimit`] bounds bandwidth, and computation takes no time.
+//! Only a [`TcpModel`] and an [`IngressLimit`] bound bandwidth, and computation takes no time.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -16,6 +16,7 @@ use crate::liar::Coalition;
 use crate::machine;
 use crate::network::{self, Traffic};
 use crate::random::{MILLISECOND, Random, SECOND};
+use crate::tcp::TcpModel;
 use crate::world::World;
 
 /// Every node has finished its start-up check (S2) by then.
@@ -35,11 +36,13 @@ pub struct LatencyRun {
     pub message_interval: Duration,
     /// The size of each node's payloads. The nodes beyond its end send one byte.
     pub payload_sizes: Vec<usize>,
-    /// Payloads are twice as large during this time since the start of the load.
+    /// Payloads are `burst_factor` times as large during this time since the start of the load.
     pub burst_period: Range<Duration>,
+    pub burst_factor: usize,
     /// Their messages and deliveries do not count.
     pub unmeasured_nodes: Vec<NodeId>,
     pub outage: Outage,
+    pub tcp_model: Option<TcpModel>,
     pub ingress_limits: Vec<IngressLimit>,
     pub duration: Duration,
 }
@@ -124,6 +127,7 @@ impl LatencyRun {
         };
         let mut world = World::new(config, random, false);
         world.network.has_false_timestamps = false;
+        world.network.tcp_model = self.tcp_model;
         for (links, round_trips) in world.network.links.iter_mut().zip(&self.round_trips) {
             for (link, &round_trip) in links.iter_mut().zip(round_trips) {
                 link.latency = round_trip / 2;
@@ -191,7 +195,8 @@ impl Publisher {
         let is_measured = !machine.is_faulty && !run.unmeasured_nodes.contains(&self.node);
         self.publish_times.extend(is_measured.then_some(world.now));
         let size_bytes = run.payload_sizes.get(self.node.index()).unwrap_or(&1);
-        let factor = if run.burst_period.contains(&(world.now - LOAD_START)) { 2 } else { 1 };
+        let factor =
+            if run.burst_period.contains(&(world.now - LOAD_START)) { run.burst_factor } else { 1 };
         let payload = vec![0; factor * size_bytes];
         let process = machine.process_id().expect("no process stops");
         let message = Message {

@@ -20,10 +20,12 @@ mod network;
 mod process;
 mod random;
 mod runner;
+mod tcp;
 mod world;
 
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
 pub use latency::{Completion, IngressLimit, LatencyRun, Measurement, Outage, compute_p99};
 pub use network::Traffic;
+pub use tcp::TcpModel;
 pub use world::{SeedOptions, SeedReport, run_seed};

@@ -15,9 +15,12 @@ use crate::faults::liars;
 use crate::ingress::{self, Ingress};
 use crate::process::ProcessId;
 use crate::random::{Draw, MICROSECOND, MILLISECOND, Random, SECOND};
+use crate::tcp::{TcpModel, TcpStream};
 use crate::world::{World, trace};
 
 const MAX_DECODED_FRAMES: usize = 4096;
+/// About the size of a header or a compact ack at 64 nodes.
+const FRAME_OVERHEAD_BYTES: usize = 1000;
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A frame as its receiver decodes it.
@@ -34,6 +37,8 @@ pub(crate) struct Network {
     pub(crate) traffic: Traffic,
     /// By destination machine. The others receive at any rate.
     pub(crate) ingresses: BTreeMap<usize, Ingress>,
+    /// Without it, links across regions have only their latency.
+    pub(crate) tcp_model: Option<TcpModel>,
     /// Whether faulty nodes make their connections look congested, also after the fault phase.
     pub(crate) has_false_timestamps: bool,
     /// By hash, so that all receivers of a frame share its signature checks.
@@ -66,6 +71,8 @@ pub(crate) struct Link {
     /// Frames arrive in order, so none arrives before this.
     pub(crate) last_arrival_at: Duration,
     pub(crate) latency: Duration,
+    written_at: Duration,
+    stream: TcpStream,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -132,6 +139,7 @@ impl Network {
             conditions: Conditions::default(),
             traffic: Traffic::default(),
             ingresses: BTreeMap::new(),
+            tcp_model: None,
             has_false_timestamps: random.random(),
             decoded_frames: BTreeMap::new(),
         }
@@ -208,9 +216,15 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     }
     let (traffic, regions) = (&mut world.network.traffic, &world.config.settings.regions);
     let node = world.machines[source.machine].node;
-    traffic.count_frame(&frame, regions.get(node.index()) != regions.get(peer.index()));
-    traffic.write_count += usize::from(link.last_arrival_at != world.now + link.latency);
-    link.last_arrival_at = link.last_arrival_at.max(world.now + link.latency);
+    let is_cross_region = regions.get(node.index()) != regions.get(peer.index());
+    traffic.count_frame(&frame, is_cross_region);
+    traffic.write_count +=
+        usize::from(std::mem::replace(&mut link.written_at, world.now) < world.now);
+    let sent_at = world.network.tcp_model.filter(|_| is_cross_region).map_or(world.now, |model| {
+        let size_bytes = FRAME_OVERHEAD_BYTES + count_body_bytes(&frame);
+        link.stream.send_bytes(world.now, size_bytes, 2 * link.latency, model, &mut world.random)
+    });
+    link.last_arrival_at = link.last_arrival_at.max(sent_at + link.latency);
     let (delay, latency) = (link.last_arrival_at - world.now, link.latency);
     let copy_count = 1 + usize::from(world.random.random_bool(conditions.duplication_probability));
     for (copy_index, frame) in std::iter::repeat_n(frame, copy_count).enumerate() {

@@ -1,0 +1,83 @@
+//! What TCP adds to the latency of a link across regions: slow start, a limit on the bytes in
+//! flight, and retransmissions. As with BBR, loss does not shrink the window.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::random::Random;
+
+/// Linux's initial receive window, and its largest send buffer.
+const INITIAL_WINDOW_BYTES: usize = 128 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// Beyond the round trip: until later packets have revealed a loss.
+const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(15);
+
+#[derive(Clone, Copy, Debug)]
+pub struct TcpModel {
+    pub packet_bytes: usize,
+    /// Per packet, and below 1.
+    pub loss_probability: f64,
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+pub(crate) struct TcpStream {
+    /// Beyond the initial window.
+    window_growth_bytes: usize,
+    /// The size of each piece in flight, and when it will be acknowledged.
+    in_flight: VecDeque<(usize, Duration)>,
+    in_flight_bytes: usize,
+    sent_at: Duration,
+    /// The room in the packet that was sent then.
+    packet_room_bytes: usize,
+}
+
+impl TcpStream {
+    /// Returns when the last packet that the receiver needs is sent.
+    pub(crate) fn send_bytes(
+        &mut self,
+        now: Duration,
+        mut size_bytes: usize,
+        round_trip: Duration,
+        model: TcpModel,
+        random: &mut Random,
+    ) -> Duration {
+        let mut completed_at = now;
+        while size_bytes > 0 {
+            let mut sent_at = self.wait_for_window(now.max(self.sent_at));
+            if std::mem::replace(&mut self.sent_at, sent_at) < sent_at
+                || self.packet_room_bytes == 0
+            {
+                self.packet_room_bytes = model.packet_bytes;
+                while random.random_bool(model.loss_probability) {
+                    sent_at += round_trip + LOSS_DETECTION_DELAY;
+                }
+            }
+            let piece_bytes = size_bytes.min(self.packet_room_bytes);
+            size_bytes -= piece_bytes;
+            self.packet_room_bytes -= piece_bytes;
+            self.in_flight_bytes += piece_bytes;
+            self.in_flight.push_back((piece_bytes, self.sent_at + round_trip));
+            completed_at = completed_at.max(sent_at);
+        }
+        completed_at
+    }
+
+    /// Returns the first time from `time` on at which the window has room.
+    fn wait_for_window(&mut self, mut time: Duration) -> Duration {
+        while let Some(&(size_bytes, acknowledged_at)) = self.in_flight.front()
+            && let window_bytes = INITIAL_WINDOW_BYTES + self.window_growth_bytes
+            && (acknowledged_at <= time || self.in_flight_bytes >= window_bytes)
+        {
+            if window_bytes < MAX_WINDOW_BYTES.min(2 * self.in_flight_bytes) {
+                self.window_growth_bytes += size_bytes;
+            }
+            time = time.max(acknowledged_at);
+            self.in_flight_bytes -= size_bytes;
+            self.in_flight.pop_front();
+        }
+        time
+    }
+}
