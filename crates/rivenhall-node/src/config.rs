@@ -147,6 +147,10 @@ pub struct ProtocolConfig {
     /// inside a region. It is off because it multiplies the bytes across regions by the size of a
     /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
     pub receive_directly: bool,
+    /// Waits for TCP's retransmissions under packet loss, instead of taking second copies through
+    /// other regions. That saves a third of the bytes across regions while there is loss. It is off
+    /// because it raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
+    pub disable_detours: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
@@ -163,6 +167,7 @@ impl ProtocolConfig {
             ack_interval,
             unnamed_producer_lifetime,
             is_rejoining,
+            uses_detours: !self.disable_detours,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }

@@ -41,6 +41,7 @@ define_counters! {
     RelaySuspended => "R6: relay suspended for a signer",
     SourceReplaced => "R6: source replaced",
     LeaseRenewed => "R6: lease renewed",
+    DetourLeased => "R6: detour leased under packet loss",
     BatchRelayed => "R6: batch relayed",
     AckRelayed => "R6: ack relayed",
 }

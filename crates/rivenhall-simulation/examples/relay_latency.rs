@@ -54,6 +54,9 @@ struct Arguments {
     /// Cut these two regions off from each other after 1.5 s
     #[arg(long, num_args = 2, conflicts_with = "outage_seconds")]
     cut_regions: Vec<String>,
+    /// Take no second copies under packet loss
+    #[arg(long)]
+    no_detours: bool,
     /// Use no regional relays
     #[arg(long)]
     direct: bool,
@@ -116,6 +119,7 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         settings: Settings {
             batch_interval: Some(INTERVAL),
             ack_interval: Some(INTERVAL),
+            uses_detours: !arguments.no_detours,
             ..Settings::default()
         },
         round_trips: nodes.clone().map(list_round_trips).collect(),

@@ -104,10 +104,10 @@ impl Replica {
             intake: Intake::new(committee),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             tally: Tally::new(committee),
+            router: Router::new(topology.clone(), committee.limits(), settings.uses_detours),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
-            repair: Repair::new(committee.node_ids()),
-            router: Router::new(topology.clone(), committee.limits()),
+            repair: Repair::new(committee.node_ids(), &topology),
             forwarder: Forwarder::new(topology),
             refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),
@@ -195,7 +195,7 @@ impl Replica {
 
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
-        self.router.congestion.handle_queue_delay(peer, queue_delay);
+        self.router.handle_queue_delay(peer, queue_delay, self.peers.get_bounded_round_trip(peer));
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
@@ -369,8 +369,9 @@ impl Replica {
     ) {
         let Self { state, intake, tally, peers, pacer, .. } = self;
         let is_congested = self.router.congestion.is_congested();
+        let is_lossy = self.router.loss.is_lossy();
         let ack_interval = pacer.ack_interval();
-        let view = View { now, ack_interval, is_congested, state, intake, tally, peers };
+        let view = View { now, ack_interval, is_congested, is_lossy, state, intake, tally, peers };
         step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

@@ -49,8 +49,9 @@ impl CongestionDetector {
         self.is_congested
     }
 
-    pub(crate) fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
-        self.connections[peer.index()].queue_delay = queue_delay;
+    /// Returns the previous delay.
+    pub(super) fn replace_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) -> Duration {
+        std::mem::replace(&mut self.connections[peer.index()].queue_delay, queue_delay)
     }
 
     pub(super) fn count_batch(&mut self, peer: NodeId, body_bytes: u32) {
@@ -84,7 +85,7 @@ mod tests {
             for _ in 0..20 {
                 for peer in (0..8).map(NodeId) {
                     let queue_delay = STALL_TIMEOUT * u32::from(peer.0 < delayed_count);
-                    detector.handle_queue_delay(peer, queue_delay);
+                    detector.replace_queue_delay(peer, queue_delay);
                     detector.count_batch(peer, body_bytes);
                 }
                 now += HALF_LIFE;

@@ -5,8 +5,10 @@
 //! serves the subscriptions of peers.
 
 mod congestion;
+mod detour;
 mod forwarder;
 mod health;
+mod loss;
 mod mode;
 mod route;
 mod router;
@@ -64,8 +66,9 @@ impl Replica {
     pub(super) fn advance_relay(&mut self, now: Duration) {
         let Self { state, intake, tally, peers, pacer, outbox, .. } = self;
         let is_congested = self.router.congestion.is_congested();
+        let is_lossy = self.router.loss.is_lossy();
         let ack_interval = pacer.ack_interval();
-        let view = View { now, ack_interval, is_congested, state, intake, tally, peers };
+        let view = View { now, ack_interval, is_congested, is_lossy, state, intake, tally, peers };
         self.forwarder.advance(view, outbox);
         self.router.advance(view, outbox);
     }

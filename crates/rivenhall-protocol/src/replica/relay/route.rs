@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use super::Position;
 use crate::ids::NodeId;
+use crate::replica::peers::MAX_ROUND_TRIP;
 use crate::replica::repair::{View, get_stall_timeout};
 
 /// Spans many samples, so that a pause in the feed does not end a useful lease.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(2);
 
 /// A relay that is this late is replaced. Repair starts earlier, because a fetch costs less.
+/// Under packet loss, a correct one is late by a retransmission at times.
 pub(super) fn get_failure_timeout(view: View) -> Duration {
-    2 * get_stall_timeout(view)
+    2 * get_stall_timeout(view) + MAX_ROUND_TRIP * u32::from(view.is_lossy)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,16 +94,17 @@ impl Route {
         self.extend_lease(self.source, view.now + duration);
     }
 
-    pub(super) fn extend_lease(&mut self, peer: NodeId, ends_at: Duration) {
+    /// Returns whether the lease is new.
+    pub(super) fn extend_lease(&mut self, peer: NodeId, ends_at: Duration) -> bool {
         let lease_end = self.lease_ends.entry(peer).or_default();
-        *lease_end = ends_at.max(*lease_end);
+        std::mem::replace(lease_end, ends_at.max(*lease_end)).is_zero()
     }
 
     /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
     pub(super) fn renew_lease(&mut self, view: View) -> bool {
         let peer = self.find_leading_peer(get_stall_timeout(view), view);
         let peer = peer.filter(|peer| self.lease_ends.contains_key(peer));
-        peer.inspect(|&peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
+        peer.map(|peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
     }
 
     /// Removes the leases that end by `deadline`, and returns whether there was one.

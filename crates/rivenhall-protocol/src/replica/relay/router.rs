@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::congestion::CongestionDetector;
+use super::detour::Detours;
 use super::health::{HealthMonitor, PROBATION};
+use super::loss::LossDetector;
 use super::mode::Mode;
 use super::route::{LEASE_DURATION, Route, get_failure_timeout};
 use super::{Position, Topology, get_position};
@@ -85,10 +87,13 @@ pub(crate) struct Router {
     /// An idle node runs no checks.
     last_activity_at: Duration,
     pub(crate) congestion: CongestionDetector,
+    pub(crate) loss: LossDetector,
+    /// `None` if they are switched off.
+    detours: Option<Detours>,
 }
 
 impl Router {
-    pub(crate) fn new(topology: Topology, limits: &Limits) -> Self {
+    pub(crate) fn new(topology: Topology, limits: &Limits, uses_detours: bool) -> Self {
         let create_routes = |signer| SignerRoutes {
             signer,
             routes: vec![
@@ -105,6 +110,8 @@ impl Router {
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
             congestion: CongestionDetector::new(topology.node_count(), limits),
+            loss: LossDetector::default(),
+            detours: uses_detours.then(|| Detours::new(&topology)),
             topology,
             has_changed: false,
             next_check_at: Duration::ZERO,
@@ -116,6 +123,16 @@ impl Router {
     pub(crate) fn handle_connected(&mut self, peer: NodeId) {
         self.requests[peer.index()] = None;
         self.has_changed = true;
+    }
+
+    pub(crate) fn handle_queue_delay(
+        &mut self,
+        peer: NodeId,
+        delay: Duration,
+        round_trip: Duration,
+    ) {
+        let increase = delay.saturating_sub(self.congestion.replace_queue_delay(peer, delay));
+        self.loss.handle_delay_increase(peer, increase, round_trip, &self.topology);
     }
 
     pub(super) fn handle_batch(
@@ -165,18 +182,22 @@ impl Router {
     }
 
     /// How long a gap in the batches of `chain` must last before this node asks `peer`. A gap is
-    /// usually the whole region's, so the relay goes first, and one copy crosses regions.
+    /// usually the whole region's, so its nodes take turns in the order of the feed's relays.
     pub(crate) fn get_repair_delay(&self, chain: NodeId, peer: NodeId, view: View) -> Duration {
         let stored = view.state.get_chain(chain);
         let body_bytes = stored.stored_header().map_or(0, |header| header.body_bytes);
         let likely_lane = Lane::from_batch(stored.stored_height().next(), body_bytes);
-        let has_local_relay = (self.signers[chain.index()].routes.get(likely_lane.index()))
-            .is_some_and(|route| route.source != chain && self.topology.is_local(route.source));
-        if has_local_relay && !self.topology.is_local(peer) {
-            view.peers.get_bounded_round_trip(peer) + get_failure_timeout(view)
-        } else {
-            Duration::ZERO
+        let source =
+            self.signers[chain.index()].routes.get(likely_lane.index()).map(|it| it.source);
+        let has_local_relay = source.is_some_and(|it| it != chain && self.topology.is_local(it));
+        if !has_local_relay || self.topology.is_local(peer) {
+            return Duration::ZERO;
         }
+        let predecessors = (self.topology.list_relays(chain, likely_lane))
+            .skip_while(|&relay| Some(relay) != source)
+            .filter(|&relay| self.topology.is_local(relay) && self.health.is_healthy(relay));
+        (view.peers.get_bounded_round_trip(peer) + get_failure_timeout(view))
+            * predecessors.count() as u32
     }
 
     pub(crate) fn request_lease(&mut self, request: LeaseRequest) {
@@ -213,6 +234,7 @@ impl Router {
             let stall_timeout = get_stall_timeout(view);
             self.next_check_at = view.now + stall_timeout / CHECKS_PER_STALL_TIMEOUT;
             self.congestion.advance(view.now);
+            self.loss.advance(view.now);
             let is_paused = outbox.is_backlogged() || lateness > stall_timeout;
             if is_paused {
                 self.health.handle_local_pause(view.now);
@@ -228,6 +250,9 @@ impl Router {
             }
             if self.topology.has_relays() {
                 self.health.check_peers(view);
+                if let Some(detours) = &mut self.detours {
+                    detours.advance(&self.topology, &self.health, view);
+                }
             }
             self.update_routes(view, outbox);
         }
@@ -270,12 +295,18 @@ impl Router {
                 let source =
                     self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
                 let is_optional = route.source == signer || is_usable(&route.source);
-                if source != route.source && !(is_optional && view.is_congested) {
+                if source != route.source {
                     if is_optional {
                         route.lease_source(signer, view);
                     }
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
+                    self.has_changed = true;
+                }
+                let detour = (self.detours.as_ref())
+                    .and_then(|it| it.get_peer(route.source, &self.topology));
+                if detour.is_some_and(|peer| route.extend_lease(peer, view.now + LEASE_DURATION)) {
+                    outbox.counters.increment(Counter::DetourLeased);
                     self.has_changed = true;
                 }
                 let deadline = if view.is_congested { Duration::MAX } else { view.now };

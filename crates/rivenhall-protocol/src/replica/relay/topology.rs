@@ -4,6 +4,7 @@
 //! own region and with the nodes of its own rank, and each message enters each region once.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::committee::Committee;
 use crate::feed::Lane;
@@ -40,7 +41,7 @@ impl Topology {
         Self { own_node, locations: committee.node_ids().map(locate_node).collect(), regions }
     }
 
-    pub(super) fn node_count(&self) -> usize {
+    pub(crate) fn node_count(&self) -> usize {
         self.locations.len()
     }
 
@@ -52,6 +53,34 @@ impl Topology {
     /// Whether `node` is in this node's region.
     pub(crate) fn is_local(&self, node: NodeId) -> bool {
         self.get_location(node).region_index == self.get_location(self.own_node).region_index
+    }
+
+    pub(super) fn regions(&self) -> &[Vec<NodeId>] {
+        &self.regions
+    }
+
+    pub(super) fn get_region_index(&self, node: NodeId) -> usize {
+        self.get_location(node).region_index
+    }
+
+    /// For each region, its first usable node from this node's rank on.
+    pub(super) fn list_partners(
+        &self,
+        is_usable: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = Option<NodeId>> {
+        let rank = self.get_location(self.own_node).rank;
+        self.regions.iter().map(move |region| {
+            region.iter().copied().cycle().skip(rank).take(region.len()).find(|&it| is_usable(it))
+        })
+    }
+
+    /// Orders peers for repair: this region, and then by the time for a response. Only the
+    /// connections of this node's rank carry feeds across regions, so the others need slow start.
+    pub(crate) fn estimate_distance(&self, peer: NodeId, round_trip: Duration) -> (bool, Duration) {
+        let Location { region_index, rank } = self.get_location(peer);
+        let own_rank = self.get_location(self.own_node).rank % self.regions[region_index].len();
+        let is_remote = !self.is_local(peer);
+        (is_remote, round_trip.saturating_mul(if is_remote && rank != own_rank { 2 } else { 1 }))
     }
 
     /// The relays that this node prefers to `signer` itself as the source of `lane`, best first.

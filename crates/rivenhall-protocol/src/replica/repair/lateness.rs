@@ -13,7 +13,7 @@ use crate::counters::Counter;
 use crate::feed::{Lane, LaneSet};
 use crate::ids::{Height, NodeId};
 use crate::replica::outbox::Outbox;
-use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router};
+use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router, Topology};
 use crate::replica::tally::Claims;
 use crate::wire::{Fetch, FetchKind};
 
@@ -68,8 +68,14 @@ impl LatenessDetector {
             let min_count = view.state.committee().max_faulty() + 1;
             let late_batches =
                 self.find_late_claims(chain, FetchKind::Batches, acked, min_count, router, view);
-            if let Some(trial) = self.start_trial(Some(chain), &late_batches, sources, view, outbox)
-            {
+            if let Some(trial) = self.start_trial(
+                Some(chain),
+                &late_batches,
+                sources,
+                &router.topology,
+                view,
+                outbox,
+            ) {
                 trial.request_batches(view, router, outbox);
             }
             late_certificates.extend(self.find_late_claims(
@@ -82,7 +88,9 @@ impl LatenessDetector {
             ));
         }
         // Any signer's acks may be the late ones. Only their leases will be renewed.
-        if let Some(trial) = self.start_trial(None, &late_certificates, sources, view, outbox) {
+        if let Some(trial) =
+            self.start_trial(None, &late_certificates, sources, &router.topology, view, outbox)
+        {
             trial.fetch_backlog(view, outbox);
             let (relay, ends_at) = (trial.claim.peer, view.now + trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
@@ -130,6 +138,7 @@ impl LatenessDetector {
         chain: Option<NodeId>,
         claims: &[Offer],
         sources: &Sources,
+        topology: &Topology,
         view: View,
         outbox: &mut Outbox,
     ) -> Option<Trial> {
@@ -141,11 +150,9 @@ impl LatenessDetector {
             .filter(|claim| get_last_trial(claim).is_none_or(|trial| trial.allows_retry(view)))
             .min_by_key(|claim| {
                 let tried_at = get_last_trial(claim).map(|trial| trial.started_at);
-                (
-                    tried_at,
-                    sources.has_request(claim.peer),
-                    view.peers.get_bounded_round_trip(claim.peer),
-                )
+                let round_trip = view.peers.get_bounded_round_trip(claim.peer);
+                let (is_remote, delay) = topology.estimate_distance(claim.peer, round_trip);
+                (is_remote, tried_at, sources.has_request(claim.peer), delay)
             })?;
         let trial = Trial { claim, started_at: view.now };
         self.current_trials.insert(chain, trial);

@@ -20,7 +20,7 @@ use self::source::Sources;
 use super::intake::Intake;
 use super::outbox::Outbox;
 use super::peers::Peers;
-use super::relay::Router;
+use super::relay::{Router, Topology};
 use super::tally::Tally;
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
@@ -34,6 +34,8 @@ pub(crate) struct View<'a> {
     pub(super) ack_interval: Duration,
     /// Whether most pushed batches wait in a queue before they reach this node.
     pub(super) is_congested: bool,
+    /// Whether connections from other regions keep stalling for retransmissions.
+    pub(super) is_lossy: bool,
     pub(super) state: &'a DurableState,
     pub(super) intake: &'a Intake,
     pub(super) tally: &'a Tally,
@@ -101,12 +103,12 @@ fn retain_usable_offers(offers: &mut Vec<Offer>, opened_at: Duration, router: &R
 }
 
 impl Repair {
-    pub(super) fn new(chains: impl Iterator<Item = NodeId> + Clone) -> Self {
+    pub(super) fn new(chains: impl Iterator<Item = NodeId> + Clone, topology: &Topology) -> Self {
         let keys = (chains.clone())
             .flat_map(|chain| [(chain, FetchKind::Batches), (chain, FetchKind::Certificate)]);
         Self {
             fetchers: keys.map(|key| (key, Fetcher::new(key.0, key.1))).collect(),
-            bulk: Bulk::new(chains.clone().count()),
+            bulk: Bulk::new(topology),
             lateness: LatenessDetector::default(),
             sources: Sources::new(chains.count()),
             scanned_at: Duration::ZERO,

@@ -18,7 +18,7 @@ use super::View;
 use crate::ids::NodeId;
 use crate::range::{RangeId, RangeResponse, RebuildOutcome, VerifiedRange};
 use crate::replica::outbox::Outbox;
-use crate::replica::relay::Router;
+use crate::replica::relay::{Router, Topology};
 
 /// R4: bounds the window. At 200 ms per response, it allows 320 MB/s.
 const MAX_WINDOW_BYTES: usize = 64 << 20;
@@ -38,11 +38,11 @@ pub(crate) struct Bulk {
 }
 
 impl Bulk {
-    pub(super) fn new(node_count: usize) -> Self {
+    pub(super) fn new(topology: &Topology) -> Self {
         Self {
             streams: BTreeMap::new(),
             restoration: Restoration::default(),
-            sources: Sources::new(node_count),
+            sources: Sources::new(topology),
             window: INITIAL_WINDOW,
             has_input: false,
         }

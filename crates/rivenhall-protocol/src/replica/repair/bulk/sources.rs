@@ -7,6 +7,7 @@ use crate::ids::NodeId;
 use crate::output::{Outgoing, Output};
 use crate::range::{RangeId, RangeRequest};
 use crate::replica::outbox::Outbox;
+use crate::replica::relay::Topology;
 use crate::replica::repair::View;
 use crate::wire::PeerMessage;
 
@@ -28,6 +29,7 @@ struct Source {
     /// The longest recent response time or penalty, as of `delayed_at`.
     peak_delay: Duration,
     delayed_at: Duration,
+    is_remote: bool,
 }
 
 impl Source {
@@ -42,16 +44,19 @@ impl Source {
 pub(super) struct Sources(Vec<Source>);
 
 impl Sources {
-    pub(super) fn new(node_count: usize) -> Self {
-        Self(vec![Source::default(); node_count])
+    pub(super) fn new(topology: &Topology) -> Self {
+        let create_source =
+            |peer| Source { is_remote: !topology.is_local(peer), ..Source::default() };
+        Self((0..).map(NodeId).take(topology.node_count()).map(create_source).collect())
     }
 
     pub(super) fn has_requests(&self) -> bool {
         self.0.iter().any(|source| !source.requests.is_empty())
     }
 
-    /// Sends `request` to the candidate that is expected to answer first. If that one has no room,
-    /// it sends nothing, because waiting is faster than asking a slow or silent peer.
+    /// Sends `request` to the candidate that is expected to answer first, in this region if one
+    /// there is responsive. If that one has no room, it sends nothing, because waiting is faster
+    /// than asking a slow or silent peer.
     pub(super) fn send_request(
         &mut self,
         request: RangeRequest,
@@ -63,7 +68,8 @@ impl Sources {
             let source = &self.0[peer.index()];
             let round_trip = view.peers[peer].round_trip.unwrap_or(REQUEST_TIMEOUT);
             let delay = SERVICE_TIME + round_trip + source.get_delay(view.now);
-            delay * (source.requests.len() as u32 + 1)
+            let is_preferred = !source.is_remote && delay < REQUEST_TIMEOUT / 2;
+            (!is_preferred, delay * (source.requests.len() as u32 + 1))
         })?;
         let requests = &mut self.0[peer.index()].requests;
         if requests.len() == RangeRequest::MAX_PER_PEER || requests.contains_key(&request.id) {
