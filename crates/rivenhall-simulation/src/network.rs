@@ -21,6 +21,8 @@ use crate::world::{World, trace};
 const MAX_DECODED_FRAMES: usize = 4096;
 /// About the size of a header or a compact ack at 64 nodes.
 const FRAME_OVERHEAD_BYTES: usize = 1000;
+/// For a quarter of the seeds, also after the fault phase.
+const LOSSY_TCP: TcpModel = TcpModel { packet_bytes: 1500, loss_probability: 0.05 };
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A frame as its receiver decodes it.
@@ -139,7 +141,7 @@ impl Network {
             conditions: Conditions::default(),
             traffic: Traffic::default(),
             ingresses: BTreeMap::new(),
-            tcp_model: None,
+            tcp_model: random.random_bool(0.25).then_some(LOSSY_TCP),
             has_false_timestamps: random.random(),
             decoded_frames: BTreeMap::new(),
         }

@@ -12,8 +12,6 @@ use super::route::LEASE_DURATION;
 use crate::ids::NodeId;
 use crate::replica::repair::View;
 
-/// Below this, a retransmitted batch still arrives before the acks of a quorum across 8 regions.
-const MIN_ROUND_TRIP: Duration = Duration::from_millis(140);
 /// A new peer has to enlarge its congestion window first, so the choice should seldom change.
 const CHOICE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -64,7 +62,9 @@ fn choose_peer(
     view: View,
 ) -> Option<NodeId> {
     let get_round_trip = |peer| view.peers.get_bounded_round_trip(peer);
-    let direct_round_trip = Some(get_round_trip(source)).filter(|&it| it >= MIN_ROUND_TRIP)?;
+    // A retransmission from a nearer region takes less than a message needs for its quorum anyway.
+    let min_round_trip = candidates.iter().flatten().copied().map(get_round_trip).max()? / 2;
+    let direct_round_trip = Some(get_round_trip(source)).filter(|&it| it > min_round_trip)?;
     // R3: a claim counts only up to what this node has stored.
     let count_acked = |peer: NodeId| {
         let get_height = |&chain: &NodeId| {

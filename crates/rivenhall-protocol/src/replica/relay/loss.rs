@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use super::Topology;
-use crate::ids::NodeId;
 use crate::replica::repair::STALL_TIMEOUT;
 
 /// Of the last 16 seconds. At 0.1% loss and the reference load, most seconds have a stall.
@@ -29,17 +27,16 @@ impl LossDetector {
         self.is_lossy
     }
 
-    /// A message from `peer` was delayed by `increase` more than the previous one.
+    /// A message was delayed by `increase` more than the previous one on its connection.
     pub(super) fn handle_delay_increase(
         &mut self,
-        peer: NodeId,
         increase: Duration,
         round_trip: Duration,
-        topology: &Topology,
+        is_local: bool,
     ) {
         if increase >= STALL_TIMEOUT.max(round_trip * 3 / 4) {
-            self.has_local_stall |= topology.is_local(peer);
-            self.has_remote_stall |= !topology.is_local(peer);
+            self.has_local_stall |= is_local;
+            self.has_remote_stall |= !is_local;
         }
     }
 
@@ -50,5 +47,28 @@ impl LossDetector {
         (self.has_remote_stall, self.has_local_stall) = (false, false);
         let min_count = if self.is_lossy { CONTINUE_SECOND_COUNT } else { START_SECOND_COUNT };
         self.is_lossy = self.history.count_ones() >= min_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One character per second: a stall from another region, a pause of all connections, or none.
+    fn list_verdicts(seconds: &str) -> String {
+        let (mut detector, round_trip) = (LossDetector::default(), Duration::from_millis(200));
+        let run_second = |(second, event)| {
+            detector.handle_delay_increase(round_trip * u32::from(event != '.'), round_trip, false);
+            detector.handle_delay_increase(round_trip * u32::from(event == 'p'), round_trip, true);
+            detector.advance(Duration::from_secs(second));
+            if detector.is_lossy() { 'L' } else { '.' }
+        };
+        (0..).zip(seconds.chars()).map(run_second).collect()
+    }
+
+    #[test]
+    fn only_recurring_stalls_from_other_regions_count_as_loss() {
+        assert_eq!(list_verdicts("sss..pppppp"), "...........");
+        assert_eq!(list_verdicts("s.ss.s................"), ".....LLLLLLLLLLLLLL...");
     }
 }

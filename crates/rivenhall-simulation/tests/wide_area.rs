@@ -1,0 +1,85 @@
+//! R6: slow start, packet loss and bad links between four distant regions, in simulated time.
+
+use std::time::Duration;
+
+use rivenhall_protocol::{NodeId, Settings};
+use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
+
+/// Sao Paulo, Oregon, Singapore and Sydney. Node i is in region i modulo 4.
+const ROUND_TRIPS_MS: [[u64; 4]; 4] =
+    [[3, 175, 328, 312], [175, 3, 161, 141], [328, 161, 4, 95], [312, 141, 95, 4]];
+const NODE_COUNT: u16 = 12;
+const INTERVAL: Duration = Duration::from_millis(10);
+/// The minimum is one for each other region.
+const MAX_COPY_COUNT: f64 = 3.0 * 9.0 / 7.0;
+
+fn create_run(duration_seconds: u64, loss_probability: f64) -> LatencyRun {
+    let regions = (0..NODE_COUNT).map(|node| usize::from(node % 4));
+    let list_round_trips = |source: usize| {
+        regions.clone().map(|it| Duration::from_millis(ROUND_TRIPS_MS[source][it])).collect()
+    };
+    LatencyRun {
+        settings: Settings {
+            batch_interval: Some(INTERVAL),
+            ack_interval: Some(INTERVAL),
+            regions: regions.clone().map(|region| region.to_string()).collect(),
+            ..Settings::default()
+        },
+        round_trips: regions.clone().map(list_round_trips).collect(),
+        message_interval: INTERVAL,
+        payload_sizes: vec![20_000],
+        tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability }),
+        duration: Duration::from_secs(duration_seconds),
+        ..LatencyRun::default()
+    }
+}
+
+/// The p99 in milliseconds, and the copies of a batch across regions, in the last two seconds.
+fn measure_end(run: &LatencyRun) -> (u128, f64) {
+    let Measurement { completions, traffic, .. } = run.measure_load();
+    let start = run.duration - Duration::from_secs(2);
+    let p99 = compute_p99(completions.iter().filter(|it| it.published_at >= start));
+    let traffic = traffic.iter().rev().take(2);
+    let sent_bytes: usize = traffic.clone().map(|it| it.cross_region_batch_bytes).sum();
+    let signed_bytes: usize = traffic.map(|it| it.signed_batch_bytes).sum();
+    let result = (p99.as_millis(), sent_bytes as f64 / signed_bytes as f64);
+    println!("p99 and copies across regions: {result:?}");
+    result
+}
+
+#[test]
+fn tenfold_load_on_cold_connections_settles_without_a_cascade_of_sources() {
+    let mut run = create_run(6, 0.0);
+    (run.burst_period, run.burst_factor) = (Duration::from_secs(1)..run.duration, 10);
+    let (p99_ms, copy_count) = measure_end(&run);
+    assert!(p99_ms <= 350 && copy_count <= MAX_COPY_COUNT);
+}
+
+#[test]
+fn detours_lower_the_tail_under_packet_loss() {
+    let [with_detours_ms, without_detours_ms] = [true, false].map(|uses_detours| {
+        let mut run = create_run(7, 0.01);
+        run.settings.uses_detours = uses_detours;
+        measure_end(&run).0
+    });
+    assert!(with_detours_ms <= 600 && with_detours_ms < without_detours_ms);
+}
+
+#[test]
+fn regions_that_are_cut_off_from_each_other_communicate_through_a_third() {
+    let mut run = create_run(5, 0.0);
+    let list_nodes = |region| (region..NODE_COUNT).step_by(4).map(NodeId);
+    run.outage = Outage {
+        links: list_nodes(0).flat_map(|node| list_nodes(3).map(move |it| (node, it))).collect(),
+        period: Duration::from_secs(1)..2 * run.duration,
+    };
+    assert!(measure_end(&run).0 <= 500);
+}
+
+#[test]
+fn node_with_a_tenth_of_the_needed_bandwidth_delays_no_other() {
+    let (mut run, node) = (create_run(5, 0.0), NodeId(5));
+    let limit = IngressLimit { node, starts_at: Duration::from_secs(1), bytes_per_second: 200_000 };
+    (run.ingress_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
+    assert!(measure_end(&run).0 <= 500);
+}
