@@ -65,14 +65,9 @@ fn choose_peer(
     // A retransmission from a nearer region takes less than a message needs for its quorum anyway.
     let min_round_trip = candidates.iter().flatten().copied().map(get_round_trip).max()? / 2;
     let direct_round_trip = Some(get_round_trip(source)).filter(|&it| it > min_round_trip)?;
-    // R3: a claim counts only up to what this node has stored.
     let count_acked = |peer: NodeId| {
-        let get_height = |&chain: &NodeId| {
-            view.tally.get_claims(chain).acked[peer.index()]
-                .min(view.state.get_chain(chain).stored_height())
-                .0
-        };
-        region.iter().map(get_height).sum::<u64>()
+        let heights = region.iter().map(|&chain| view.tally.get_claims(chain).acked[peer.index()]);
+        heights.map(|height| u128::from(height.0)).sum::<u128>()
     };
     (candidates.iter().flatten().copied())
         .filter(|&peer| get_round_trip(peer) < direct_round_trip)

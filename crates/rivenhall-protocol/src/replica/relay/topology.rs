@@ -63,14 +63,20 @@ impl Topology {
         self.get_location(node).region_index
     }
 
-    /// For each region, its first usable node from this node's rank on.
+    /// For each region, its first usable node from this node's rank on. `None` for this region.
     pub(super) fn list_partners(
         &self,
         is_usable: impl Fn(NodeId) -> bool,
     ) -> impl Iterator<Item = Option<NodeId>> {
         let rank = self.get_location(self.own_node).rank;
         self.regions.iter().map(move |region| {
-            region.iter().copied().cycle().skip(rank).take(region.len()).find(|&it| is_usable(it))
+            region
+                .iter()
+                .copied()
+                .cycle()
+                .skip(rank)
+                .take(region.len())
+                .find(|&it| !self.is_local(it) && is_usable(it))
         })
     }
 
