@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::forwarder::Forwarder;
-pub(super) use self::route::LEASE_DURATION;
+pub(super) use self::route::{LEASE_DURATION, get_lateness_timeout};
 pub(super) use self::router::{LeaseRequest, Router};
 pub(super) use self::topology::Topology;
 use super::Replica;

@@ -14,10 +14,15 @@ use crate::replica::repair::{View, get_stall_timeout};
 /// Spans many samples, so that a pause in the feed does not end a useful lease.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(2);
 
+/// A feed that keeps being this late is worth a lease. Under packet loss, every feed is late by a
+/// retransmission at times.
+pub(crate) fn get_lateness_timeout(view: View) -> Duration {
+    get_stall_timeout(view) + MAX_ROUND_TRIP * u32::from(view.is_lossy)
+}
+
 /// A relay that is this late is replaced. Repair starts earlier, because a fetch costs less.
-/// Under packet loss, a correct one is late by a retransmission at times.
 pub(super) fn get_failure_timeout(view: View) -> Duration {
-    2 * get_stall_timeout(view) + MAX_ROUND_TRIP * u32::from(view.is_lossy)
+    get_lateness_timeout(view) + get_stall_timeout(view)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +107,7 @@ impl Route {
 
     /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
     pub(super) fn renew_lease(&mut self, view: View) -> bool {
-        let peer = self.find_leading_peer(get_stall_timeout(view), view);
+        let peer = self.find_leading_peer(get_lateness_timeout(view), view);
         let peer = peer.filter(|peer| self.lease_ends.contains_key(peer));
         peer.map(|peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
     }

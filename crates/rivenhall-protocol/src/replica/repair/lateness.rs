@@ -13,13 +13,13 @@ use crate::counters::Counter;
 use crate::feed::{Lane, LaneSet};
 use crate::ids::{Height, NodeId};
 use crate::replica::outbox::Outbox;
-use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router, Topology};
+use crate::replica::relay::{LEASE_DURATION, LeaseRequest, Router, Topology, get_lateness_timeout};
 use crate::replica::tally::Claims;
 use crate::wire::{Fetch, FetchKind};
 
-/// A trial lasts its round trip and this many stall timeouts: one each for a message to arrive and
-/// to be compared with the origin's copy, and one before each of the checks that notice it.
-const TRIAL_STALL_TIMEOUTS: u32 = 4;
+/// A trial lasts its round trip, a lateness timeout to wait for the source's copy of a message, and
+/// this many stall timeouts: one for that message to arrive, and one before each of two checks.
+const TRIAL_STALL_TIMEOUTS: u32 = 3;
 /// R3: a peer is not tried again until its claim has come true, or for this long.
 const UNPROVEN_CLAIM_BACKOFF: Duration = Duration::from_secs(8);
 
@@ -50,7 +50,7 @@ impl LatenessDetector {
         router: &mut Router,
         outbox: &mut Outbox,
     ) {
-        if view.now < self.checked_at + get_stall_timeout(view) {
+        if view.now < self.checked_at + get_lateness_timeout(view) {
             return;
         }
         let chains = view.state.committee().node_ids();
@@ -186,6 +186,7 @@ impl Trial {
 
     fn get_duration(&self, view: View) -> Duration {
         view.peers.get_bounded_round_trip(self.claim.peer)
+            + get_lateness_timeout(view)
             + TRIAL_STALL_TIMEOUTS * get_stall_timeout(view)
     }
 
