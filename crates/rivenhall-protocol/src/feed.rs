@@ -78,6 +78,12 @@ impl LaneSet {
     }
 }
 
+impl FromIterator<Lane> for LaneSet {
+    fn from_iter<I: IntoIterator<Item = Lane>>(lanes: I) -> Self {
+        Self(lanes.into_iter().fold(0, |bits, lane| bits | 1 << lane.index()))
+    }
+}
+
 /// The lanes of one signer that a node requests from a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedSelection {

@@ -243,6 +243,10 @@ impl Fetch {
         Self { kind, chain, first, last, excluded: HeightMask::default() }
     }
 
+    pub(crate) fn list_heights(self) -> impl Iterator<Item = Height> {
+        (self.first.0..=self.last.0).map(Height).filter(move |&height| !self.is_excluded(height))
+    }
+
     /// `height` must be in the requested range. A certificate cannot omit a header.
     pub fn is_excluded(&self, height: Height) -> bool {
         self.kind == FetchKind::Batches && self.excluded.contains(height.count_above(self.first))

@@ -103,10 +103,15 @@ impl Intake {
         mask
     }
 
-    /// Whether a batch with the sender and height of `header` is stored or buffered.
-    pub(super) fn holds_height(&self, header: &Header, state: &DurableState) -> bool {
-        header.height <= state.get_chain(header.sender).stored_height()
-            || self.buffers[header.sender.index()].batches.contains_key(&header.height)
+    /// Whether a batch of `sender` at `height` is stored or buffered.
+    pub(super) fn holds_height(
+        &self,
+        sender: NodeId,
+        height: Height,
+        state: &DurableState,
+    ) -> bool {
+        height <= state.get_chain(sender).stored_height()
+            || self.buffers[sender.index()].batches.contains_key(&height)
     }
 
     /// Whether the buffer of `sender` exceeds its share, while half of the reserve is in use.

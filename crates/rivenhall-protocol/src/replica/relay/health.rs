@@ -8,7 +8,7 @@ use super::route::get_failure_timeout;
 use crate::ack::VerifiedAck;
 use crate::ids::NodeId;
 use crate::replica::peers::MAX_ROUND_TRIP;
-use crate::replica::repair::View;
+use crate::replica::repair::{View, get_stall_timeout};
 
 /// A peer relays again once it has kept up for this long.
 pub(super) const PROBATION: Duration = Duration::from_secs(1);
@@ -78,18 +78,14 @@ impl HealthMonitor {
         }
     }
 
-    /// Whether the signer of `ack` has something to ack, and sends nothing. A stream of acks that
-    /// stops shows that without a round trip. A peer that was idle needs one to respond.
+    /// Whether the signer of `ack` has something to ack, and sends nothing. An idle peer needs a
+    /// round trip to respond, and a connection in slow start pauses for as long.
     fn detect_silence(&self, ack: &VerifiedAck, view: View) -> bool {
-        let (peer, timeout) = (ack.signer(), get_failure_timeout(view));
-        let silence = view.now - self.peers[peer.index()].heard_at;
-        let is_behind = |age| {
-            (self.find_own_ack(age, view))
-                .is_some_and(|own_ack| list_lower_chains(ack, own_ack).next().is_some())
-        };
-        silence >= timeout
-            && (is_behind(silence - timeout / 2)
-                || is_behind(view.peers.get_bounded_round_trip(peer) + timeout))
+        let timeout = view.peers.get_bounded_round_trip(ack.signer()) + get_failure_timeout(view);
+        view.now >= self.peers[ack.signer().index()].heard_at + timeout
+            && self.find_own_ack(timeout - get_stall_timeout(view), view).is_some_and(|own_ack| {
+                ack.tips.iter().zip(&own_ack.tips).any(|(tip, own_tip)| tip.height < own_tip.height)
+            })
     }
 
     /// Whether `ack` is behind this node's deliveries on every active chain, or on more chains
@@ -109,9 +105,4 @@ impl HealthMonitor {
         let count = self.own_acks.partition_point(|&(time, _)| time + min_age <= view.now);
         Some(&self.own_acks[count.checked_sub(1)?].1)
     }
-}
-
-/// The indexes of the chains on which `ack` is below `reference`.
-fn list_lower_chains(ack: &VerifiedAck, reference: &VerifiedAck) -> impl Iterator<Item = usize> {
-    (0..ack.tips.len()).filter(|&index| ack.tips[index].height < reference.tips[index].height)
 }

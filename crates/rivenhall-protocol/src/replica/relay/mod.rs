@@ -43,11 +43,12 @@ impl Replica {
         batch: &Arc<VerifiedBatch>,
     ) {
         let header = batch.header();
-        let was_held = self.intake.holds_height(header, &self.state);
+        let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
         self.tally.insert_delivered(header.sender, &header.dependencies);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
         self.store_batches(header.sender);
-        let is_new = !was_held && self.intake.holds_height(header, &self.state);
+        let is_new =
+            !was_held && self.intake.holds_height(header.sender, header.height, &self.state);
         if is_new {
             self.forwarder.forward_batch(peer, batch, &self.tally, &self.state, &mut self.outbox);
         }

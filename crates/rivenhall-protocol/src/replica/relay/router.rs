@@ -181,23 +181,27 @@ impl Router {
         self.health.is_silent(peer)
     }
 
-    /// How long a gap in the batches of `chain` must last before this node asks `peer`. A gap is
-    /// usually the whole region's, so its nodes take turns in the order of the feed's relays.
-    pub(crate) fn get_repair_delay(&self, chain: NodeId, peer: NodeId, view: View) -> Duration {
-        let stored = view.state.get_chain(chain);
-        let body_bytes = stored.stored_header().map_or(0, |header| header.body_bytes);
-        let likely_lane = Lane::from_batch(stored.stored_height().next(), body_bytes);
-        let source =
-            self.signers[chain.index()].routes.get(likely_lane.index()).map(|it| it.source);
-        let has_local_relay = source.is_some_and(|it| it != chain && self.topology.is_local(it));
-        if !has_local_relay || self.topology.is_local(peer) {
-            return Duration::ZERO;
+    /// The lanes of `chain` that this node may request from `peer`, once a gap has this `age`. A gap
+    /// is usually the whole region's, so its nodes ask other regions in turn, the feed's relay first.
+    pub(crate) fn select_due_lanes(
+        &self,
+        chain: NodeId,
+        peer: NodeId,
+        age: Duration,
+        view: View,
+    ) -> LaneSet {
+        if self.topology.is_local(peer) {
+            return LaneSet::ALL;
         }
-        let predecessors = (self.topology.list_relays(chain, likely_lane))
-            .skip_while(|&relay| Some(relay) != source)
-            .filter(|&relay| self.topology.is_local(relay) && self.health.is_healthy(relay));
-        (view.peers.get_bounded_round_trip(peer) + get_failure_timeout(view))
-            * predecessors.count() as u32
+        let turn_duration = view.peers.get_bounded_round_trip(peer) + get_failure_timeout(view);
+        let routes = Lane::list_all().zip(&self.signers[chain.index()].routes);
+        let waiting_routes = routes.filter(|&(lane, route)| {
+            let predecessors = (self.topology.list_relays(chain, lane))
+                .skip_while(|&relay| relay != route.source)
+                .filter(|&relay| self.topology.is_local(relay) && self.health.is_healthy(relay));
+            age < turn_duration * predecessors.count() as u32
+        });
+        LaneSet::ALL.subtract(waiting_routes.map(|(lane, _)| lane).collect())
     }
 
     pub(crate) fn request_lease(&mut self, request: LeaseRequest) {

@@ -4,7 +4,6 @@
 //! own region and with the nodes of its own rank, and each message enters each region once.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::committee::Committee;
 use crate::feed::Lane;
@@ -80,13 +79,11 @@ impl Topology {
         })
     }
 
-    /// Orders peers for repair: this region, and then by the time for a response. Only the
-    /// connections of this node's rank carry feeds across regions, so the others need slow start.
-    pub(crate) fn estimate_distance(&self, peer: NodeId, round_trip: Duration) -> (bool, Duration) {
+    /// Whether the connection to `peer` normally carries no feed, and so needs slow start.
+    pub(crate) fn is_idle_connection(&self, peer: NodeId) -> bool {
         let Location { region_index, rank } = self.get_location(peer);
         let own_rank = self.get_location(self.own_node).rank % self.regions[region_index].len();
-        let is_remote = !self.is_local(peer);
-        (is_remote, round_trip.saturating_mul(if is_remote && rank != own_rank { 2 } else { 1 }))
+        !self.is_local(peer) && rank != own_rank
     }
 
     /// The relays that this node prefers to `signer` itself as the source of `lane`, best first.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::bulk::Bulk;
 use super::gap::{GapDetector, get_stall_timeout};
 use super::source::{Backoff, Sources};
-use super::{Offer, View, retain_usable_offers, send_fetch};
+use super::{Offer, View, drop_silent_offers, send_fetch};
 use crate::counters::Counter;
 use crate::ids::{Height, NodeId};
 use crate::output::FetchResponse;
@@ -98,8 +98,14 @@ impl Fetcher {
             self.detector.update_gap(self.chain, self.kind, &offers, is_pulling, view)
             && !bulk.is_covering_gap(self.chain, view)
         {
-            retain_usable_offers(&mut offers, opened_at, router, view);
-            self.send_request(&offers, view, router, sources, outbox);
+            let select_lanes =
+                |peer| router.select_due_lanes(self.chain, peer, view.now - opened_at, view);
+            offers.retain(|&Offer { peer, fetch }| {
+                fetch.kind == FetchKind::Certificate
+                    || select_lanes(peer).contains(view.guess_lane(fetch.chain, fetch.first))
+            });
+            drop_silent_offers(&mut offers, router);
+            self.send_request(&offers, opened_at, view, router, sources, outbox);
         }
         has_claim
     }
@@ -147,6 +153,7 @@ impl Fetcher {
     fn send_request(
         &mut self,
         offers: &[Offer],
+        opened_at: Duration,
         view: View,
         router: &Router,
         sources: &mut Sources,
@@ -170,7 +177,8 @@ impl Fetcher {
             outbox.counters.increment(Counter::ForkProbed);
             fetch.first = fetch.first.min(self.detector.height);
         }
-        let fetch = view.narrow_fetch(fetch);
+        let lanes = router.select_due_lanes(self.chain, peer, view.now - opened_at, view);
+        let fetch = view.narrow_fetch(fetch, lanes);
         let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
         self.request = Some(Request { peer, fetch, first_needed, sent_at, stored_bytes });
         self.detector.progressed_at = sent_at;
@@ -192,8 +200,11 @@ impl Fetcher {
     fn is_response_adequate(&self, request: Request, sources: &Sources, view: View) -> bool {
         let window_batches = view.state.committee().limits().window_batches;
         let stored_bytes = view.state.get_chain(self.chain).stored_bytes();
-        let is_complete = self.detector.height
-            >= request.fetch.last.min(request.fetch.first + (window_batches - 1))
+        let is_held = |height| match self.kind {
+            FetchKind::Batches => view.intake.holds_height(self.chain, height, view.state),
+            FetchKind::Certificate => height <= self.detector.height,
+        };
+        let is_complete = request.fetch.list_heights().take(window_batches).all(is_held)
             || stored_bytes >= request.stored_bytes + FetchResponse::MAX_BYTES as u64;
         let started_at = sources.estimate_response_start(request.peer, request.sent_at);
         is_complete && view.now < started_at + get_request_timeout(request.peer, view)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::gap::get_stall_timeout;
 use super::source::Sources;
-use super::{Offer, View, retain_usable_offers, send_fetch};
+use super::{Offer, View, drop_silent_offers, send_fetch};
 use crate::counters::Counter;
 use crate::feed::{Lane, LaneSet};
 use crate::ids::{Height, NodeId};
@@ -91,7 +91,7 @@ impl LatenessDetector {
         if let Some(trial) =
             self.start_trial(None, &late_certificates, sources, &router.topology, view, outbox)
         {
-            trial.fetch_backlog(view, outbox);
+            trial.fetch_backlog(view, router, outbox);
             let (relay, ends_at) = (trial.claim.peer, view.now + trial.get_duration(view));
             for signer in chains.filter(|&signer| signer != relay && signer != view.state.node()) {
                 router.request_lease(LeaseRequest { signer, lanes: LaneSet::ACKS, relay, ends_at });
@@ -128,7 +128,9 @@ impl LatenessDetector {
         if view.now >= std::mem::replace(last_time, view.now) + LEASE_DURATION {
             *first_time = view.now;
         }
-        retain_usable_offers(&mut late_claims, *first_time, router, view);
+        late_claims
+            .retain(|&claim| narrow_claim(claim, router, view).list_heights().next().is_some());
+        drop_silent_offers(&mut late_claims, router);
         if *first_time < view.now { late_claims } else { Vec::new() }
     }
 
@@ -151,8 +153,13 @@ impl LatenessDetector {
             .min_by_key(|claim| {
                 let tried_at = get_last_trial(claim).map(|trial| trial.started_at);
                 let round_trip = view.peers.get_bounded_round_trip(claim.peer);
-                let (is_remote, delay) = topology.estimate_distance(claim.peer, round_trip);
-                (is_remote, tried_at, sources.has_request(claim.peer), delay)
+                (
+                    !topology.is_local(claim.peer),
+                    topology.is_idle_connection(claim.peer),
+                    tried_at,
+                    sources.has_request(claim.peer),
+                    round_trip,
+                )
             })?;
         let trial = Trial { claim, started_at: view.now };
         self.current_trials.insert(chain, trial);
@@ -162,26 +169,28 @@ impl LatenessDetector {
     }
 }
 
+/// From another region, only a feed's relay takes a second copy.
+fn narrow_claim(Offer { peer, fetch }: Offer, router: &Router, view: View) -> Fetch {
+    view.narrow_fetch(fetch, router.select_due_lanes(fetch.chain, peer, Duration::ZERO, view))
+}
+
 impl Trial {
     /// Leases only the lanes that are late, because every byte of the others would arrive twice.
     fn request_batches(&self, view: View, router: &mut Router, outbox: &mut Outbox) {
-        self.fetch_backlog(view, outbox);
-        let (fetch, mut lanes) = (view.narrow_fetch(self.claim.fetch), LaneSet::default());
-        lanes.insert(Lane::SmallBatches);
-        for height in (fetch.first.0..=fetch.last.0).map(Height) {
-            if !fetch.is_excluded(height) {
-                lanes.insert(Lane::from_batch(height, u32::MAX));
-            }
-        }
+        self.fetch_backlog(view, router, outbox);
+        let fetch = narrow_claim(self.claim, router, view);
+        let stripes = fetch.list_heights().map(|height| Lane::from_batch(height, u32::MAX));
+        let lanes = stripes.chain([Lane::SmallBatches]).collect();
         let (relay, ends_at) = (self.claim.peer, view.now + self.get_duration(view));
         router.request_lease(LeaseRequest { signer: fetch.chain, lanes, relay, ends_at });
     }
 
     /// Fetches what the peer will not forward because it already has it. That also hedges a
     /// fetcher's unanswered request.
-    fn fetch_backlog(&self, view: View, outbox: &mut Outbox) {
+    fn fetch_backlog(&self, view: View, router: &Router, outbox: &mut Outbox) {
         let last = view.state.get_max_pending_height(self.claim.fetch.chain);
-        send_fetch(self.claim.peer, view.narrow_fetch(Fetch { last, ..self.claim.fetch }), outbox);
+        let offer = Offer { fetch: Fetch { last, ..self.claim.fetch }, ..self.claim };
+        send_fetch(offer.peer, narrow_claim(offer, router, view), outbox);
     }
 
     fn get_duration(&self, view: View) -> Duration {

@@ -22,6 +22,7 @@ use super::outbox::Outbox;
 use super::peers::Peers;
 use super::relay::{Router, Topology};
 use super::tally::Tally;
+use crate::feed::{Lane, LaneSet};
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
 use crate::state::DurableState;
@@ -43,14 +44,33 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
-    /// Narrows `fetch` to what this node lacks and has room for.
-    fn narrow_fetch(&self, mut fetch: Fetch) -> Fetch {
-        fetch.last = fetch.last.min(self.state.get_max_pending_height(fetch.chain));
-        let Some(last_missing) = self.find_last_missing(fetch.chain, fetch.kind) else {
+    /// The lane of a missing batch, if it is as large as the last stored one.
+    fn guess_lane(&self, chain: NodeId, height: Height) -> Lane {
+        let header = self.state.get_chain(chain).stored_header();
+        Lane::from_batch(height, header.map_or(0, |header| header.body_bytes))
+    }
+
+    /// Narrows `fetch` to what this node lacks of `lanes`, and has room for.
+    fn narrow_fetch(&self, mut fetch: Fetch, lanes: LaneSet) -> Fetch {
+        let Fetch { kind, chain, first, .. } = fetch;
+        fetch.last = fetch.last.min(self.state.get_max_pending_height(chain));
+        if kind == FetchKind::Certificate {
             return fetch;
-        };
-        fetch.last = fetch.last.min(last_missing).min(fetch.first + (HeightMask::LENGTH - 1));
-        Fetch { excluded: self.intake.build_mask(fetch.chain, fetch.first), ..fetch }
+        }
+        fetch.last =
+            self.find_last_missing(chain, kind).map_or(fetch.last, |it| it.min(fetch.last));
+        let last_masked = fetch.last.min(first + (HeightMask::LENGTH - 1));
+        fetch.excluded = self.intake.build_mask(chain, first);
+        for (offset, height) in (first.0..=last_masked.0).map(Height).enumerate() {
+            if !lanes.contains(self.guess_lane(chain, height)) {
+                fetch.excluded.insert(offset);
+            }
+        }
+        if fetch.excluded == HeightMask::default() {
+            fetch
+        } else {
+            Fetch { last: last_masked, ..fetch }
+        }
     }
 
     /// The highest batch that is missing below one that has arrived.
@@ -90,13 +110,8 @@ fn send_fetch(peer: NodeId, fetch: Fetch, outbox: &mut Outbox) {
     outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
 }
 
-/// R6: keeps the offers that may be used for a gap that opened at `opened_at`. Those of silent peers
-/// remain only if there is no other.
-fn retain_usable_offers(offers: &mut Vec<Offer>, opened_at: Duration, router: &Router, view: View) {
-    offers.retain(|&Offer { peer, fetch }| {
-        fetch.kind == FetchKind::Certificate
-            || view.now >= opened_at + router.get_repair_delay(fetch.chain, peer, view)
-    });
+/// R6: the offers of silent peers remain only if there is no other.
+fn drop_silent_offers(offers: &mut Vec<Offer>, router: &Router) {
     if offers.iter().any(|offer| !router.is_silent(offer.peer)) {
         offers.retain(|offer| !router.is_silent(offer.peer));
     }

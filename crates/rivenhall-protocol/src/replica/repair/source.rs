@@ -62,8 +62,8 @@ impl Sources {
             let is_demoted = view.now < self.0[peer.index()].demoted_until;
             let backoff = backoffs.get(&peer).map(|backoff| backoff.until);
             let round_trip = view.peers[peer].round_trip.unwrap_or(Duration::MAX);
-            let (is_remote, delay) = topology.estimate_distance(peer, round_trip);
-            (is_demoted, backoff, is_remote, is_full(peer), delay)
+            let delay = round_trip.saturating_mul(1 + u32::from(topology.is_idle_connection(peer)));
+            (is_demoted, backoff, !topology.is_local(peer), is_full(peer), delay)
         });
         let nearest = nearest.filter(|offer| !is_full(offer.peer))?;
         self.0[nearest.peer.index()].request_count += 1;
