@@ -116,6 +116,26 @@ fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
 }
 
 #[test]
+fn r6_relay_that_fails_again_returns_later() {
+    let regions = (0..8).map(|node| node.min(3) / 3).map(|region| region.to_string()).collect();
+    let cluster = Cluster::with_settings(
+        &Fixture::with_firms(8, 1),
+        &Settings { regions, ..Settings::default() },
+    );
+    let mut load = Load { cluster, payload: "x".into(), message_count: 0 };
+    load.cluster.run_for(7 * SECOND);
+    let is_relaying_after = |load: &mut Load, batch_count| {
+        load.publish_batches(batch_count, |_, _| false);
+        load.publish_batches(1, |_, _| false).batch_links.contains(&(3, 4))
+    };
+    for is_first_failure in [true, false] {
+        load.publish_batches(20, |link, _| link.1 == 3);
+        assert_eq!(is_relaying_after(&mut load, 80), is_first_failure);
+    }
+    assert!(is_relaying_after(&mut load, 160));
+}
+
+#[test]
 fn r6_relay_that_omits_batches_is_replaced_and_its_retry_delays_nothing() {
     let mut load = Load::new(1);
     let is_dropped = |(source, _): Link, message: &PeerMessage| {

@@ -68,7 +68,7 @@ impl CongestionDetector {
             *recent_bytes >>= shift;
         }
         // The busiest connections drain last, so congestion ends at a lower share than it starts.
-        let share_bytes = total_bytes / if self.is_congested { 4 } else { 2 };
+        let share_bytes = total_bytes / if self.is_congested { 3 } else { 2 };
         self.is_congested = delayed_bytes > share_bytes.max(self.min_delayed_bytes);
     }
 }
@@ -78,7 +78,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn congestion_starts_above_half_of_the_bytes_and_ends_at_a_quarter_or_without_input() {
+    fn congestion_starts_above_half_of_the_bytes_and_ends_at_a_third_or_without_input() {
         let (mut detector, mut now) =
             (CongestionDetector::new(8, &Limits::default()), Duration::ZERO);
         let mut run_second = |(delayed_count, body_bytes)| {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Topology;
 use super::route::get_failure_timeout;
 use crate::ack::VerifiedAck;
 use crate::ids::NodeId;
@@ -12,14 +13,30 @@ use crate::replica::repair::{View, get_stall_timeout};
 
 /// A peer relays again once it has kept up for this long.
 pub(super) const PROBATION: Duration = Duration::from_secs(1);
+/// Relaying takes a third of a node's CPU, so a slow one keeps up only until it relays again. Each
+/// failure within `MAX_PROBATION` of its return multiplies its probation.
+const PROBATION_FACTOR: u32 = 8;
+const MAX_PROBATION: Duration = Duration::from_secs(64);
 
 #[derive(Clone, Debug, Default)]
 struct PeerHealth {
     /// When a message last came from the peer, or a new ack of it from anyone.
     heard_at: Duration,
-    probation_ends_at: Duration,
+    /// The last check that it failed.
+    failed_at: Duration,
+    probation: Duration,
     is_silent: bool,
     is_healthy: bool,
+}
+
+impl PeerHealth {
+    fn record_failure(&mut self, now: Duration) {
+        if self.is_healthy {
+            let is_repeated = now < self.failed_at + self.probation + MAX_PROBATION;
+            self.probation *= if is_repeated { PROBATION_FACTOR } else { 0 };
+        }
+        (self.failed_at, self.probation) = (now, self.probation.clamp(PROBATION, MAX_PROBATION));
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -53,29 +70,35 @@ impl HealthMonitor {
         self.own_acks.iter_mut().for_each(|(time, _)| *time = now);
     }
 
-    pub(super) fn check_peers(&mut self, view: View) {
+    pub(super) fn check_peers(&mut self, topology: &Topology, view: View) {
         let own_ack = view.tally.get_newest_ack(view.state.node());
         self.own_acks.extend(own_ack.map(|ack| (view.now, Arc::clone(ack))));
         let max_age = 2 * (MAX_ROUND_TRIP + get_failure_timeout(view));
         while self.own_acks.get(1).is_some_and(|&(time, _)| time + max_age <= view.now) {
             self.own_acks.pop_front();
         }
-        for peer in view.state.committee().node_ids() {
-            let ack = view.tally.get_newest_ack(peer);
-            let is_silent = ack.is_some_and(|ack| self.detect_silence(ack, view));
-            // The acks of a peer that seems to lag may be queued for this node.
-            let is_exempt = view.is_congested && self.is_healthy(peer);
-            let has_failed =
-                is_silent || (!is_exempt && ack.is_some_and(|ack| self.detect_lag(ack, view)));
-            let health = &mut self.peers[peer.index()];
-            health.is_silent = is_silent;
-            if has_failed {
-                health.probation_ends_at = view.now + PROBATION;
-            }
-            health.is_healthy = view.peers[peer].is_connected
-                && ack.is_some()
-                && view.now >= health.probation_ends_at;
+        for region in topology.regions() {
+            // A few relays would be overloaded in turn by all feeds of their region.
+            let has_spare_relays =
+                2 * region.iter().filter(|&&it| self.is_healthy(it)).count() >= region.len();
+            region.iter().for_each(|&peer| self.check_peer(peer, has_spare_relays, view));
         }
+    }
+
+    fn check_peer(&mut self, peer: NodeId, has_spare_relays: bool, view: View) {
+        let Some(ack) = view.tally.get_newest_ack(peer) else { return };
+        let is_silent = self.detect_silence(ack, view);
+        let has_failed = is_silent || self.detect_lag(ack, view);
+        let health = &mut self.peers[peer.index()];
+        health.is_silent = is_silent;
+        if has_failed {
+            health.record_failure(view.now);
+        }
+        if !has_spare_relays {
+            health.probation = health.probation.min(PROBATION);
+        }
+        health.is_healthy =
+            view.peers[peer].is_connected && view.now >= health.failed_at + health.probation;
     }
 
     /// Whether the signer of `ack` has something to ack, and sends nothing. An idle peer needs a

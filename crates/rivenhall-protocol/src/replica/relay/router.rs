@@ -253,7 +253,7 @@ impl Router {
                     .for_each(Route::discard_sample);
             }
             if self.topology.has_relays() {
-                self.health.check_peers(view);
+                self.health.check_peers(&self.topology, view);
                 if let Some(detours) = &mut self.detours {
                     detours.advance(&self.topology, &self.health, view);
                 }
@@ -298,11 +298,8 @@ impl Router {
                 };
                 let source =
                     self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
-                let is_optional = route.source == signer || is_usable(&route.source);
                 if source != route.source {
-                    if is_optional {
-                        route.lease_source(signer, view);
-                    }
+                    route.lease_source(signer, view);
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
