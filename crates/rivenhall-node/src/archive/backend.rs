@@ -1,6 +1,9 @@
 //! The blocking [`ArchiveBackend`] over an asynchronous object store.
 
+use std::fs::{self, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,22 +24,36 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// Must not be called from an asynchronous task.
 pub(super) struct ObjectStoreBackend {
     store: Box<dyn ObjectStore>,
+    /// That of a `file://` archive.
+    directory: Option<PathBuf>,
     runtime: Handle,
     stop_token: CancellationToken,
     call_permits: Semaphore,
 }
 
 impl ObjectStoreBackend {
-    pub(super) fn new(store: Box<dyn ObjectStore>, stop_token: CancellationToken) -> Self {
+    pub(super) fn new(
+        store: Box<dyn ObjectStore>,
+        directory: Option<PathBuf>,
+        stop_token: CancellationToken,
+    ) -> Self {
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALLS);
-        Self { store, runtime: Handle::current(), stop_token, call_permits }
+        Self { store, directory, runtime: Handle::current(), stop_token, call_permits }
     }
 
-    fn run_call<T>(&self, call: impl Future<Output = Result<T, Error>>) -> io::Result<T> {
+    fn run_call<T, E>(&self, call: impl Future<Output = Result<T, E>>) -> io::Result<T>
+    where
+        io::Error: From<E>,
+    {
         let _permit = self.call_permits.try_acquire().map_err(|_| {
             io::Error::other(format!("{MAX_CONCURRENT_CALLS} requests are already waiting"))
         })?;
-        let call = async { Ok(tokio::time::timeout(CALL_TIMEOUT, call).await??) };
+        let call = async {
+            match tokio::time::timeout(CALL_TIMEOUT, call).await {
+                Ok(result) => Ok(result?),
+                Err(error) => Err(io::Error::new(io::ErrorKind::TimedOut, error)),
+            }
+        };
         (self.runtime.block_on(self.stop_token.run_until_cancelled(call)))
             .unwrap_or_else(|| Err(io::Error::other("the node is stopping")))
     }
@@ -56,7 +73,13 @@ impl ArchiveBackend for ObjectStoreBackend {
         let put_object = async |(key, content): &(String, Bytes)| {
             self.store.put(&key.as_str().into(), content.clone().into()).await
         };
-        self.run_call(try_join_all(objects.iter().map(put_object))).map(drop)
+        self.run_call(try_join_all(objects.iter().map(put_object)))?;
+        // The first write is the public committee file, so this precedes every payload.
+        let name = objects.first().and_then(|(key, _)| key.split('/').next());
+        let Some(path) = self.directory.as_ref().zip(name).map(|it| it.0.join(it.1)) else {
+            return Ok(());
+        };
+        self.run_call(self.runtime.spawn_blocking(move || restrict_directory(&path)))?
     }
 
     fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
@@ -74,4 +97,12 @@ impl ArchiveBackend for ObjectStoreBackend {
         let paths = listing.common_prefixes.iter().chain(objects);
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
     }
+}
+
+/// `object_store` creates files and directories that every user can read.
+fn restrict_directory(path: &Path) -> io::Result<()> {
+    if fs::metadata(path)?.permissions().mode() & 0o007 != 0 {
+        fs::set_permissions(path, Permissions::from_mode(0o700))?;
+    }
+    Ok(())
 }

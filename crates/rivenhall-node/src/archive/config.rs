@@ -1,6 +1,7 @@
 //! The `[archive]` table of `node.toml`, and the object store that it names.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -37,6 +38,12 @@ impl ArchiveConfig {
         let defaults = ArchiveOptions::default();
         let flush_interval = self.flush_interval.unwrap_or(defaults.flush_interval);
         ArchiveOptions { flush_interval, ..defaults }
+    }
+
+    /// The directory of a `file://` archive.
+    pub(crate) fn get_directory(&self) -> Option<PathBuf> {
+        let (scheme, path) = ObjectStoreScheme::parse(&self.url.parse().ok()?).ok()?;
+        (scheme == ObjectStoreScheme::Local).then(|| Path::new("/").join(path.as_ref()))
     }
 
     /// Sends no request, so that a node also starts while its archive is unreachable.

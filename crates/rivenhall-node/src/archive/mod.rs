@@ -28,7 +28,11 @@ pub(crate) fn start_archiver(
 ) -> Result<()> {
     let committee_file = std::fs::read(committee_path)
         .map_err(|error| NodeError::from_io("read", committee_path, error))?;
-    let backend = ObjectStoreBackend::new(config.build_store()?, supervisor.stop_token().clone());
+    let backend = ObjectStoreBackend::new(
+        config.build_store()?,
+        config.get_directory(),
+        supervisor.stop_token().clone(),
+    );
     let archiver =
         Archiver::new(store, Arc::new(backend), committee_file.into(), config.to_options());
     supervisor.spawn_service("archive", run_archiver(archiver, supervisor.clone()));

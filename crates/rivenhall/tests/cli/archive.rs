@@ -1,6 +1,7 @@
 //! A node's archive in a directory and on an S3 server.
 
 use std::net::Ipv4Addr;
+use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 
 use rivenhall_node::provision::reserve_ports;
@@ -92,6 +93,9 @@ async fn check_archive(table: &str) {
 async fn directory_serves_deleted_messages_also_after_a_disk_loss() {
     let directory = tempfile::tempdir().unwrap();
     check_archive(&format!(r#"url = "file://{}/archive""#, directory.path().display())).await;
+    for entry in std::fs::read_dir(directory.path().join("archive")).unwrap() {
+        assert_eq!(entry.unwrap().metadata().unwrap().mode() & 0o777, 0o700);
+    }
 }
 
 #[tokio::test]
