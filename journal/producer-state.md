@@ -72,3 +72,10 @@ program. The machine had about three runnable threads per core, so the times are
 
 The process peaked at 72 MiB. The earlier version was not timed. With 400,000 live producers, encoding
 a checkpoint is a visible pause; a persistent map would move it off the engine's thread.
+
+## An expiry time in the future
+
+If a client and its node share a clock that is days ahead, the node expires that client's name, and with it every name of the coming
+days. The expiry time cannot fall, because dropped producers would return. Limiting its speed by the monotonic clock fails for the first
+expiry and after an idle week. So the refusal states the expiry time, and the client takes it as the creation time of a name that it has
+not used yet. Such producers are dropped only once the clock has caught up, and count against `max_producers` until then.

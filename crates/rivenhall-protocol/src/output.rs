@@ -133,7 +133,7 @@ pub enum RefusalReason {
     )]
     TooOldToCompare { producer: ProducerName, number: u64 },
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
-    ProducerExpired,
+    ProducerExpired { expiry_unix_ms: u64 },
     #[error("{0}")]
     Recovering(Phase),
     #[error(

@@ -148,6 +148,12 @@ impl Shared {
         if let Some(retry_delay_ms) = refusal.retry_delay_ms {
             return RetryPolicy::UntilTimeout(Duration::from_millis(retry_delay_ms.into()));
         }
+        if refusal
+            .producer_expiry_unix_ms
+            .is_some_and(|it| self.window.lock().replace_unused_name(it))
+        {
+            return RetryPolicy::UntilTimeout(Duration::ZERO);
+        }
         match refusal.reason() {
             MissingRequirement => RetryPolicy::OncePerNode,
             MissingMessage if self.has_unproven_after() => RetryPolicy::OncePerNode,

@@ -88,7 +88,7 @@ impl Window {
         }
     }
 
-    /// Changes only while the window is empty.
+    /// Changes only while no message in the window can be delivered.
     pub(super) fn name(&self) -> &ProducerName {
         &self.name
     }
@@ -295,6 +295,18 @@ impl Window {
     fn stop_after(&mut self, failure: &Failure) -> &Failure {
         let reason = FailureReason::EarlierFailure(Arc::new(failure.reason.clone()));
         self.stop_failure.insert(Failure { reason, expected_sequence: failure.expected_sequence })
+    }
+
+    /// Replaces a generated name under which nothing can be delivered, and returns whether it did.
+    /// A node's expiry time never falls, so after a clock error it can be ahead of every clock.
+    pub(super) fn replace_unused_name(&mut self, created_unix_ms: u64) -> bool {
+        let is_unused = self.name_creation_time.is_some()
+            && self.first_sequence.max(self.unknown_below) == 1
+            && self.in_flight_count == 0;
+        if is_unused {
+            self.name = generate_name(Duration::from_millis(created_unix_ms), &self.client_name);
+        }
+        is_unused
     }
 
     fn renew_name(&mut self, unix_time: Duration) {

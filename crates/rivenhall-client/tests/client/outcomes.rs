@@ -86,14 +86,30 @@ async fn unknown_attempt_outlasts_a_refusal_and_reserves_its_number() {
 }
 
 #[tokio::test]
+async fn expired_name_is_replaced_only_if_nothing_can_be_delivered_under_it() {
+    let mut firm = ScriptedFirm::start().await;
+    let options = ProducerOptions { name: None, ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [first] = publish_orders(&producer, [1]).await;
+    firm.nodes[0].accept_publish(1..=1).await.send_refusal(ProducerExpired, 1, 1);
+    let call = firm.nodes[1].accept_publish(1..=1).await;
+    assert_eq!(call.requests[0].producer, producer.name().as_str());
+    assert_eq!(producer.name().created_unix_ms(), Some(crate::scripted::EXPIRY_UNIX_MS));
+
+    drop(call);
+    firm.nodes[0].accept_publish(1..=1).await.send_refusal(ProducerExpired, 1, 1);
+    expect_unknown(first, "PRODUCER_EXPIRED").await;
+}
+
+#[tokio::test]
 async fn unnamed_producer_resumes_under_a_new_name() {
     let mut firm = ScriptedFirm::start().await;
     let options = ProducerOptions { name: None, ..create_options(1) };
     let producer = firm.client.create_producer(options).unwrap();
     let old_name = producer.name();
     let [first] = publish_orders(&producer, [1]).await;
-    firm.nodes[0].accept_publish(1..=1).await.send_refusal(ProducerExpired, 1, 1);
-    expect_refused(first, "PRODUCER_EXPIRED").await;
+    firm.nodes[0].accept_publish(1..=1).await.send_refusal(SequenceConflict, 1, 2);
+    expect_refused(first, "SEQUENCE_CONFLICT").await;
 
     let mut names = vec![old_name.to_string()];
     let mut open_calls = Vec::new();

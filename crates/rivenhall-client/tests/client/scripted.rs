@@ -17,6 +17,9 @@ use crate::{Cluster, connect_to_firm, run_with_timeout};
 
 const CHANNEL_CAPACITY: usize = 64;
 
+/// In the year 2096, as after a clock error.
+pub(crate) const EXPIRY_UNIX_MS: u64 = 4_000_000_000_000;
+
 /// A client of a firm with two scripted nodes.
 pub(crate) struct ScriptedFirm {
     pub(crate) client: Client,
@@ -171,6 +174,8 @@ impl PublishCall {
             first_producer_sequence: first_number,
             next_producer_sequence: next_number,
             retry_delay_ms: is_temporary.then_some(10),
+            producer_expiry_unix_ms: (reason == RefusalReason::ProducerExpired)
+                .then_some(EXPIRY_UNIX_MS),
         }));
     }
 

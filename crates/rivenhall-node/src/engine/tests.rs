@@ -261,7 +261,8 @@ async fn wall_clock_expires_unnamed_producers() {
     tokio::time::advance(Duration::from_mins(2)).await;
     tokio::time::resume();
     // Number 3 is refused in any case, and the reason shows whether the producer has expired.
-    let reasons = [RefusalReason::ProducerExpired, RefusalReason::SequenceGap];
+    let expiry_unix_ms = producers[0].created_unix_ms().unwrap() + 1;
+    let reasons = [RefusalReason::ProducerExpired { expiry_unix_ms }, RefusalReason::SequenceGap];
     for (producer, expected) in producers.into_iter().zip(reasons) {
         let (after, timeout) = (Cursor::default(), Duration::ZERO);
         let mut builder =

@@ -223,6 +223,7 @@ impl PublishStream {
                 first_producer_sequence: end_number,
                 next_producer_sequence: end_number,
                 retry_delay_ms: None,
+                producer_expiry_unix_ms: None,
             };
             self.end_before(end_number, Some(Ok(refusal)));
         }
@@ -356,7 +357,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
         RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),
         RefusalReason::TooOldToCompare { .. } => (Code::TooOldToCompare, None),
-        RefusalReason::ProducerExpired => (Code::ProducerExpired, None),
+        RefusalReason::ProducerExpired { .. } => (Code::ProducerExpired, None),
     };
     let description = match code {
         Code::SequenceGap => format!("{reason}: expected {next_number}, found {first_number}"),
@@ -371,5 +372,9 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         first_producer_sequence: first_number,
         next_producer_sequence: next_number,
         retry_delay_ms,
+        producer_expiry_unix_ms: match reason {
+            RefusalReason::ProducerExpired { expiry_unix_ms } => Some(expiry_unix_ms),
+            _ => None,
+        },
     }
 }

@@ -120,11 +120,9 @@ impl<'a> Draft<'a> {
             let is_delivered = self.count_delivered(submission) > 0;
             return if is_delivered { Decision::Compare } else { Decision::AwaitOriginal };
         }
-        if producer
-            .created_unix_ms()
-            .is_some_and(|time| time < self.state.producer_expiry_unix_ms())
-        {
-            return Decision::Refuse(RefusalReason::ProducerExpired);
+        let expiry_unix_ms = self.state.producer_expiry_unix_ms();
+        if producer.created_unix_ms().is_some_and(|time| time < expiry_unix_ms) {
+            return Decision::Refuse(RefusalReason::ProducerExpired { expiry_unix_ms });
         }
         if let Some(reason) = &self.outage {
             return Decision::Refuse(reason.clone());

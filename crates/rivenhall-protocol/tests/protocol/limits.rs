@@ -55,7 +55,10 @@ fn d1_expiry_is_durable_and_ignores_one_wrong_clock_reading() {
             node.run_for(Duration::from_mins(2));
         }
         let refusal = submit_first(&mut node, &create_unnamed(79, 0));
-        assert_eq!(refusal, Some(RefusalReason::ProducerExpired));
+        assert_eq!(
+            refusal,
+            Some(RefusalReason::ProducerExpired { expiry_unix_ms: 79 * MINUTE_MS + 1 })
+        );
         assert_eq!(submit_first(&mut node, &create_unnamed(80, 1)), None);
     }
 }

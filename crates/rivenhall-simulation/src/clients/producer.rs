@@ -360,7 +360,7 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
             }
             "D1: refusal, sequence gap"
         }
-        RefusalReason::ProducerExpired => {
+        RefusalReason::ProducerExpired { .. } => {
             world.producers[index].has_expired = true;
             "D1: refusal, producer expired"
         }
