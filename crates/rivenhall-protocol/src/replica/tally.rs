@@ -7,7 +7,6 @@ use std::sync::Arc;
 use super::outbox::Outbox;
 use crate::ack::VerifiedAck;
 use crate::committee::Committee;
-use crate::header::Tip;
 use crate::ids::{Height, Incarnation, LogIndex, NodeId};
 use crate::logged_ack::AckStream;
 use crate::record::{Quorum, Record};
@@ -42,22 +41,10 @@ pub(super) struct Claims {
 }
 
 /// How many signers have acked a chain above `floor`, which is at most its certified height.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Support {
     floor: Height,
     signer_count: usize,
-    /// The last search found no quorum. With the same inputs, none exists until this many acks have
-    /// changed. Without that, every ack would cost a search of all queues for each forked chain.
-    missing_vote_count: usize,
-    searched_inputs: Box<SearchInputs>,
-}
-
-/// What a search for a quorum depends on, besides the acks and the floor.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct SearchInputs {
-    stored_tip: Tip,
-    incarnations: Vec<(NodeId, Incarnation)>,
-    recent_announcers: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -65,6 +52,9 @@ pub(super) struct Tally {
     /// Indexed by signer, oldest first. Acks can arrive before the batches that they cover, so
     /// with only the newest ones a distant receiver might never hold a quorum that it can link.
     queues: Vec<VecDeque<QueuedAck>>,
+    /// By signer and chain, how many of the newest acks only report their tip (B7, S3). Searching
+    /// those would cost 54,000 look-ups per ack with 21 forked chains of 64.
+    report_counts: Vec<Vec<u16>>,
     max_queue_length: usize,
     logged_acks: AckStream,
     quorum: usize,
@@ -82,6 +72,7 @@ impl Tally {
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
         Self {
             queues: vec![VecDeque::new(); node_count],
+            report_counts: vec![vec![0; node_count]; node_count],
             max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
             logged_acks: AckStream::default(),
@@ -116,19 +107,16 @@ impl Tally {
             return false;
         }
         let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
-        let previous = self.queues[signer.index()].back().map(|queued| &queued.ack);
-        let previous = previous.filter(|it| it.statement.knowledge == ack.statement.knowledge);
+        let report_counts = &mut self.report_counts[signer.index()];
         let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
         for (((claims, support), tip), chain) in chains {
             let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
             support.signer_count += usize::from(tip.height > support.floor);
             support.signer_count -= usize::from(old_height > support.floor);
-            if support.missing_vote_count > 0
-                && previous.is_none_or(|it| it.tips[usize::from(chain)] != *tip)
-            {
-                support.missing_vote_count -= 1;
-            }
-            if support.signer_count >= self.quorum && tip.height > support.floor {
+            let is_vote = ack.statement.knowledge.is_vote(NodeId(chain), *tip);
+            let report_count = &mut report_counts[usize::from(chain)];
+            *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
+            if is_vote && support.signer_count >= self.quorum && tip.height > support.floor {
                 self.candidates.insert(NodeId(chain));
             }
             if has_lost_disk {
@@ -187,7 +175,11 @@ impl Tally {
         {
             return;
         }
-        let Some(votes) = self.find_new_quorum(sender, recent_announcers, state) else { return };
+        let mut votes = self.find_quorum(sender, &[], state);
+        if votes.is_none() && !recent_announcers.is_empty() {
+            votes = self.find_quorum(sender, recent_announcers, state);
+        }
+        let Some(votes) = votes else { return };
         let height = votes[votes.len() - 1].height;
         let batch_count = votes[0].height.count_above(chain.certified_height());
         let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
@@ -208,50 +200,18 @@ impl Tally {
         let (claims, support) = (&self.claims[chain.index()], &mut self.supports[chain.index()]);
         if support.floor != floor {
             let signer_count = claims.acked.iter().filter(|&&height| height > floor).count();
-            (support.floor, support.signer_count) = (floor, signer_count);
-            support.missing_vote_count = 0;
+            *support = Support { floor, signer_count };
         }
         support.signer_count
     }
 
-    /// Like [`Self::find_quorum`], but repeats no search that must fail again.
-    fn find_new_quorum(
-        &mut self,
-        sender: NodeId,
-        recent_announcers: &[NodeId],
-        state: &DurableState,
-    ) -> Option<Vec<Vote>> {
-        let get_inputs = || SearchInputs {
-            stored_tip: Tip::from_header(state.get_chain(sender).stored_header()),
-            incarnations: state.announcements().map(|it| (it.node, it.incarnation)).collect(),
-            recent_announcers: recent_announcers.to_vec(),
-        };
-        let support = &self.supports[sender.index()];
-        if support.missing_vote_count > 0 && *support.searched_inputs == get_inputs() {
-            return None;
-        }
-        let mut result = self.find_quorum(sender, &[], state);
-        if let Err(count) = result
-            && !recent_announcers.is_empty()
-        {
-            result = self.find_quorum(sender, recent_announcers, state).map_err(|it| it.min(count));
-        }
-        let support = &mut self.supports[sender.index()];
-        result
-            .map_err(|count| {
-                (support.missing_vote_count, *support.searched_inputs) = (count, get_inputs())
-            })
-            .ok()
-    }
-
-    /// The q highest votes of one sender incarnation (B8), highest first. The error is a lower
-    /// bound of the number of missing votes.
+    /// The q highest votes of one sender incarnation (B8), highest first.
     fn find_quorum(
         &self,
         sender: NodeId,
         excluded: &[NodeId],
         state: &DurableState,
-    ) -> Result<Vec<Vote>, usize> {
+    ) -> Option<Vec<Vote>> {
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
         votes.extend(
@@ -260,11 +220,10 @@ impl Tally {
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
-            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)
-            .ok_or(quorum.saturating_sub(votes.len()).max(1))?;
+            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)?;
         votes.drain(..start);
         votes.truncate(quorum);
-        Ok(votes)
+        Some(votes)
     }
 
     /// The signer's newest vote for a stored, uncertified batch of `sender`.
@@ -281,6 +240,7 @@ impl Tally {
             return None;
         }
         (self.queues[signer_index].iter().enumerate().rev())
+            .skip(self.report_counts[signer_index][sender.index()].into())
             .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
             .find_map(|(queue_index, _)| {
                 self.get_vote(signer_index, queue_index, sender, excluded, state)
