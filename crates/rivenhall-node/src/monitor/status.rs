@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
-use rivenhall_protocol::{Holder, LimitKind, MemberStatus, RetentionStatus};
+use rivenhall_protocol::{Blocker, Holder, LimitKind, MemberStatus, RetentionStatus};
 use rivenhall_storage::StoreReader;
 
 use super::history::MemberHealth;
@@ -28,9 +28,7 @@ impl Monitor {
         };
         let mut connected_peers = list_nodes(|member| member.is_connected);
         connected_peers.retain(|&peer| peer != u32::from(node.0));
-        let members: Vec<_> = (status.members.iter().zip(&self.history.lock().members))
-            .map(|(member, health)| self.encode_member(member, health))
-            .collect();
+        let members = self.encode_members(&status.members);
         let available_count = members.iter().filter(|member| member.available).count();
         let expires_at = trust.get_current().expires_at;
         let warnings = status.warnings.iter().map(ToString::to_string);
@@ -65,10 +63,24 @@ impl Monitor {
         })
     }
 
+    fn encode_members(&self, members: &[MemberStatus]) -> Vec<proto::MemberStatus> {
+        let (healths, own_index) = (&self.history.lock().members, self.context.node.index());
+        let pairs = members.iter().zip(healths);
+        let mut encoded =
+            Vec::from_iter(pairs.map(|(member, health)| self.encode_member(member, health)));
+        // Nobody lags while nothing is delivered. Another chain proves nothing, since its sender may
+        // have withheld the batch.
+        if let Some(Blocker::Acks { missing, .. }) =
+            find_lasting_blocker(&members[own_index], &healths[own_index])
+        {
+            missing.iter().for_each(|node| encoded[node.index()].available = false);
+        }
+        encoded
+    }
+
     fn encode_member(&self, member: &MemberStatus, health: &MemberHealth) -> proto::MemberStatus {
         let NodeContext { committee, regions, engine, .. } = &self.context;
         let MemberHealth { diagnosis, blocked_duration, lag } = health;
-        let blocker = diagnosis.blocker.as_ref().filter(|_| *blocked_duration >= STALL_THRESHOLD);
         let encode_usage = |kind| {
             let usage = diagnosis.limits.iter().find(|usage| usage.kind == kind)?;
             Some(proto::LimitUsage { count: usage.count, limit: usage.limit })
@@ -94,17 +106,24 @@ impl Monitor {
             lag_s: round_to_seconds(*lag),
             lagging,
             available: member.is_connected && !lagging,
-            blocker: blocker.filter(|_| diagnosis.next_height > member.delivered_height).map(
-                |blocker| proto::Blocker {
-                    height: diagnosis.next_height.0,
-                    duration_s: round_to_seconds(*blocked_duration),
-                    waiting_for: blocker.to_string(),
-                },
-            ),
+            blocker: find_lasting_blocker(member, health).map(|blocker| proto::Blocker {
+                height: diagnosis.next_height.0,
+                duration_s: round_to_seconds(*blocked_duration),
+                waiting_for: blocker.to_string(),
+            }),
             needed_digests: encode_usage(LimitKind::NeededDigests),
             producers: encode_usage(LimitKind::Producers),
         }
     }
+}
+
+fn find_lasting_blocker<'a>(
+    member: &MemberStatus,
+    health: &'a MemberHealth,
+) -> Option<&'a Blocker> {
+    let is_lasting = health.blocked_duration >= STALL_THRESHOLD
+        && health.diagnosis.next_height > member.delivered_height;
+    health.diagnosis.blocker.as_ref().filter(|_| is_lasting)
 }
 
 fn round_to_seconds(duration: Duration) -> u64 {

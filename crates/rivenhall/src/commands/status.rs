@@ -79,10 +79,10 @@ fn describe_quorum(report: &StatusReport) -> String {
     let StatusReport { committee_size, quorum, quorum_slack, .. } = report;
     let answer = if report.has_quorum { "yes" } else { "no" };
     let reachable = report.members.iter().filter(|member| member.is_connected());
-    let lagging_count = reachable.clone().filter(|member| member.lagging).count();
+    let stalled_count = reachable.clone().filter(|member| !member.available).count();
     format!(
-        "{answer}, slack {quorum_slack} ({} of {committee_size} nodes reachable, {lagging_count} of \
-         them lagging, {quorum} needed)",
+        "{answer}, slack {quorum_slack} ({} of {committee_size} nodes reachable, {stalled_count} of \
+         them stalled, {quorum} needed)",
         reachable.count()
     )
 }

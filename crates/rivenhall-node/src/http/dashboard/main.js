@@ -31,6 +31,7 @@ const HEALTH_STATES = [
   { label: "equivocated", tone: "evidence", applies: (member) => member.equivocating },
   { label: "offline", tone: "critical", applies: (member) => member.connection === "disconnected" },
   { label: "lagging", tone: "warning", applies: (member) => member.lagging },
+  { label: "no ack", tone: "warning", applies: (member) => !member.available },
   { label: "blocked", tone: "warning", applies: (member) => member.blocker },
   { label: "healthy", tone: "good", applies: () => true },
 ];
