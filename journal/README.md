@@ -45,3 +45,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | [python-client](python-client.md) | Python polls the Rust futures |
 | [ledger-example](ledger-example.md) | References through `requires`, and every content applies |
 | [api-manual](api-manual.md) | What a Java client needed from the manual |
+| [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
+| [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |

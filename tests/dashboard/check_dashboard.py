@@ -71,7 +71,7 @@ def check_healthy(page: Page, deployment: Deployment) -> None:
     expect(page.locator("#tiles")).to_contain_text("1,200 messages in total")
     expect(page.locator("#retention")).to_contain_text("1,200 messages behind")
     for field in ["delivered_per_s", "receipt_p99_ms", "commit_p99_ms"]:
-        expect(page.locator(f"#{field}")).to_have_attribute("d", re.compile(r"^[MLh\d. ]+$"))
+        expect(page.locator(f"#{field}")).to_have_attribute("d", re.compile(r"^[-MLh\d. ]+$"))
     expect(page.locator("#regions h3")).to_have_count(min(node_count, len(REGIONS)))
     expect(page.locator(".member.good")).to_have_count(node_count)
     expect(page.locator("#state")).to_have_text("Healthy")

@@ -17,6 +17,7 @@ pub(super) enum Condition {
     Equivocation,
     Blocked,
     NoSlack,
+    Unreachable,
     Lagging,
     RetentionHeld,
     /// By index in `StatusReport::warnings`.
@@ -47,8 +48,13 @@ pub(super) fn list_conditions(status: &StatusReport) -> BTreeMap<Condition, Stri
         (Condition::Blocked, blocked),
         (Condition::NoSlack, no_slack),
         (
+            Condition::Unreachable,
+            list_nodes(|it| !it.is_connected()).map(|nodes| format!("no connection to {nodes}")),
+        ),
+        (
             Condition::Lagging,
-            list_nodes(|it| it.lagging).map(|nodes| format!("deliveries lag at {nodes}")),
+            list_nodes(|it| it.lagging && it.is_connected())
+                .map(|nodes| format!("deliveries lag at {nodes}")),
         ),
         (
             Condition::RetentionHeld,

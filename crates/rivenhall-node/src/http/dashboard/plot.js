@@ -12,12 +12,12 @@ function computeAxisMaximum(value) {
   return power * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * power >= value);
 }
 
-// A missing value leaves a gap. "h0" draws an isolated value as a dot.
+// A missing value leaves a gap. Each run starts with a dash, which makes an isolated value visible.
 function formatPath(points, field, getX, getY) {
   const formatSegment = (point, index) => {
     if (point[field] == null) return "";
     const position = `${getX(point.unix_ms).toFixed(1)} ${getY(point[field]).toFixed(1)}`;
-    return points[index - 1]?.[field] == null ? `M${position}h0` : `L${position}`;
+    return points[index - 1]?.[field] == null ? `M${position}h-3h3` : `L${position}`;
   };
   return points.map(formatSegment).join("");
 }
