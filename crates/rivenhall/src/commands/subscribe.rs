@@ -21,6 +21,9 @@ use crate::output::JsonLineWriter;
 /// With `--consumer`, a killed process prints about this much of its output again.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How long a stop signal leaves for the reader of a pipe to take the last lines.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Print delivered messages as JSON lines, each once and after its dependencies
 ///
 /// Starts at the first message unless given a cursor, and follows new messages. Each line has a
@@ -125,9 +128,11 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let idle_timeout = arguments.idle_timeout.unwrap_or(Duration::MAX);
     tokio::select! {
         result = printer.print_messages(message_count, idle_timeout) => result?,
-        Some(()) = OptionFuture::from(stop_signal) => {}
+        Some(()) = OptionFuture::from(stop_signal) => {
+            // Lines that a stalled reader leaves in the pipe stay uncommitted.
+            timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
+        }
     }
-    printer.commit_output()?;
     if let Some(consumer) = printer.consumer {
         consumer.flush(node_timeout).await.context("cannot commit the printed messages")?;
     }
@@ -156,7 +161,7 @@ impl Printer {
             let cursor = self.subscriber.cursor().to_token(self.client.committee());
             self.output.write_line(&MessageLine::new(&message, cursor))?;
         }
-        Ok(())
+        self.commit_output().await
     }
 
     /// Returns `None` once `idle_timeout` has passed and the subscription covers what the node had
@@ -187,7 +192,7 @@ impl Printer {
     async fn read_message(&mut self) -> Result<Option<DeliveredMessage>> {
         loop {
             if self.commit_time <= Instant::now() {
-                self.commit_output()?;
+                self.commit_output().await?;
                 // A backlog never makes the read wait, and a stop signal must still be noticed.
                 tokio::task::yield_now().await;
             }
@@ -201,12 +206,12 @@ impl Printer {
         }
     }
 
-    fn commit_output(&mut self) -> Result<()> {
+    async fn commit_output(&mut self) -> Result<()> {
         self.output.flush()?;
         if let Some(consumer) = &self.consumer
             && !consumer.get_cursor().includes(self.subscriber.cursor())
         {
-            self.output.sync_file()?;
+            self.output.sync_output().await?;
             consumer.commit(self.subscriber.cursor())?;
         }
         self.commit_time = Instant::now() + COMMIT_INTERVAL;

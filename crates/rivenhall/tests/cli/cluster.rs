@@ -74,6 +74,15 @@ impl Workspace {
         std::fs::write(self.get_path(name), content).unwrap();
     }
 
+    /// Makes `name` the only consumer of node 0.
+    pub(crate) fn declare_consumer(&self, name: &str) {
+        let config = self.read_file("node-0/node.toml");
+        self.write_file(
+            "node-0/node.toml",
+            config.replace("consumers = []", &format!("consumers = ['{name}']")),
+        );
+    }
+
     pub(crate) fn create_cursor_token(&self, ids: &[&str]) -> String {
         let path = self.get_path("committee.toml");
         let (_, committee) = CommitteeFile::load_with_committee(&path).unwrap();

@@ -109,3 +109,19 @@ async fn sighup_declares_a_consumer_and_an_invalid_file_changes_nothing() {
     node.wait_for_log_line("invalid consumer name \"two words\"").await;
     assert_eq!(get_column(&list_consumers(&workspace).await, "consumer"), ["ledger"]);
 }
+
+#[tokio::test]
+async fn lines_left_in_a_closed_pipe_are_not_committed() {
+    let workspace = Workspace::generate().await;
+    workspace.declare_consumer("ledger");
+    let cluster = Cluster::start_in(workspace).await;
+    // The output exceeds the reader's buffer, and fits in the pipe.
+    cluster.publish("node-0", "--lines", &"order\n".repeat(100)).await.expect_success();
+    let mut subscriber =
+        cluster.spawn("subscribe --profile node-0/client.toml --consumer ledger --count 100");
+    subscriber.read_line().await;
+    subscriber.close_stdout();
+    subscriber.wait_for_exit().await.expect_success();
+    let list = cluster.run("consumer list --json --profile node-0/client.toml").await;
+    assert!(list.expect_json_lines()[0]["lag_message_count"].as_u64() > Some(50));
+}

@@ -33,9 +33,7 @@ async fn wait_for_metric(workspace: &Workspace, expected: &str) -> String {
 #[tokio::test]
 async fn metrics_count_traffic_escape_names_and_disclose_no_message() {
     let workspace = Workspace::generate().await;
-    let config = workspace.read_file("node-0/node.toml");
-    let config = config.replace("consumers = []", r#"consumers = ['a"}\b']"#);
-    workspace.write_file("node-0/node.toml", config);
+    workspace.declare_consumer(r#"a"}\b"#);
     let cluster = Cluster::start_in(workspace).await;
     cluster.publish("node-0", "--producer secret", "secret").await.expect_success();
     assert_ne!(cluster.publish("node-0", "--producer secret", "other").await.status, Some(0));
