@@ -60,6 +60,10 @@ impl File for DirectFile {
         self.file.get_size_bytes()
     }
 
+    fn get_block_bytes(&self) -> u64 {
+        BLOCK_BYTES as u64
+    }
+
     fn read_exact_at(&self, output: &mut [u8], offset: u64) -> io::Result<()> {
         let (block_offset, prefix_bytes) = split_offset(offset);
         let required_bytes = prefix_bytes + output.len();

@@ -155,7 +155,7 @@ impl File for MeteredFile {
         let Some(size) = self.size.upgrade() else {
             return self.inner.write_all_at(slices, offset);
         };
-        size.extend_to(end_offset)?;
+        size.extend_to(end_offset.next_multiple_of(self.inner.get_block_bytes()))?;
         let result = self.inner.write_all_at(slices, offset);
         if result.is_err() {
             size.set_bytes(self.get_size_bytes()?);

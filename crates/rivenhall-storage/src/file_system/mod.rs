@@ -41,6 +41,10 @@ pub trait FileSystem: Send + Sync {
 /// An open file. Its content and size are durable only after `sync_data`.
 pub trait File: Send + Sync {
     fn get_size_bytes(&self) -> io::Result<u64>;
+    /// A write extends the file to a multiple of this size.
+    fn get_block_bytes(&self) -> u64 {
+        1
+    }
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Writes the concatenation of `slices`. After an error, any prefix may have been written.
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;

@@ -46,6 +46,9 @@ fn store_keeps_its_history_when_restarts_switch_the_mode() {
         let mut store = HistoryStore::open(open_directory(), options).unwrap();
         store.commit_groups(group_count).unwrap();
         store.assert_prefix();
+        let entries = std::fs::read_dir(&directory).unwrap();
+        let sizes = entries.map(|entry| entry.unwrap().metadata().unwrap().len());
+        assert_eq!(store.reader.get_size_bytes(), sizes.sum::<u64>());
     }
     HistoryStore::open(open_directory(), SMALL_OPTIONS).unwrap().assert_complete();
 }
