@@ -158,8 +158,9 @@ impl ShardFiles {
         let location = self.table.read().locations.get(&id).copied();
         let Some(Location { entry, file_number, offset }) = location else { return Ok(None) };
         let (name, size_bytes) = (FileName::Shards(file_number), u64::from(entry.size_bytes));
-        // A read error is a bad sector or a truncated file.
+        // A read error is a bad sector.
         if let Some(file) = directory.open_file(name)?
+            && file.get_size_bytes().is_ok_and(|file_bytes| offset + size_bytes <= file_bytes)
             && let Ok(content) = file.read_at(offset, size_bytes)
             && crc32_iscsi(&content) == entry.checksum
             && let Ok(shard) = postcard::from_bytes(&content)
