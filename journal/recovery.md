@@ -83,6 +83,10 @@ the size of a checkpoint, 0.3% there. Exempting a recovery from the quota would 
 The node now signs its releases while it recovers, which removes the cycle. Unsigned releases would leave a floor
 unprovable after a second disk loss.
 
+The first version stalled 8 of 56,945 seeds. An early release was higher than the lost disk's on one chain, so it replaced
+the peers' proofs of their floors. A release now counts only if it covers what is stable. Keeping a proof per chain
+would let each liar put `n` statements into every manifest.
+
 ## Selectively shown incarnations
 
 An ack that named an unproven incarnation joined no quorum until the proof was fetched. Liars could add that delay to every

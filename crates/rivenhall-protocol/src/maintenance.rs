@@ -155,6 +155,6 @@ pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerRelease {
     pub heights: Vec<Height>,
-    /// The last ack that raised `heights`.
+    /// A signed release that covers the stable part of `heights`.
     pub proof: Option<ReleaseProof>,
 }

@@ -42,7 +42,7 @@ pub struct SnapshotOffer {
     pub is_missing_shards: bool,
     /// What the sender knows the receiver to have released.
     pub released: Vec<Height>,
-    /// The last ack of the receiver that raised `released`.
+    /// A signed release of the receiver that covers the stable part of `released`.
     pub release_proof: Option<Box<ReleaseProof>>,
     /// G1: what the sender knows every node that it has not abandoned to have released.
     pub stable: Vec<Height>,

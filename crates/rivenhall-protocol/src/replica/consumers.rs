@@ -13,7 +13,8 @@ impl Replica {
     /// Replaces [`Settings::consumers`](super::Settings). A new consumer holds whatever is not yet
     /// released. A removed one loses its cursor.
     pub fn declare_consumers(&mut self, names: BTreeSet<ConsumerName>) {
-        if !self.state.consumers().keys().eq(&names) {
+        // The record also releases a snapshot, which no single skip may do.
+        if !self.state.consumers().keys().eq(&names) || self.state.is_release_due() {
             self.append_hold_change(HoldChange::Consumers(names));
         }
     }

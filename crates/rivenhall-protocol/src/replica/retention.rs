@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::ack::ReleaseProof;
+use crate::ack::{AckStatement, Progress, ReleaseProof};
 use crate::consumer::{CommitId, ReleaseBlocker};
 use crate::error::InvalidInput;
 use crate::ids::{Height, NodeId};
@@ -12,7 +12,9 @@ use crate::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
 };
 use crate::output::Output;
+use crate::position::{compute_intersection, is_within};
 use crate::record::Record;
+use crate::signed::{Hashed, Signed};
 use crate::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -109,7 +111,7 @@ impl Replica {
         self.tally.forget_indexes(self.state.node(), report.retired_index);
         let pinned = self.state.list_pinned_indexes().chain(self.tally.list_pinned_indexes());
         let get_release = |node| {
-            let (statement, progress) = self.get_peer_release(node)?;
+            let (statement, progress) = self.find_peer_release(node)?;
             Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
         };
         let request = MaintenanceRequest {
@@ -203,12 +205,25 @@ impl Replica {
         committee.node_ids().zip(self.state.delivered_heights()).map(compute_height).collect()
     }
 
-    /// The peers that hold retention. The heights are empty until a peer's first ack arrives.
+    /// G5: the store keeps one statement per peer, which must prove its floor to that peer. After a
+    /// disk loss, a release therefore counts only once it covers what earlier ones made stable.
+    fn find_peer_release(
+        &self,
+        peer: NodeId,
+    ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
+        let MaintenanceReport { stable, peer_releases, .. } = &self.retention.report;
+        let known = peer_releases.get(peer.index()).map_or(&[][..], |it| &it.heights);
+        let required = compute_intersection(known, stable);
+        self.get_newest_release(peer)
+            .filter(|(_, progress)| is_within(&required, &progress.released))
+    }
+
+    /// The peers that hold retention. The heights are empty while no release of a peer counts.
     fn list_peer_releases(&self) -> impl Iterator<Item = (NodeId, &[Height])> {
         (self.state.committee().node_ids())
             .filter(|&peer| peer != self.state.node() && !self.state.is_abandoned(peer))
             .map(|peer| {
-                let release = self.get_peer_release(peer);
+                let release = self.find_peer_release(peer);
                 (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
             })
     }

@@ -174,6 +174,11 @@ impl DurableState {
         self.release.find_slowest_consumer().cloned().map(ReleaseBlocker::Consumer)
     }
 
+    /// G5: whether every consumer has passed a snapshot that is not yet released.
+    pub(crate) fn is_release_due(&self) -> bool {
+        self.release.frontiers.len() > 1 && self.release.find_slowest_consumer().is_none()
+    }
+
     pub(crate) fn archived_heights(&self) -> Option<&[Height]> {
         self.release.archived.as_deref()
     }

@@ -254,7 +254,11 @@ fn r1_buffered_batch_that_cannot_be_stored_does_not_exclude_its_height_from_a_fe
     node.receive_acks([2, 3], &chain[2]);
     node.run_for(SECOND / 2);
     let mut fetches = node.sent.iter().filter_map(|(_, message)| match message {
-        PeerMessage::Fetch(fetch) if fetch.kind == FetchKind::Batches => Some(fetch),
+        PeerMessage::Fetch(fetch)
+            if (fetch.kind, fetch.chain) == (FetchKind::Batches, NodeId(1)) =>
+        {
+            Some(fetch)
+        }
         _ => None,
     });
     assert!(fetches.any(|fetch| fetch.first == Height(1) && !fetch.is_excluded(Height(1))));
@@ -276,4 +280,31 @@ fn g1_recovering_node_releases_what_it_has_delivered() {
     let request = report_disk(&mut cluster.nodes[3], CAPACITY_BYTES, CAPACITY_BYTES, None);
     assert_eq!(request.stable, [0, 1, 0, 0].map(Height));
     assert_eq!(request.peer_releases[0].as_ref().unwrap().progress.released, request.stable);
+}
+
+/// Node 1 has lost its disk, and releases the same heights again.
+#[test]
+fn g5_release_below_the_stable_heights_does_not_replace_their_proof() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let stable = [0, 5, 0, 0].map(Height).to_vec();
+    let peer_releases = vec![PeerRelease { heights: stable.clone(), proof: None }; 4];
+    let disk = DiskUsage {
+        capacity_bytes: CAPACITY_BYTES,
+        free_bytes: CAPACITY_BYTES,
+        ..DiskUsage::default()
+    };
+    let report = MaintenanceReport {
+        has_more_work: true,
+        disk,
+        stable,
+        peer_releases,
+        ..MaintenanceReport::default()
+    };
+    for (height, is_counted) in [(4, false), (5, true)] {
+        receive_release(&mut node, &fixture, 1, height, height);
+        node.replica.handle_maintenance(node.now, report.clone());
+        node.advance_replica();
+        assert_eq!(node.maintenance_request.take().unwrap().peer_releases[1].is_some(), is_counted);
+    }
 }

@@ -95,7 +95,8 @@ impl Maintainer {
         raise_heights(&mut self.stable, &request.stable);
         for (known, proof) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
             if let Some(proof) = proof
-                && !is_within(&proof.progress.released, &known.heights)
+                && (known.proof.as_ref())
+                    .is_none_or(|it| !is_within(&proof.progress.released, &it.progress.released))
             {
                 raise_heights(&mut known.heights, &proof.progress.released);
                 known.proof = Some(proof.clone());

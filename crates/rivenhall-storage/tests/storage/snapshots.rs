@@ -9,7 +9,8 @@ use rivenhall_protocol::{
     SnapshotPart, Warning,
 };
 use rivenhall_storage::{
-    Archiver, FileSystem, MemoryArchive, StorageError, StoreOptions, prepare_store,
+    Archiver, FileSystem, MemoryArchive, MemoryFileSystem, StorageError, StoreOptions,
+    prepare_store,
 };
 
 use crate::cluster::{Cluster, Node, create_payload};
@@ -412,6 +413,25 @@ fn g5_snapshot_releases_no_later_message_that_a_consumer_has_not_committed() {
     let earliest = node.reader.get_earliest_cursor();
     assert!(earliest.covers(create_id(0, 20)) && !earliest.covers(create_id(2, 1)));
     assert_eq!(node.replica.durable_state().released_heights()[SIBLING.index()], Height(0));
+}
+
+#[test]
+fn g5_snapshot_that_a_consumer_has_already_passed_is_released_in_an_idle_cluster() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    let position = cluster.nodes[0].replica.durable_state().get_position();
+    // No delivery follows the snapshot, and without a quorum of replies no opening does.
+    cluster.falsify_offer = |_, offer| offer.floor.clone_from(&offer.released);
+    cluster.blocked_link = Some((SENDER, BROKER));
+    cluster.nodes[BROKER.index()].file_system = MemoryFileSystem::new();
+    cluster.reopen_node(BROKER, None);
+    let replica = &mut cluster.nodes[BROKER.index()].replica;
+    replica.declare_consumers(["ledger".parse().unwrap()].into());
+    replica
+        .commit_cursor(CommitId(0), "ledger".parse().unwrap(), cluster.published.clone())
+        .unwrap();
+    run_for(&mut cluster, 15);
+    assert_eq!(cluster.nodes[BROKER.index()].replica.durable_state().released_heights(), position);
 }
 
 #[test]

@@ -236,7 +236,7 @@ impl Replica {
     }
 
     /// G1: the newest statement of what `peer` has released.
-    pub(super) fn get_peer_release(
+    pub(super) fn get_newest_release(
         &self,
         peer: NodeId,
     ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {

@@ -140,6 +140,7 @@ impl Replica {
         for record in skips {
             self.outbox.append_record(&mut self.state, record);
         }
+        self.declare_consumers(self.state.consumers().keys().cloned().collect());
         // Its buffers may hold skipped heights, which nothing would remove.
         self.intake = Intake::new(self.state.committee());
         self.repair.activate();
