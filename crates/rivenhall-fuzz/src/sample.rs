@@ -122,7 +122,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: false }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: true }),
-        PeerMessage::RelayRequest(RelayRequest(vec![FeedSelection {
+        PeerMessage::RelayRequest(RelayRequest::from(vec![FeedSelection {
             signer: NodeId(2),
             lanes: LaneSet::ALL,
             stored_height: Height(0),

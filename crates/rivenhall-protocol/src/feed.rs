@@ -98,13 +98,25 @@ pub struct FeedSelection {
 /// All feeds that a node requests from one peer, in ascending order of signers. It replaces the
 /// previous request. A connection starts with all of the peer's own lanes and no others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayRequest(pub Vec<FeedSelection>);
+pub struct RelayRequest {
+    pub selections: Vec<FeedSelection>,
+    /// Above zero, the requester is short of CPU or bandwidth and prefers not to be a relay.
+    pub overload_level: u8,
+}
+
+impl From<Vec<FeedSelection>> for RelayRequest {
+    fn from(selections: Vec<FeedSelection>) -> Self {
+        Self { selections, overload_level: 0 }
+    }
+}
 
 impl RelayRequest {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        self.0.iter().try_for_each(|selection| committee.check_member(selection.signer))?;
+        self.selections
+            .iter()
+            .try_for_each(|selection| committee.check_member(selection.signer))?;
         ensure(
-            self.0.is_sorted_by(|left, right| left.signer < right.signer),
+            self.selections.is_sorted_by(|left, right| left.signer < right.signer),
             PeerFault::RelayRequest,
         )
     }

@@ -268,8 +268,9 @@ fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
             stored_height: Height(0),
             buffered: Default::default(),
         };
-        let request =
-            RelayRequest(committee.node_ids().take(signer_count).map(select_feeds).collect());
+        let request = RelayRequest::from(Vec::from_iter(
+            committee.node_ids().take(signer_count).map(select_feeds),
+        ));
         replica.handle_connected(peer);
         for message in [PeerMessage::Recovery(response), PeerMessage::RelayRequest(request)] {
             replica.handle_message(Duration::ZERO, peer, message);

@@ -140,6 +140,7 @@ impl Replica {
             }
             PeerMessage::Ack(ack) => self.handle_peer_ack(now, peer, &ack),
             PeerMessage::RelayRequest(request) => {
+                self.router.handle_overload_level(peer, request.overload_level);
                 let Self { forwarder, intake, tally, .. } = self;
                 forwarder.handle_request(peer, request, intake, tally, state, outbox);
             }

@@ -105,7 +105,7 @@ fn encodings_are_pinned() {
         ("attestation", PeerMessage::Snapshot(Arc::new(SnapshotMessage::Attestation(attestation)))),
         (
             "relay_request",
-            PeerMessage::RelayRequest(RelayRequest(vec![FeedSelection {
+            PeerMessage::RelayRequest(RelayRequest::from(vec![FeedSelection {
                 signer: NodeId(1),
                 lanes: LaneSet::ALL,
                 stored_height: Height(2),

@@ -182,6 +182,30 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
     load.assert_delivered_without_fetches(&observations, &[3]);
 }
 
+#[test]
+fn r6_at_most_a_quarter_of_a_region_is_relieved_of_relaying() {
+    let regions = (0..8).map(|node| (node / 4).to_string()).collect();
+    let settings = Settings { regions, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(&Fixture::with_firms(8, 1), &settings);
+    cluster.run_for(7 * SECOND);
+    let node = &mut cluster.nodes[0];
+    for (peer, overload_level) in [(1, 1), (2, 3), (3, 2)] {
+        let request = RelayRequest { selections: Vec::new(), overload_level };
+        node.handle_frame(peer, &PeerMessage::RelayRequest(request));
+    }
+    node.run_for(15 * SECOND);
+    let is_relay = |peer| {
+        let last_request = node.sent.iter().rev().find_map(|sent| match sent {
+            (Some(recipient), PeerMessage::RelayRequest(request)) if *recipient == peer => {
+                Some(request)
+            }
+            _ => None,
+        });
+        last_request.unwrap().selections.iter().any(|selection| selection.signer != peer)
+    };
+    assert_eq!([1, 2, 3].map(NodeId).map(is_relay), [true, false, true]);
+}
+
 fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
     let describe_batch = |(_, message)| match message {
         PeerMessage::Batch(batch) => Some((batch.header().height, batch.header().message_count)),
@@ -204,7 +228,7 @@ fn r6_relay_replays_and_forwards_each_batch_once_without_waiting_for_parent_or_d
         buffered: HeightMask::default(),
     };
     for selections in [vec![selection], vec![], vec![selection]] {
-        node.handle_frame(2, &PeerMessage::RelayRequest(RelayRequest(selections)));
+        node.handle_frame(2, &PeerMessage::RelayRequest(RelayRequest::from(selections)));
     }
     assert_eq!(take_sent_batches(node), [(Height(2), 1), (Height(4), 1)]);
 

@@ -35,7 +35,8 @@ fn run_load(
             match (source, message) {
                 (0, PeerMessage::Fetch(_)) => observations.fetch_count += 1,
                 (0, PeerMessage::RelayRequest(it)) => {
-                    let relayed = it.0.iter().filter(|it| it.signer.index() != destination);
+                    let relayed =
+                        it.selections.iter().filter(|it| it.signer.index() != destination);
                     observations.relay_requests.extend(relayed.map(|it| (it.signer, it.lanes)));
                 }
                 (1 | 2, PeerMessage::Batch(_)) => observations.relayed_batch_count += 1,
@@ -138,7 +139,7 @@ fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_subscription_ends() {
         stored_height: Height(0),
         buffered: HeightMask::default(),
     };
-    let create_request = |selections| PeerMessage::RelayRequest(RelayRequest(selections));
+    let create_request = |selections| PeerMessage::RelayRequest(RelayRequest::from(selections));
     node.handle_frame(2, &create_request(vec![selection]));
     let counts = [1..=3, 1..=3, 4..=200].map(|it| count_forwarded(&mut node, it));
     assert_eq!(counts, [3, 0, 64]);

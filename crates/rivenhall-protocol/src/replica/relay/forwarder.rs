@@ -94,7 +94,7 @@ impl Forwarder {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        let mut selections = request.0.into_iter().peekable();
+        let mut selections = request.selections.into_iter().peekable();
         for signer in state.committee().node_ids() {
             let subscribers = &mut self.feeds[signer.index()].subscribers;
             let Some(selection) = selections.next_if(|it| it.signer == signer) else {

@@ -27,6 +27,8 @@ struct PeerHealth {
     probation: Duration,
     is_silent: bool,
     is_healthy: bool,
+    overload_level: u8,
+    is_relieved: bool,
 }
 
 impl PeerHealth {
@@ -53,7 +55,11 @@ impl HealthMonitor {
     }
 
     pub(super) fn is_healthy(&self, peer: NodeId) -> bool {
-        self.peers[peer.index()].is_healthy
+        self.peers[peer.index()].is_healthy && !self.peers[peer.index()].is_relieved
+    }
+
+    pub(super) fn set_overload_level(&mut self, node: NodeId, level: u8) {
+        self.peers[node.index()].overload_level = level;
     }
 
     pub(super) fn is_silent(&self, peer: NodeId) -> bool {
@@ -82,6 +88,18 @@ impl HealthMonitor {
             let has_spare_relays =
                 2 * region.iter().filter(|&&it| self.is_healthy(it)).count() >= region.len();
             region.iter().for_each(|&peer| self.check_peer(peer, has_spare_relays, view));
+            self.relieve_relays(region, topology.own_node);
+        }
+    }
+
+    /// Relieves the most overloaded relays, while three quarters of `region` remain.
+    fn relieve_relays(&mut self, region: &[NodeId], own_node: NodeId) {
+        let is_relay = |&node: &NodeId| node == own_node || self.peers[node.index()].is_healthy;
+        let mut relays = Vec::from_iter(region.iter().copied().filter(is_relay));
+        relays.sort_by_key(|node| self.peers[node.index()].overload_level);
+        for (index, node) in relays.into_iter().enumerate() {
+            let health = &mut self.peers[node.index()];
+            health.is_relieved = health.overload_level > 0 && 4 * index >= 3 * region.len();
         }
     }
 

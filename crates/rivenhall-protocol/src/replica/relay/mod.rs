@@ -10,6 +10,7 @@ mod forwarder;
 mod health;
 mod loss;
 mod mode;
+mod overload;
 mod route;
 mod router;
 mod topology;

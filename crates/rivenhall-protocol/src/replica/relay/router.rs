@@ -11,6 +11,7 @@ use super::detour::Detours;
 use super::health::{HealthMonitor, PROBATION};
 use super::loss::LossDetector;
 use super::mode::Mode;
+use super::overload::OverloadMeter;
 use super::route::{LEASE_DURATION, Route, get_failure_timeout};
 use super::{Position, Topology, get_position};
 use crate::ack::Ack;
@@ -87,6 +88,7 @@ pub(crate) struct Router {
     /// An idle node runs no checks.
     last_activity_at: Duration,
     pub(crate) congestion: CongestionDetector,
+    overload: OverloadMeter,
     pub(crate) loss: LossDetector,
     /// `None` if they are switched off.
     detours: Option<Detours>,
@@ -110,6 +112,7 @@ impl Router {
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
             congestion: CongestionDetector::new(topology.node_count(), limits),
+            overload: OverloadMeter::default(),
             loss: LossDetector::default(),
             detours: uses_detours.then(|| Detours::new(&topology)),
             topology,
@@ -123,6 +126,10 @@ impl Router {
     pub(crate) fn handle_connected(&mut self, peer: NodeId) {
         self.requests[peer.index()] = None;
         self.has_changed = true;
+    }
+
+    pub(crate) fn handle_overload_level(&mut self, peer: NodeId, level: u8) {
+        self.health.set_overload_level(peer, level);
     }
 
     pub(crate) fn handle_queue_delay(
@@ -229,13 +236,17 @@ impl Router {
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
         let is_needed = self.topology.has_relays() || self.requests.iter().any(Option::is_some);
-        let is_active = self.next_check_at < self.last_activity_at + PROBATION + LEASE_DURATION;
-        is_needed.then_some(if is_active { self.next_check_at } else { self.next_repeat_at })
+        is_needed.then_some(if self.is_active() { self.next_check_at } else { self.next_repeat_at })
+    }
+
+    fn is_active(&self) -> bool {
+        self.next_check_at < self.last_activity_at + PROBATION + LEASE_DURATION
     }
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         if let Some(lateness) = view.now.checked_sub(self.next_check_at) {
             let stall_timeout = get_stall_timeout(view);
+            let timeout_lateness = lateness * u32::from(self.is_active());
             self.next_check_at = view.now + stall_timeout / CHECKS_PER_STALL_TIMEOUT;
             self.congestion.advance(view.now);
             self.loss.advance(view.now);
@@ -253,6 +264,10 @@ impl Router {
                     .for_each(Route::discard_sample);
             }
             if self.topology.has_relays() {
+                if self.overload.add_sample(view.now, timeout_lateness, view.is_congested) {
+                    self.health.set_overload_level(self.topology.own_node, self.overload.level());
+                    self.next_repeat_at = view.now;
+                }
                 self.health.check_peers(&self.topology, view);
                 if let Some(detours) = &mut self.detours {
                     detours.advance(&self.topology, &self.health, view);
@@ -338,7 +353,10 @@ impl Router {
                     let buffered = view.intake.build_mask(signer, stored_height.next());
                     FeedSelection { signer, lanes, stored_height, buffered }
                 };
-                let request = RelayRequest(selections.iter().map(select_feeds).collect());
+                let request = RelayRequest {
+                    selections: selections.iter().map(select_feeds).collect(),
+                    overload_level: self.overload.level(),
+                };
                 outbox.send_immediately(peer, PeerMessage::RelayRequest(request));
                 self.requests[peer.index()] = Some(selections);
             }
