@@ -128,6 +128,7 @@ pub struct VerifiedAck(pub(crate) Ack);
 impl Deref for VerifiedAck {
     type Target = Ack;
 
+    #[inline]
     fn deref(&self) -> &Ack {
         &self.0
     }
@@ -185,7 +186,7 @@ impl ReleaseProof {
 }
 
 fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
-    Domain::ACK_LEAF.hash_blocks(&Vec::from_iter(tips.iter().map(encode_leaf)))
+    Domain::ACK_LEAF.hash_blocks(tips.iter().map(encode_leaf))
 }
 
 /// Padded to a block, the unit that SIMD lanes hash.

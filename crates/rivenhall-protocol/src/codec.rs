@@ -25,8 +25,16 @@ impl Encoded {
     }
 }
 
+/// Measuring first costs less than growing the buffer, and [`Bytes`] takes a full one as it is.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every encoded collection has a known length")
+    let encode_exactly = |size_bytes| {
+        let mut bytes = vec![0; size_bytes];
+        postcard::to_slice(value, &mut bytes)?;
+        Ok(bytes)
+    };
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .and_then(encode_exactly)
+        .expect("every encoded collection has a known length")
 }
 
 /// Decodes one value that fills `bytes` exactly.

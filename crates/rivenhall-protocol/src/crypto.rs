@@ -60,14 +60,15 @@ impl Domain {
     }
 
     /// Equals [`Self::hash`] of each block.
-    pub(crate) fn hash_blocks(self, blocks: &[[u8; 64]]) -> Vec<Digest> {
+    pub(crate) fn hash_blocks(self, blocks: impl Iterator<Item = [u8; 64]>) -> Vec<Digest> {
         simd_hash::hash_blocks(&self.0, blocks)
     }
 
     /// Equals [`Self::hash_pair`] of each pair.
     pub(crate) fn hash_pairs(self, pairs: impl Iterator<Item = [Digest; 2]>) -> Vec<Digest> {
-        let halves = Vec::from_iter(pairs.map(|[left, right]| [left.0, right.0]));
-        self.hash_blocks(halves.as_flattened().as_flattened().as_chunks().0)
+        self.hash_blocks(
+            pairs.map(|[left, right]| [left.0, right.0].as_flattened().as_chunks().0[0]),
+        )
     }
 
     pub(crate) fn hash_pair(self, left: Digest, right: Digest) -> Digest {

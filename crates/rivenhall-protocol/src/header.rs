@@ -140,6 +140,7 @@ pub(crate) fn get_producer_expiry(header: Option<&Header>) -> u64 {
 }
 
 impl Header {
+    #[inline]
     pub fn tip(&self) -> Tip {
         Tip { incarnation: self.incarnation, height: self.height, digest: self.digest() }
     }

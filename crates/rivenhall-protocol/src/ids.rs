@@ -44,17 +44,20 @@ define_integer! {
 }
 
 impl NodeId {
+    #[inline]
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 }
 
 impl Height {
+    #[inline]
     pub fn next(self) -> Self {
         self + 1
     }
 
     /// The number of heights in `base + 1..=self`.
+    #[inline]
     pub(crate) fn count_above(self, base: Height) -> usize {
         self.0.saturating_sub(base.0) as usize
     }
@@ -64,6 +67,7 @@ impl Height {
 impl std::ops::Add<usize> for Height {
     type Output = Height;
 
+    #[inline]
     fn add(self, count: usize) -> Height {
         Height(self.0.saturating_add(count as u64))
     }

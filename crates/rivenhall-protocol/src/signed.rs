@@ -43,6 +43,7 @@ impl<T: Hashable> Hashed<T> {
         Self(Arc::new(HashedParts { value, digest: T::DOMAIN.hash(&encoding), encoding }))
     }
 
+    #[inline]
     pub fn digest(&self) -> Digest {
         self.0.digest
     }
@@ -57,6 +58,7 @@ impl<T> Clone for Hashed<T> {
 impl<T> Deref for Hashed<T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
         &self.0.value
     }
@@ -122,6 +124,7 @@ impl<T: Signable> Signed<T> {
 impl<T> Deref for Signed<T> {
     type Target = Hashed<T>;
 
+    #[inline]
     fn deref(&self) -> &Hashed<T> {
         &self.content
     }

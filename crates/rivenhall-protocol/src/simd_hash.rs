@@ -21,6 +21,9 @@ const CHUNK_END: u8 = 2;
 const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
+/// Of AVX-512. The library splits a group for narrower registers.
+const MAX_LANE_COUNT: usize = 16;
+
 /// The parameters that all lanes of one call share.
 #[derive(Clone, Copy)]
 struct Lanes {
@@ -44,8 +47,18 @@ impl Lanes {
             inputs.resize(input_count - remainder + remainder.next_power_of_two(), inputs[0]);
         }
         let mut outputs = vec![ChainingValue::default(); inputs.len()];
-        platform.hash_many(
-            &inputs,
+        self.compress_into(&inputs, &mut outputs);
+        outputs.truncate(input_count);
+        outputs
+    }
+
+    fn compress_into<const SIZE_BYTES: usize>(
+        self,
+        inputs: &[&[u8; SIZE_BYTES]],
+        outputs: &mut [ChainingValue],
+    ) {
+        Platform::detect().hash_many(
+            inputs,
             &self.key,
             self.chunk_index,
             IncrementCounter::No,
@@ -54,20 +67,37 @@ impl Lanes {
             self.last_block_flags,
             outputs.as_flattened_mut(),
         );
-        outputs.truncate(input_count);
-        outputs
     }
 }
 
 /// `blake3::keyed_hash` of each block.
-pub(crate) fn hash_blocks(key: &[u8; 32], blocks: &[[u8; BLOCK_LEN]]) -> Vec<Digest> {
+pub(crate) fn hash_blocks(
+    key: &[u8; 32],
+    mut blocks: impl Iterator<Item = [u8; BLOCK_LEN]>,
+) -> Vec<Digest> {
     let lanes = Lanes {
         key: words_from_le_bytes_32(key),
         chunk_index: 0,
         flags: KEYED_HASH,
         last_block_flags: CHUNK_END | ROOT,
     };
-    lanes.compress(blocks.iter()).into_iter().map(Digest).collect()
+    let mut digests = Vec::with_capacity(blocks.size_hint().0);
+    let mut group = [[0; BLOCK_LEN]; MAX_LANE_COUNT];
+    let mut outputs = [ChainingValue::default(); MAX_LANE_COUNT];
+    loop {
+        let mut count: usize = 0;
+        for block in blocks.by_ref().take(MAX_LANE_COUNT) {
+            group[count] = block;
+            count += 1;
+        }
+        if count > 0 {
+            lanes.compress_into(&group.each_ref()[..count.next_power_of_two()], &mut outputs);
+            digests.extend(outputs[..count].iter().copied().map(Digest));
+        }
+        if count < MAX_LANE_COUNT {
+            return digests;
+        }
+    }
 }
 
 /// Chunks with equal shapes can share a call.
@@ -203,7 +233,10 @@ mod tests {
             let blocks = &bytes.as_chunks().0[..count];
             let hash_block =
                 |block: &[u8; BLOCK_LEN]| Digest(blake3::keyed_hash(&key, block).into());
-            assert_eq!(hash_blocks(&key, blocks), Vec::from_iter(blocks.iter().map(hash_block)));
+            assert_eq!(
+                hash_blocks(&key, blocks.iter().copied()),
+                Vec::from_iter(blocks.iter().map(hash_block))
+            );
         }
     }
 }

@@ -72,10 +72,12 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
+    #[inline]
     pub(crate) fn delivered_header(&self) -> Option<&Header> {
         self.delivered.as_deref()
     }
 
+    #[inline]
     pub(crate) fn delivered_height(&self) -> Height {
         self.delivered_header().map_or(Height(0), |header| header.height)
     }
@@ -93,10 +95,12 @@ impl Chain {
         self.pending.back().map(|batch| &batch.header).or(self.delivered.as_ref())
     }
 
+    #[inline]
     pub(crate) fn stored_height(&self) -> Height {
         self.delivered_height() + self.pending.len()
     }
 
+    #[inline]
     pub(crate) fn certified_height(&self) -> Height {
         self.delivered_height() + self.certified.len()
     }
@@ -139,6 +143,7 @@ impl Chain {
         (batch.weight_offsets.start - self.delivered_bytes) as usize
     }
 
+    #[inline]
     pub(crate) fn get_pending(&self, height: Height) -> Option<&PendingBatch> {
         self.pending.get(self.get_queue_index(height)?)
     }
@@ -147,6 +152,7 @@ impl Chain {
         self.pending.get_mut(self.get_queue_index(height)?)
     }
 
+    #[inline]
     fn get_queue_index(&self, height: Height) -> Option<usize> {
         height.count_above(self.delivered_height()).checked_sub(1)
     }

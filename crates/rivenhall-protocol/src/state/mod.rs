@@ -200,6 +200,7 @@ impl DurableState {
         Snapshot { headers: SnapshotHeaders(headers), producers }
     }
 
+    #[inline]
     pub(crate) fn get_chain(&self, sender: NodeId) -> &Chain {
         &self.chains[sender.index()]
     }

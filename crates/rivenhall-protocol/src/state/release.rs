@@ -80,7 +80,10 @@ impl Release {
     }
 
     pub(super) fn handle_delivery(&mut self, batch: &PendingBatch) {
-        let (mut frontier, header) = (self.get_last_frontier().clone(), &batch.header);
+        // Only a consumer can stop at the previous frontier.
+        let unneeded = self.frontiers.pop_back_if(|_| self.consumers.is_empty());
+        let mut frontier = unneeded.unwrap_or_else(|| self.get_last_frontier().clone());
+        let header = &batch.header;
         frontier.heights[header.sender.index()] = header.height;
         let last_id = MessageId { sender: header.sender, sequence: header.last_sequence() };
         frontier.cursor.advance(last_id);
