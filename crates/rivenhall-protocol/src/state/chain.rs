@@ -33,6 +33,8 @@ pub(crate) struct PendingBatch {
     /// Saves repeating checks while the batch waits. A sender could
     /// otherwise make every step of this node cost a batch's worth of look-ups.
     #[serde(skip)]
+    pub(super) met_dependency_count: usize,
+    #[serde(skip)]
     pub(crate) met_requirement_count: usize,
     #[serde(skip)]
     pub(super) findings: Findings,
@@ -253,6 +255,7 @@ impl Chain {
             summary: Arc::clone(&batch.summary),
             fingerprints: Arc::clone(&batch.fingerprints),
             weight_offsets: self.stored_bytes()..self.stored_bytes() + batch.weight_bytes() as u64,
+            met_dependency_count: 0,
             met_requirement_count: 0,
             findings: Findings::default(),
         });

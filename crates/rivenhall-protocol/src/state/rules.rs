@@ -33,7 +33,7 @@ impl DurableState {
         let is_within_window = batch.header.is_opening() || self.is_within_window(batch);
         counters.check(is_covering, AckLacksReportedTip)
             && counters.check(is_within_window, AckExceedsWindow)
-            && counters.check(self.has_delivered_dependencies(batch), AckLacksDependency)
+            && counters.check(self.check_dependencies(sender, height), AckLacksDependency)
             && counters.check(self.check_requirements(sender, height), AckLacksRequirement)
             && self.check_limits(sender, height)
             && counters.check(self.check_producer_numbers(sender, height), AckFindsReuse)
@@ -48,7 +48,7 @@ impl DurableState {
     ) -> Option<Delivery> {
         let (batch, _) = self.get_chain(sender).get_next_certified()?;
         let height = batch.header.height;
-        if !(counters.check(self.has_delivered_dependencies(batch), DeliveryLacksDependency)
+        if !(counters.check(self.check_dependencies(sender, height), DeliveryLacksDependency)
             && counters.check(self.check_requirements(sender, height), DeliveryLacksRequirement)
             && self.check_copies(sender, height))
         {
@@ -79,9 +79,16 @@ impl DurableState {
                 <= limits.window_bytes
     }
 
-    fn has_delivered_dependencies(&self, batch: &PendingBatch) -> bool {
-        let mut pairs = batch.header.dependencies.iter().zip(self.delivered_heights());
-        pairs.all(|(&dependency, delivered)| dependency <= delivered)
+    /// Whether the batch's dependencies are delivered.
+    fn check_dependencies(&mut self, sender: NodeId, height: Height) -> bool {
+        let batch = self.get_pending(sender, height);
+        let unchecked = &batch.header.dependencies[batch.met_dependency_count..];
+        let delivered = &self.release.delivered_heights()[batch.met_dependency_count..];
+        let pairs = unchecked.iter().zip(delivered);
+        let met_count = pairs.take_while(|(dependency, delivered)| dependency <= delivered).count();
+        let is_met = met_count == unchecked.len();
+        self.get_pending_mut(sender, height).met_dependency_count += met_count;
+        is_met
     }
 
     /// D5: whether each required producer has reached its number, among the messages that are
