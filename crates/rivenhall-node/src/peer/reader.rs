@@ -4,6 +4,7 @@
 //! The frames that are complete at one time form a bundle, with one signature verification and one
 //! wake-up of the engine. No frame waits for another to arrive, and bundles grow under load.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -116,9 +117,10 @@ async fn handle_bundle(
 
 async fn pass_messages(
     connection: &Connection,
-    frames: Vec<(UnverifiedMessage, (OwnedSemaphorePermit, Instant))>,
+    mut frames: Vec<(UnverifiedMessage, (OwnedSemaphorePermit, Instant))>,
 ) -> Result<(), ConnectionError> {
     let Connection { ref transport, peer, .. } = *connection;
+    remove_superseded_acks(&mut frames);
     let (frames, metadata): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
     let messages = PeerMessage::decode_bundle(frames, &transport.config.committee)?;
     for (message, (byte_permit, expected_at)) in messages.into_iter().zip(metadata) {
@@ -134,6 +136,19 @@ async fn pass_messages(
     Ok(())
 }
 
+/// Acks are cumulative, so a node that has fallen behind verifies only each signer's last one. A
+/// forged ack cannot displace a valid one, because it makes the whole bundle invalid.
+fn remove_superseded_acks<T>(frames: &mut Vec<(UnverifiedMessage, T)>) {
+    let get_version = |(message, _): &(UnverifiedMessage, T)| match message {
+        UnverifiedMessage::Ack(ack) => Some((ack.signer(), ack.statement.version())),
+        UnverifiedMessage::Frame(_) => None,
+    };
+    let last_versions = BTreeMap::from_iter(frames.iter().filter_map(get_version));
+    frames.retain(|frame| {
+        get_version(frame).is_none_or(|(signer, version)| version >= last_versions[&signer])
+    });
+}
+
 async fn wait_for_engine<T, E>(
     connection: &Connection,
     capacity: impl Future<Output = Result<T, E>>,
@@ -142,4 +157,30 @@ async fn wait_for_engine<T, E>(
     let result = capacity.await;
     connection.heartbeat.lock().engine_wait_count -= 1;
     result.map_err(|_| ConnectionError::Stopping)
+}
+
+#[cfg(test)]
+mod tests {
+    use rivenhall_protocol::{Ack, Committee, Member, NodeId, Progress, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn only_an_ack_that_precedes_a_newer_one_of_its_signer_is_removed() {
+        let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]));
+        let members =
+            keys.iter().map(|key| Member { firm: "firm".into(), public_key: key.public_key() });
+        let committee = Committee::new(members.collect(), Default::default()).unwrap();
+        let create_ack = |(signer, counter)| {
+            let progress = Progress { delivered: Vec::new(), released: Vec::new() };
+            let (signer, knowledge) = (NodeId(signer), Default::default());
+            Ack::sign(signer, counter, knowledge, Vec::new(), progress, &committee, &keys[0])
+        };
+        let acks = [(0, 1), (1, 1), (0, 2), (2, 5), (2, 4), (0, 3)].map(create_ack);
+        let other_frame = UnverifiedMessage::Frame(Default::default());
+        let messages = acks.map(UnverifiedMessage::Ack).into_iter().chain([other_frame]);
+        let mut frames = Vec::from_iter(messages.zip(0..));
+        remove_superseded_acks(&mut frames);
+        assert_eq!(Vec::from_iter(frames.iter().map(|it| it.1)), [1, 3, 4, 5, 6]);
+    }
 }
