@@ -161,6 +161,12 @@ impl Committee {
         (3 * (self.max_faulty() + 1) / 4).max(1)
     }
 
+    /// Periodic frames to all peers are this many times rarer than at 64 nodes, so that their total
+    /// rate does not grow with the committee.
+    pub fn period_factor(&self) -> u32 {
+        self.size().div_ceil(64) as u32
+    }
+
     /// Membership is fixed, so there is one epoch.
     pub fn epoch(&self) -> u64 {
         0

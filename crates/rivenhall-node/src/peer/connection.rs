@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::error::ConnectionError;
-use super::heartbeat::{Heartbeat, TICK_INTERVAL};
+use super::heartbeat::Heartbeat;
 use super::send_queue::{LiveQueue, PeerSender};
 use super::tls::PeerStream;
 use super::{PeerEvent, Transport, reader, writer};
@@ -41,7 +41,7 @@ pub(super) async fn run_connection(
         transport: transport.clone(),
         peer,
         live,
-        heartbeat: Mutex::default(),
+        heartbeat: Mutex::new(Heartbeat::new(&transport.config.committee)),
     });
     let socket = stream.get_ref().0.get_ref();
     let bbr_restarts = transport.config.socket_options.restart_bbr_periodically(socket);
@@ -69,7 +69,8 @@ pub(super) async fn run_connection(
 
 async fn send_heartbeats(connection: &Connection) -> Result<Infallible, ConnectionError> {
     // All connections tick together, so that an idle process wakes up once for all of them.
-    let mut ticks = interval_at(connection.transport.started_at, TICK_INTERVAL);
+    let tick_interval = connection.heartbeat.lock().tick_interval;
+    let mut ticks = interval_at(connection.transport.started_at, tick_interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         ticks.tick().await;

@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use rivenhall_protocol::Committee;
 use tokio::time::Instant;
 
 use super::error::ConnectionError;
 use super::frame::FrameHeader;
 
-pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// Up to 128 nodes, like the times below. At 1,000 nodes they are 8 times as long.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Detects silence after 4 to 5 s, which outlasts three consecutive TCP retransmissions at a
 /// 300 ms round trip.
@@ -28,6 +30,7 @@ const SCHEDULING_JITTER: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(super) struct Heartbeat {
+    pub(super) tick_interval: Duration,
     ticks_since_input: u32,
     ticks_since_output: u32,
     ticks_since_ping: u32,
@@ -41,6 +44,13 @@ pub(super) struct Heartbeat {
 }
 
 impl Heartbeat {
+    pub(super) fn new(committee: &Committee) -> Self {
+        Self {
+            tick_interval: TICK_INTERVAL * committee.period_factor().div_ceil(2),
+            ..Self::default()
+        }
+    }
+
     pub(super) fn record_input(&mut self) {
         self.ticks_since_input = 0;
     }
@@ -50,14 +60,14 @@ impl Heartbeat {
     }
 
     /// Returns the frame to send, if any. An unanswered ping is not replaced, so that a round trip
-    /// longer than [`TICK_INTERVAL`] is measured too.
+    /// longer than a tick is measured too.
     pub(super) fn handle_tick(
         &mut self,
         now: Instant,
     ) -> Result<Option<FrameHeader>, ConnectionError> {
         self.ticks_since_input += u32::from(self.engine_wait_count == 0);
         if self.ticks_since_input > MAX_SILENT_TICKS {
-            return Err(ConnectionError::Timeout(TICK_INTERVAL * MAX_SILENT_TICKS));
+            return Err(ConnectionError::Timeout(self.tick_interval * MAX_SILENT_TICKS));
         }
         self.ticks_since_output += 1;
         self.ticks_since_ping += 1;

@@ -104,6 +104,10 @@ impl Link {
     }
 
     async fn run_outbound(mut self) {
+        let period_factor = self.transport.config.committee.period_factor();
+        // Hundreds of simultaneous handshakes would all time out.
+        let max_start_delay = MAX_DIAL_DELAY * (period_factor - 1);
+        tokio::time::sleep(max_start_delay.mul_f64(rand::random())).await;
         let mut dial_delay = MIN_DIAL_DELAY;
         let mut disconnected_at = Instant::now();
         loop {
@@ -125,7 +129,8 @@ impl Link {
                     }
                 }
             }
-            tokio::time::sleep(dial_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            tokio::time::sleep(period_factor * dial_delay.mul_f64(rand::random_range(0.5..1.0)))
+                .await;
             dial_delay = MAX_DIAL_DELAY.min(2 * dial_delay);
         }
     }

@@ -11,7 +11,9 @@ use crate::consumer::ConsumerName;
 
 /// At any committee size, a node has at most 6,700 acks a second to verify.
 const MIN_INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
-/// Under sustained load it has 1,000, unless that takes more than [`MAX_SUSTAINED_INTERVAL`].
+/// It also has at most 2.5 million tips a second to read, which matters from 375 nodes on.
+const MIN_INTERVAL_PER_TIP: Duration = Duration::from_nanos(400);
+/// Under sustained load it has 1,000 acks, unless that takes more than [`MAX_SUSTAINED_INTERVAL`].
 const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// A message waits for two intervals, which is 8% of the propagation time across 8 regions.
 const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(10);
@@ -22,6 +24,9 @@ const COMMITS_PER_INTERVAL: u32 = 4;
 
 /// With a free core, a millisecond timer fires up to 2 ms late.
 const TARGET_LATENESS: Duration = Duration::from_millis(3);
+/// A scan of all claims takes longer in a larger committee, so the target is at least this fraction
+/// of the shortest interval.
+const TARGET_LATENESS_RATIO: f64 = 0.1;
 /// A busy machine with cores to spare has runs of late timeouts, which add up to less than this.
 const TOLERATED_LATENESS: Duration = Duration::from_millis(40);
 /// An idle node has few timeouts, so the stretch also decays with time.
@@ -84,7 +89,8 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub(super) fn new(settings: Settings, node_count: usize) -> Self {
-        let min_interval = MIN_INTERVAL_PER_NODE * node_count as u32;
+        let min_interval =
+            MIN_INTERVAL_PER_NODE.max(MIN_INTERVAL_PER_TIP * node_count as u32) * node_count as u32;
         let sustained_interval = SUSTAINED_INTERVAL_PER_NODE * node_count as u32;
         Self {
             settings,
@@ -131,9 +137,10 @@ impl Pacer {
         let elapsed = now.saturating_sub(self.adjusted_at + lateness);
         let decay = 0.5_f64.powf(elapsed.div_duration_f64(LATENESS_HALF_LIFE));
         let max_step = self.compute_interval().max(TOLERATED_LATENESS / 4);
-        let lateness = lateness.min(TARGET_LATENESS + max_step);
+        let target_lateness = TARGET_LATENESS.max(self.min_interval.mul_f64(TARGET_LATENESS_RATIO));
+        let lateness = lateness.min(target_lateness + max_step);
         self.excess_lateness = (self.excess_lateness.mul_f64(decay) + lateness)
-            .saturating_sub(TARGET_LATENESS)
+            .saturating_sub(target_lateness)
             .min(TOLERATED_LATENESS + (MAX_STRETCH - 1) * self.min_interval);
         self.adjusted_at = now;
     }

@@ -18,7 +18,8 @@ use crate::replica::tally::Tally;
 use crate::state::DurableState;
 use crate::wire::PeerMessage;
 
-/// An own ack goes to every peer this often, so that no relay can hide what exists.
+/// An own ack goes to every peer this often, so that no relay can hide what exists. In a larger
+/// committee it goes to 64 of them in turn.
 const DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
@@ -59,6 +60,7 @@ pub(crate) struct Forwarder {
     /// The record whose durability releases this node's next own messages.
     own_index: Option<LogIndex>,
     next_direct_ack_at: Duration,
+    direct_ack_round: usize,
 }
 
 impl Forwarder {
@@ -71,6 +73,7 @@ impl Forwarder {
             next_flush_at: None,
             own_index: None,
             next_direct_ack_at: Duration::ZERO,
+            direct_ack_round: 0,
         }
     }
 
@@ -241,14 +244,23 @@ impl Forwarder {
     ) {
         self.own_index.get_or_insert(view.state.last_index());
         let is_direct_ack = lane == Lane::Acks && view.now >= self.next_direct_ack_at;
+        let round_count = view.state.committee().period_factor() as usize;
         if is_direct_ack {
+            self.direct_ack_round = (self.direct_ack_round + 1) % round_count;
             self.next_direct_ack_at = view.now + DIRECT_ACK_INTERVAL;
         }
         let feeds = &self.feeds[self.topology.own_node.index()];
-        if is_direct_ack || feeds.list_subscribers(lane).eq(view.peers.connected_ids()) {
+        let is_in_round = |peer: &NodeId| {
+            (peer.index() + view.state.node().index()) % round_count == self.direct_ack_round
+        };
+        let mut receivers = BTreeSet::from_iter(feeds.list_subscribers(lane));
+        if is_direct_ack {
+            receivers.extend(view.peers.connected_ids().filter(is_in_round));
+        }
+        if receivers.iter().copied().eq(view.peers.connected_ids()) {
             return outbox.push_output(Output::Broadcast(outgoing));
         }
-        for peer in feeds.list_subscribers(lane) {
+        for peer in receivers {
             outbox.push_output(Output::Send(peer, outgoing.clone()));
         }
     }

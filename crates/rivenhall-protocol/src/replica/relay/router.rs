@@ -277,7 +277,8 @@ impl Router {
         }
         let is_repeat_due = view.now >= self.next_repeat_at;
         if is_repeat_due {
-            self.next_repeat_at = view.now + REPEAT_INTERVAL;
+            self.next_repeat_at =
+                view.now + REPEAT_INTERVAL * view.state.committee().period_factor();
         }
         if std::mem::take(&mut self.has_changed) || is_repeat_due {
             self.send_requests(is_repeat_due, view, outbox);
