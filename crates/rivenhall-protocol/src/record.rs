@@ -72,7 +72,37 @@ pub struct Quorum {
     pub height: Height,
     /// Consecutive batches, from the first newly certified one to the highest acked tip.
     pub batches: Vec<LogIndex>,
+    #[serde(with = "index_deltas")]
     pub acks: Vec<LogIndex>,
+}
+
+/// Serde adapter: the differences between indexes, which mostly take one byte if they are sorted.
+mod index_deltas {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::ids::LogIndex;
+
+    pub(super) fn serialize<S: Serializer>(
+        indexes: &[LogIndex],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let mut previous = 0;
+        serializer.collect_seq(
+            indexes
+                .iter()
+                .map(|index| index.0.wrapping_sub(std::mem::replace(&mut previous, index.0))),
+        )
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<LogIndex>, D::Error> {
+        let mut indexes = Vec::<LogIndex>::deserialize(deserializer)?;
+        for offset in 1..indexes.len() {
+            indexes[offset].0 = indexes[offset].0.wrapping_add(indexes[offset - 1].0);
+        }
+        Ok(indexes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -192,6 +192,7 @@ impl Tally {
                 outbox.append_record(state, Record::PeerAck(ack))
             }));
         }
+        acks.sort_unstable();
         outbox
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
