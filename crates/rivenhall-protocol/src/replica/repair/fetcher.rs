@@ -20,8 +20,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request also ends after this many timeouts, or a peer could keep it open by sending slowly.
 const MAX_REQUEST_TIMEOUTS: u32 = 4;
 /// Comparing every peer's tip with the stored branch costs a cache miss for each, so it is this
-/// rare while no peer claims a greater height.
+/// rare, in time and in ack intervals.
 const FORK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const FORK_CHECK_ACK_INTERVALS: u32 = 10;
 
 fn get_request_timeout(peer: NodeId, view: View) -> Duration {
     REQUEST_TIMEOUT + get_stall_timeout(view) + view.peers[peer].round_trip.unwrap_or_default()
@@ -91,7 +92,11 @@ impl Fetcher {
         let mut offers: Vec<_> =
             view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
         let has_claim = !offers.is_empty();
-        self.next_fork_check_at = if has_claim { view.now } else { view.now + FORK_CHECK_INTERVAL };
+        let has_checked_forks = view.now >= self.next_fork_check_at;
+        if has_checked_forks && offers.iter().all(|it| it.fetch.first > self.detector.height) {
+            let interval = FORK_CHECK_INTERVAL.max(view.ack_interval * FORK_CHECK_ACK_INTERVALS);
+            self.next_fork_check_at = view.now + interval;
+        }
         offers.retain(|offer| self.backoffs.get(&offer.peer).is_none_or(|it| it.until <= view.now));
         let is_pulling = router.is_pulling(self.chain);
         if let Some(opened_at) =
@@ -107,7 +112,7 @@ impl Fetcher {
             drop_silent_offers(&mut offers, router);
             self.send_request(&offers, opened_at, view, router, sources, outbox);
         }
-        has_claim
+        has_claim || !has_checked_forks
     }
 
     pub(super) fn has_requested(&self, peer: NodeId, fetch: Fetch) -> bool {
@@ -144,8 +149,10 @@ impl Fetcher {
     /// exposes the fork (B7). Of two nodes on different branches, the higher one notices.
     fn has_other_branch(&self, peer: NodeId, height: Height, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
-        let stored = chain.get_pending(height).filter(|_| chain.evidence.is_none());
-        (stored.zip(view.tally.get_newest_ack(peer)))
+        if view.now < self.next_fork_check_at || chain.evidence.is_some() {
+            return false;
+        }
+        (chain.get_pending(height).zip(view.tally.get_newest_ack(peer)))
             .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
     }
 
