@@ -112,7 +112,7 @@ impl TipDictionary {
         let slot_count = if *self.first_signer.get_or_insert(signer) == signer {
             1
         } else {
-            1 << (TOTAL_SLOT_COUNT / self.chain_count).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2()
+            count_shared_slots(self.chain_count)
         };
         if slot_count > self.slot_count {
             let old_tips = std::mem::replace(
@@ -126,6 +126,11 @@ impl TipDictionary {
         }
         self.tips.chunks_exact_mut(self.slot_count)
     }
+}
+
+/// The slots per chain of a stream with several signers.
+pub(crate) fn count_shared_slots(node_count: usize) -> usize {
+    1 << (TOTAL_SLOT_COUNT / node_count).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2()
 }
 
 fn get_slot(tip: Tip, known_tips: &[Tip]) -> usize {

@@ -10,6 +10,7 @@ use crate::committee::{Committee, Limits};
 use crate::ids::NodeId;
 use crate::maintenance::{DiskUsage, MaintenanceReport};
 use crate::state::DurableState;
+use crate::tip_dictionary::count_shared_slots;
 
 const UNITS_PER_CAPACITY: u64 = 32;
 
@@ -265,9 +266,11 @@ fn is_next_delivery_missing(sender: NodeId, state: &DurableState) -> bool {
 
 /// The size in the log of a quorum that shares no ack with another.
 fn estimate_quorum_bytes(committee: &Committee) -> usize {
-    /// The record's header, the statement and the signature.
+    /// The record's header, the statement and the signature. Each chain adds a byte.
     const FIXED_ACK_BYTES: usize = 200;
-    /// A tip and two heights.
-    const ACK_ENTRY_BYTES: usize = 48;
-    committee.quorum() * (FIXED_ACK_BYTES + ACK_ENTRY_BYTES * committee.size())
+    const TIP_BYTES: usize = 40;
+    let (node_count, quorum) = (committee.size(), committee.quorum());
+    // The acks need half of their group, and its tips.
+    let tip_count = node_count * count_shared_slots(node_count).min(quorum);
+    (quorum + node_count) * (FIXED_ACK_BYTES + node_count) + tip_count * TIP_BYTES
 }
