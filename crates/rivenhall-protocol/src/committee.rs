@@ -259,6 +259,11 @@ impl Committee {
         2 * self.max_pending_batches() + Self::MAX_OPENING_COUNT
     }
 
+    /// Otherwise all keys get their tables at about the same time, under the first load.
+    pub fn build_verification_tables(&self) {
+        self.verifiers.iter().for_each(|verifier| _ = verifier.build_table());
+    }
+
     /// The valid signatures that this value and its clones have checked, without cache hits.
     pub fn count_verified_signatures(&self) -> u64 {
         self.verifiers.iter().map(Verifier::get_verified_count).sum()

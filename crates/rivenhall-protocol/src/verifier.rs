@@ -68,10 +68,13 @@ impl Verifier {
         })
     }
 
+    pub(crate) fn build_table(&self) -> &PointTable {
+        self.table.get_or_init(|| PointTable::new(self.negated_point, self.digit_bits))
+    }
+
     fn get_table(&self) -> Option<&PointTable> {
-        let build_table = || PointTable::new(self.negated_point, self.digit_bits);
-        (self.get_verified_count() >= TABLE_THRESHOLD_COUNT)
-            .then(|| self.table.get_or_init(build_table))
+        let is_due = self.get_verified_count() >= TABLE_THRESHOLD_COUNT;
+        if is_due { Some(self.build_table()) } else { self.table.get() }
     }
 
     pub(crate) fn get_verified_count(&self) -> u64 {

@@ -94,6 +94,7 @@ pub(crate) fn start_transport(
     store: StoreReader,
     supervisor: &Supervisor,
 ) -> PeerInputs {
+    config.committee.build_verification_tables();
     let (events, event_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let (messages, message_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let transport = Transport {
