@@ -175,6 +175,7 @@ impl Tally {
         {
             return;
         }
+        self.prefetch_tips(sender);
         let mut votes = self.find_quorum(sender, &[], state);
         if votes.is_none() && !recent_announcers.is_empty() {
             votes = self.find_quorum(sender, recent_announcers, state);
@@ -195,6 +196,13 @@ impl Tally {
         acks.sort_unstable();
         outbox
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
+    }
+
+    /// The cache misses of this loop overlap. The search would wait for them one at a time.
+    fn prefetch_tips(&self, chain: NodeId) {
+        for queued in self.queues.iter().filter_map(VecDeque::back) {
+            std::hint::black_box(queued.ack.tips[chain.index()]);
+        }
     }
 
     fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
