@@ -88,7 +88,7 @@ def main() -> int:
     else:
         commands = Commands(options.binary, options.directory)
         recorder = Recorder(plan, options.index, commands, Clock(options.start_time))
-        Workload(recorder).write_record(options.output_directory)
+        Workload(recorder, clocks=[]).write_record(options.output_directory)
     return 0
 
 

@@ -56,6 +56,9 @@ class Clock:
     def __init__(self, start_time: float) -> None:
         self.origin_s = time.monotonic() + start_time - time.time()
 
+    def skip_to_start(self) -> None:
+        self.origin_s = min(self.origin_s, time.monotonic())
+
     def get_elapsed_s(self) -> float:
         return time.monotonic() - self.origin_s
 

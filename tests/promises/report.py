@@ -45,7 +45,7 @@ def print_coverage(record: Record) -> None:
     identities = list_identities(record)
     copies = Counter(message for _, _, message in identities)
     durations_s = [end_s - loss.time_s for loss, end_s in list_recoveries(record)] or [0]
-    seconds = sorted({int(row.received_s) for row in record.list_deliveries()})
+    seconds = sorted({max(0, int(row.received_s)) for row in record.list_deliveries()})
     gap_s, gap_start_s = max(((b - a, a) for a, b in pairwise(seconds)), default=(0, 0))
     print("events:", ", ".join(f"{count} x {kind}" for kind, count in sorted(events.items())))
     print(

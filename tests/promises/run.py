@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from commands import Commands, find_base_port, handle_termination
+from commands import HANG_TIMEOUT_S, Commands, find_base_port, handle_termination
 from plan import DEFAULT_BUDGET_BYTES, Clock, Plan
 from recorder import Recorder
 from report import check_outputs
@@ -22,17 +22,19 @@ SMALL_BUDGET_BYTES = 32 << 20
 
 def record_run(plan: Plan, binary: Path, directory: Path, output_directory: Path) -> None:
     plan.generate_configuration(binary, directory)
-    start_time = time.time() + 1
+    # Faults wait for a full disk, so that they coincide with deletion on a machine of any speed.
+    start_time = time.time() + (5 * HANG_TIMEOUT_S if plan.has_small_disks else 1)
     with (
         ThreadPoolExecutor(max_workers=2 * NODE_COUNT) as pool,
         closing(Commands(binary, directory)) as commands,
     ):
-        tasks = []
+        recorder = Recorder(plan, 0, Commands(binary, directory), Clock(start_time))
+        tasks, clocks = [], [recorder.clock]
         for node in plan.nodes:
             supervisor = Supervisor(plan, node, commands, start_time, output_directory)
             tasks += [pool.submit(supervisor.run_node), pool.submit(supervisor.run_disk_losses)]
-        recorder = Recorder(plan, 0, Commands(binary, directory), Clock(start_time))
-        Workload(recorder).write_record(output_directory)
+            clocks.append(supervisor.clock)
+        Workload(recorder, clocks).write_record(output_directory)
         for task in tasks:
             if task.done():
                 task.result()

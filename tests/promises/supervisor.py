@@ -181,6 +181,11 @@ class Supervisor:
                     self.replace_disk(loss)
                 self.wait_until_recovered(loss.name)
 
+    def wait_until_time(self, time_s: float) -> None:
+        while self.clock.get_remaining_s(time_s):
+            if self.commands.closed.wait(TICK_S):
+                raise RuntimeError(f"the run has ended before {time_s:.0f} s")
+
     def wait_until_recovered(self, name: str) -> None:
         if name not in self.list_details(RECOVERED):
             self.commands.publish_barrier(self.node, f"{name}-ready", [])
@@ -190,14 +195,14 @@ class Supervisor:
     def replace_disk(self, loss: DiskLoss) -> None:
         data_directory, backup_directory = self.directory / "data", self.directory / "backup"
         if loss.kind != DiskKind.EMPTY and loss.name not in self.list_details("backup"):
-            self.commands.closed.wait(self.clock.get_remaining_s(loss.backup_s))
+            self.wait_until_time(loss.backup_s)
             with self.lock:
                 self.kill_process()
                 self.set_disk_full(False)
                 shutil.rmtree(backup_directory, ignore_errors=True)
                 shutil.copytree(data_directory, backup_directory, copy_function=copy_durably)
                 self.log_event("backup", detail=loss.name)
-        self.commands.closed.wait(self.clock.get_remaining_s(loss.start_s))
+        self.wait_until_time(loss.start_s)
         # A quorum then holds a batch that the backup lacks, so the rollback is detectable.
         self.commands.publish_barrier(self.node, f"{loss.name}-start", loss.requires)
         with self.lock:

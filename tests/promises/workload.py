@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 from commands import HANG_TIMEOUT_S
-from plan import CONSUMER, FaultKind
+from plan import CONSUMER, Clock, FaultKind
 from record import MARKER_SUBJECT, History
 from recorder import Recorder
 
@@ -20,7 +20,9 @@ Tasks = dict[Future[None], str]
 
 
 class Workload:
-    def __init__(self, recorder: Recorder) -> None:
+    def __init__(self, recorder: Recorder, clocks: list[Clock]) -> None:
+        """`clocks` skip to the start of the faults once a disk is full."""
+        self.clocks = clocks
         self.recorder, self.plan, self.commands = recorder, recorder.plan, recorder.commands
         self.rng = Random(f"{self.plan.seed} recorder {recorder.index}")
         self.pool = ThreadPoolExecutor(max_workers=32 + 3 * len(self.plan.nodes))
@@ -87,6 +89,8 @@ class Workload:
         while f"consumer {CONSUMER}" not in status.get("retention_holders", []) or status["ready"]:
             self.commands.closed.wait(0.5)
             status = self.commands.get_status(node)
+        for clock in self.clocks:
+            clock.skip_to_start()
         self.recorder.log_progress(f"node {node} is full")
         kills = (row for row in self.plan.list_faults() if row[:2] == (node, FaultKind.KILL))
         delays_s = (self.recorder.clock.get_remaining_s(kill.end_s) for kill in kills)
@@ -108,7 +112,8 @@ class Workload:
             if self.commands.closed.wait(min(10, remaining_s)):
                 return
             counts = [len(history.deliveries) for history in recorder.record.histories]
-            recorder.log_progress(f"subscribers have {counts} messages")
+            if remaining_s <= plan.duration_s:
+                recorder.log_progress(f"subscribers have {counts} messages")
         requires = plan.format_recoveries(plan.list_disk_losses()[-plan.max_disk_losses :])
         barrier = self.nodes[0], f"recorder-{index}", requires
         recoveries = self.start_task("recoveries", self.commands.publish_barrier, *barrier)
