@@ -77,6 +77,11 @@ Ranking floors by their sum let a liar offer zero on every chain but one, and so
 nodes that cost 30 of that chain's 30 replayable messages. Floors are now ranked by their excess over
 the `f+1`-th highest floor of each chain.
 
+A recovered node also could not tell that its own snapshot was stable. In a 21-minute run on 16 machines, one liar stopped
+delivering, and six later replacement disks showed `MissingShards` to the end. Offers now state what every node has released,
+and the node adopts what `f+1` of them confirm, up to its snapshot. Adopting `stable` instead would hide batches that
+a peer has given up by abandoning their holder.
+
 ## Termination
 
 After the fixes above, 41 of about 93,500 seeds still stalled. The guess was a recovering node beside rejoined peers. All five

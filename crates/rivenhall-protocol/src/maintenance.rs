@@ -29,6 +29,8 @@ pub struct MaintenanceRequest {
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Vec<Height>,
+    /// G5: what peers attest that every node has released. Empty without a snapshot.
+    pub released_by_all: Vec<Height>,
     /// G5: by node, what its newest ack has released.
     pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.

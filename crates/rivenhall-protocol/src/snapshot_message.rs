@@ -46,6 +46,8 @@ pub struct SnapshotOffer {
     pub release_proof: Option<Box<ReleaseProof>>,
     /// G1: what the sender knows every node that it has not abandoned to have released.
     pub stable: Vec<Height>,
+    /// The part of `stable` that the abandoned nodes have released too.
+    pub released_by_all: Vec<Height>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,8 +92,8 @@ impl SnapshotMessage {
         };
         let is_valid = match self {
             Self::Poll => true,
-            Self::Offer(SnapshotOffer { floor, released, stable, .. }) => {
-                [floor, released, stable].into_iter().all(is_complete)
+            Self::Offer(SnapshotOffer { floor, released, stable, released_by_all, .. }) => {
+                [floor, released, stable, released_by_all].into_iter().all(is_complete)
             }
             Self::Request { chunk, .. } => is_valid_id(chunk),
             Self::Attestation(Attestation { chunk, digest, body, .. }) => {

@@ -12,7 +12,7 @@ use crate::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
 };
 use crate::output::Output;
-use crate::position::{compute_intersection, is_within};
+use crate::position::{compute_intersection, is_within, raise_heights};
 use crate::record::Record;
 use crate::signed::{Hashed, Signed};
 use crate::warning::{LimitKind, LimitUsage};
@@ -120,6 +120,7 @@ impl Replica {
             released: self.state.released_heights().to_vec(),
             archived: self.state.archived_heights().map(<[_]>::to_vec),
             stable: self.compute_stable_heights(),
+            released_by_all: self.snapshots.released_by_all.clone(),
             peer_releases: self.state.committee().node_ids().map(get_release).collect(),
             refetched: self.refetcher.take_results(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
@@ -191,6 +192,9 @@ impl Replica {
                 *height = released.get(chain).copied().unwrap_or_default().min(*height);
             }
         }
+        let attested =
+            compute_intersection(&self.snapshots.released_by_all, self.state.released_heights());
+        raise_heights(&mut stable, &attested);
         stable
     }
 

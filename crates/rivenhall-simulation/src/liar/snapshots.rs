@@ -36,7 +36,7 @@ pub(super) fn request_chunk(ack: &Ack, context: &mut Context) {
 }
 
 fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
-    let SnapshotOffer { floor, released, stable, .. } = offer;
+    let SnapshotOffer { floor, released, stable, released_by_all, .. } = offer;
     match context.rng.random_range(0..4) {
         0 => floor.fill(Height(0)),
         1 => released.fill(Height(0)),
@@ -52,6 +52,7 @@ fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
         }
     }
     stable.clone_from(floor);
+    released_by_all.clone_from(floor);
 }
 
 fn falsify_attestation(attestation: &mut Attestation, context: &mut Context) {

@@ -94,6 +94,7 @@ impl Maintainer {
     ) -> Result<MaintenanceReport> {
         raise_heights(&mut self.stable, &request.stable);
         for (known, proof) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
+            raise_heights(&mut known.heights, &request.released_by_all);
             if let Some(proof) = proof
                 && (known.proof.as_ref())
                     .is_none_or(|it| !is_within(&proof.progress.released, &it.progress.released))

@@ -35,6 +35,17 @@ fn raise_liar_floor(sender: NodeId, offer: &mut SnapshotOffer) {
     }
 }
 
+fn is_missing_shards(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.nodes[node.index()].replica.get_status().warnings.contains(&Warning::MissingShards)
+}
+
+fn abandon_absent_node(cluster: &mut Cluster) {
+    for node in cluster.committee.node_ids().filter(|&node| node != ABSENT) {
+        let replica = &mut cluster.nodes[node.index()].replica;
+        replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), true).unwrap();
+    }
+}
+
 fn replace_disk(cluster: &mut Cluster, node: NodeId) {
     cluster.nodes[node.index()].file_system = MemoryFileSystem::new();
     cluster.reopen_node(node, None);
@@ -85,8 +96,26 @@ fn g5_successive_snapshots_of_all_honest_holders_skip_only_stable_batches() {
         replace_disk(&mut cluster, node);
         let earliest = cluster.nodes[node.index()].reader.get_earliest_cursor();
         assert!(earliest.covers(create_id(0, 20)), "node {node} has taken no snapshot");
+        cluster.reopen_node(node, None);
+        run_for(&mut cluster, 2);
+        assert!(!is_missing_shards(&cluster, node), "node {node}");
     }
     assert_absent_node_catches_up_without_liar(&mut cluster);
+}
+
+#[test]
+fn g5_node_that_skips_what_an_abandoned_member_lacks_counts_as_a_lost_disk() {
+    let mut cluster = create_seven_nodes(OPTIONS);
+    cluster.falsify_offer = |sender, offer| {
+        if sender == LIAR {
+            offer.released_by_all.clone_from(&offer.stable);
+        }
+    };
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 1..=30);
+    replace_disk(&mut cluster, RECOVERING);
+    assert!(is_missing_shards(&cluster, RECOVERING));
 }
 
 #[test]
@@ -182,12 +211,7 @@ fn assert_rejoin_succeeds_with_two_offers(cluster: &mut Cluster, node: NodeId) {
 fn g5_abandoned_node_rejoins_although_f_peers_are_silent() {
     let mut cluster = Cluster::new(OPTIONS);
     cluster.isolate_node(ABSENT);
-    for index in [0, 1, 3] {
-        cluster.nodes[index]
-            .replica
-            .set_abandoned(CommitId(0), &Holder::Node(ABSENT), true)
-            .unwrap();
-    }
+    abandon_absent_node(&mut cluster);
     publish_batches(&mut cluster, 1..=30);
     cluster.reconnect_node();
     assert_rejoin_succeeds_with_two_offers(&mut cluster, ABSENT);

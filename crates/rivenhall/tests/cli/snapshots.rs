@@ -24,6 +24,13 @@ async fn exceed_budget(cluster: &Cluster) {
     assert_eq!(publisher.wait_for_exit().await.expect_json_lines().len(), 120);
 }
 
+async fn abandon_node(cluster: &Cluster, peers: &[usize], node: usize) {
+    for peer in peers {
+        let command = format!("retention abandon --profile node-{peer}/client.toml --node {node}");
+        cluster.run(&command).await.expect_success();
+    }
+}
+
 async fn assert_node_1_continues_from_a_snapshot(cluster: &Cluster) {
     let next = cluster.publish("node-1", "--producer payments --first-sequence 121", "next").await;
     assert_eq!(get_column(&next.expect_json_lines(), "id"), ["1:1"]);
@@ -55,10 +62,7 @@ async fn empty_disk_recovers_after_the_peers_have_deleted_data() {
 async fn abandoned_node_asks_for_the_rejoin_flag_and_then_catches_up() {
     let cluster = start_small_cluster(&[]).await;
     cluster.kill_node(1).await;
-    for node in [0, 2, 3] {
-        let command = format!("retention abandon --profile node-{node}/client.toml --node 1");
-        cluster.run(&command).await.expect_success();
-    }
+    abandon_node(&cluster, &[0, 2, 3], 1).await;
     exceed_budget(&cluster).await;
 
     let node = cluster.spawn("node run --config node-1/node.toml --stop-on-stdin-close");
@@ -94,10 +98,11 @@ async fn named_consumer_continues_from_its_cursor_after_its_node_loses_the_disk(
 }
 
 #[tokio::test]
-async fn node_that_skips_batches_while_a_member_is_absent_warns_of_missing_shards() {
+async fn node_that_skips_what_an_absent_member_lacks_warns_of_missing_shards() {
     let cluster = start_small_cluster(&[]).await;
-    exceed_budget(&cluster).await;
     cluster.kill_node(3).await;
+    abandon_node(&cluster, &[0, 1, 2], 3).await;
+    exceed_budget(&cluster).await;
     cluster.kill_node(1).await;
     std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
     let _recovering = cluster.spawn_node(1);
@@ -106,6 +111,6 @@ async fn node_that_skips_batches_while_a_member_is_absent_warns_of_missing_shard
             status["missing_shards"] == true && status["warnings"].to_string().contains("lost disk")
         })
         .await;
-    let _returning = cluster.spawn_node(3);
+    abandon_node(&cluster, &[1], 3).await;
     cluster.wait_for_status(1, "missing_shards", false).await;
 }

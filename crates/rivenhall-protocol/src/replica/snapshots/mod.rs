@@ -21,7 +21,7 @@ use crate::ack::Ack;
 use crate::copies::{Copies, CopySearch};
 use crate::ids::{Height, NodeId};
 use crate::output::{Outgoing, Output};
-use crate::position::is_within;
+use crate::position::{compute_intersection, is_within};
 use crate::query::Query;
 use crate::record::Record;
 use crate::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer, SnapshotPart};
@@ -41,6 +41,9 @@ pub(super) struct Snapshots {
     selection: Selection,
     /// Deliveries pause while storage links the snapshot to the delivered batches (D3).
     pub(super) is_installing: bool,
+    /// G1: the part of the last snapshot that every node has released. An absent node cannot state
+    /// that again after this node's disk loss.
+    pub(super) released_by_all: Vec<Height>,
     /// What an honest peer had delivered at the last tick.
     target: Vec<Height>,
     /// Whether `2f + 1` peers had acked by then, so that liars could not lower `target`.
@@ -157,6 +160,9 @@ impl Replica {
             if snapshot.headers.iter().any(|header| is_lost_header(header, state)) {
                 recovery.handle_lost_statement(state, outbox);
             }
+            let released = snapshots.selection.find_released_by_all(state.committee());
+            snapshots.released_by_all =
+                compute_intersection(&released, &snapshot.headers.get_position());
             snapshots.is_installing = true;
             outbox.push_output(Output::Query(Query::InstallSnapshot(snapshot)));
         }
@@ -190,6 +196,8 @@ impl Replica {
             released,
             release_proof,
             stable: report.stable.clone(),
+            released_by_all: (report.peer_releases.iter())
+                .fold(report.stable.clone(), |all, it| compute_intersection(&all, &it.heights)),
         })
     }
 

@@ -142,6 +142,12 @@ impl Selection {
         position
     }
 
+    /// What an honest peer knows every node to have released.
+    pub(super) fn find_released_by_all(&self, committee: &Committee) -> Vec<Height> {
+        let claims = Vec::from_iter(self.offers.values().map(|it| &it.released_by_all));
+        find_proven_position(&claims, committee)
+    }
+
     /// Whether an honest peer has deleted what this node lacks, or may have lost it.
     fn is_snapshot_needed(
         &self,
