@@ -49,6 +49,12 @@ impl CongestionDetector {
         self.is_congested
     }
 
+    /// Whether this node is congested, and batches from `peer` are among those that wait.
+    pub(super) fn has_queued_batches(&self, peer: NodeId) -> bool {
+        let Connection { queue_delay, recent_bytes } = self.connections[peer.index()];
+        self.is_congested && queue_delay >= STALL_TIMEOUT && recent_bytes > 0
+    }
+
     /// Returns the previous delay.
     pub(super) fn replace_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) -> Duration {
         std::mem::replace(&mut self.connections[peer.index()].queue_delay, queue_delay)

@@ -314,7 +314,8 @@ impl Router {
                 };
                 let source =
                     self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
-                if source != route.source {
+                // A new source would replay what is queued from the old one.
+                if source != route.source && !self.congestion.has_queued_batches(route.source) {
                     route.lease_source(signer, view);
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
