@@ -65,3 +65,31 @@ fn slow_node_recovers_with_little_spare_capacity() {
 fn slow_region_recovers_with_little_spare_capacity() {
     assert_recovery(&[3, 4, 5]);
 }
+
+/// The backlog is 1.5 s of the load, so it drains in 3 s at best.
+#[test]
+fn burst_above_the_capacity_of_all_nodes_drains_with_few_duplicates() {
+    let payload_sizes = Vec::from_iter((1..=NODE_COUNT).map(|rank| 40_000 / usize::from(rank)));
+    let bytes_per_second = 150 * payload_sizes.iter().sum::<usize>() as u32;
+    let create_limit =
+        |node| IngressLimit { node: NodeId(node), starts_at: Duration::ZERO, bytes_per_second };
+    let run = LatencyRun {
+        payload_sizes,
+        burst_period: Duration::from_secs(1)..Duration::from_secs(4),
+        burst_factor: 2,
+        ingress_limits: (0..NODE_COUNT).map(create_limit).collect(),
+        duration: Duration::from_secs(9),
+        ..create_run(&[])
+    };
+    let Measurement { completions, traffic, .. } = run.measure_load();
+    let last_p99 = compute_p99(completions.iter().filter(|it| it.published_at.as_secs() == 8));
+    let sent_bytes: usize = traffic.iter().map(|it| it.sent_body_bytes).sum();
+    let signed_bytes: usize = traffic.iter().map(|it| it.signed_batch_bytes).sum();
+    let copies_per_node = sent_bytes as f64 / signed_bytes as f64 / f64::from(NODE_COUNT - 1);
+    println!(
+        "p99 {:?}, at last {last_p99:?}, copies {copies_per_node:.2}",
+        compute_p99(&completions)
+    );
+    assert!(compute_p99(&completions) > Duration::from_secs(1), "the burst caused no queue");
+    assert!(last_p99 < Duration::from_millis(300) && copies_per_node < 1.15);
+}

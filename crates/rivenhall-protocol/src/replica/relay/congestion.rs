@@ -12,6 +12,10 @@ use crate::replica::repair::STALL_TIMEOUT;
 
 /// Shorter than any timeout that leads to a second copy of a chain that is still advancing.
 const HALF_LIFE: Duration = Duration::from_millis(50);
+/// Bridges the pauses between large batches on a slow connection.
+const HOLD_DURATION: Duration = Duration::from_millis(200);
+/// Bounds how long one liar can prolong congestion.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(5);
 /// With less than this fraction of a window in the sum, second copies are harmless. By default that
 /// is about 1 MB/s.
 const MIN_WINDOW_DIVISOR: usize = 512;
@@ -32,6 +36,8 @@ pub(crate) struct CongestionDetector {
     /// In half-lives since the clock's origin.
     decay_count: u128,
     min_delayed_bytes: u64,
+    drain_deadline: Duration,
+    ends_at: Duration,
     is_congested: bool,
 }
 
@@ -41,6 +47,8 @@ impl CongestionDetector {
             connections: vec![Connection::default(); node_count],
             decay_count: 0,
             min_delayed_bytes: (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64,
+            drain_deadline: Duration::ZERO,
+            ends_at: Duration::ZERO,
             is_congested: false,
         }
     }
@@ -67,16 +75,34 @@ impl CongestionDetector {
     pub(super) fn advance(&mut self, now: Duration) {
         let decay_count = now.as_millis() / HALF_LIFE.as_millis();
         let shift = (decay_count - std::mem::replace(&mut self.decay_count, decay_count)).min(63);
-        let (mut total_bytes, mut delayed_bytes) = (0, 0);
+        let (mut delayed, mut timely) = (Usage::default(), Usage::default());
         for Connection { queue_delay, recent_bytes } in &mut self.connections {
-            total_bytes += *recent_bytes;
-            delayed_bytes += if *queue_delay >= STALL_TIMEOUT { *recent_bytes } else { 0 };
+            let usage = if *queue_delay >= STALL_TIMEOUT { &mut delayed } else { &mut timely };
+            usage.total_bytes += *recent_bytes;
+            usage.max_bytes = usage.max_bytes.max(*recent_bytes);
             *recent_bytes >>= shift;
         }
-        // The busiest connections drain last, so congestion ends at a lower share than it starts.
-        let share_bytes = total_bytes / if self.is_congested { 3 } else { 2 };
-        self.is_congested = delayed_bytes > share_bytes.max(self.min_delayed_bytes);
+        let is_significant = delayed.total_bytes > self.min_delayed_bytes;
+        let is_majority = is_significant && delayed.total_bytes > timely.total_bytes;
+        if is_majority {
+            self.drain_deadline = now + MAX_DRAIN_DURATION;
+        }
+        // Connections share a bottleneck fairly, so those that drain last are among the fastest.
+        // A delayed one that is much slower than another is limited at its peer's end.
+        let is_draining =
+            self.is_congested && is_significant && 4 * delayed.max_bytes >= 3 * timely.max_bytes;
+        if is_majority || (is_draining && now < self.drain_deadline) {
+            self.ends_at = now + HOLD_DURATION;
+        }
+        self.is_congested = now < self.ends_at;
     }
+}
+
+/// The recent bytes of some connections, and of the busiest among them.
+#[derive(Default)]
+struct Usage {
+    total_bytes: u64,
+    max_bytes: u64,
 }
 
 #[cfg(test)]
@@ -84,23 +110,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn congestion_starts_above_half_of_the_bytes_and_ends_at_a_third_or_without_input() {
+    fn congestion_starts_above_half_of_the_bytes_and_lasts_while_a_fast_connection_is_delayed() {
         let (mut detector, mut now) =
             (CongestionDetector::new(8, &Limits::default()), Duration::ZERO);
-        let mut run_second = |(delayed_count, body_bytes)| {
+        let mut run_second = |(delayed_count, delayed_bytes)| {
             for _ in 0..20 {
                 for peer in (0..8).map(NodeId) {
                     let queue_delay = STALL_TIMEOUT * u32::from(peer.0 < delayed_count);
                     detector.replace_queue_delay(peer, queue_delay);
-                    detector.count_batch(peer, body_bytes);
+                    detector.count_batch(
+                        peer,
+                        if peer.0 < delayed_count { delayed_bytes } else { 90_000 },
+                    );
                 }
                 now += HALF_LIFE;
                 detector.advance(now);
             }
             detector.is_congested()
         };
-        let results = [4, 5, 3, 2, 8].map(|delayed_count| run_second((delayed_count, 100_000)));
-        assert_eq!(results, [false, true, true, false, true]);
-        assert!(!run_second((8, 0)));
+        let seconds = [(4, 90_000), (5, 90_000), (1, 90_000), (3, 50_000), (8, 50_000), (8, 0)];
+        assert_eq!(seconds.map(&mut run_second), [false, true, true, false, true, false]);
+        let results =
+            [8, 1, 1, 1, 1, 1, 1].map(|delayed_count| run_second((delayed_count, 90_000)));
+        assert_eq!(results[5..], [true, false]);
     }
 }

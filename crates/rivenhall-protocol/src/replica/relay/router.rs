@@ -139,7 +139,9 @@ impl Router {
         round_trip: Duration,
     ) {
         let increase = delay.saturating_sub(self.congestion.replace_queue_delay(peer, delay));
-        self.loss.handle_delay_increase(increase, round_trip, self.topology.is_local(peer));
+        if !self.congestion.is_congested() {
+            self.loss.handle_delay_increase(increase, round_trip, self.topology.is_local(peer));
+        }
     }
 
     pub(super) fn handle_batch(
