@@ -18,5 +18,9 @@ XOR of fingerprints is forged by Gaussian elimination, and a 256-bit sum by Wagn
 range. LtHash needs 2 KiB.
 
 `digest` of 10,287 messages of 2 KB took 0.16 to 0.19 s of client CPU in three runs, including the start: about 17 µs a message.
-One process thus only just keeps up with 50,000 messages a second. Adjacent ranges can run in parallel. Sending fingerprints
-without payloads would save the transfer and the client's payload hash, and was not tried.
+The conclusion that one process only just keeps up with 50,000 messages a second was wrong, because the range was too short: an
+empty one takes 0.06 s. 200,000 such messages took 1.05 to 1.11 s of client CPU and 1.02 to 1.26 s in all, in three runs against
+`rivenhall dev` on a busy 8-core AMD EPYC virtual machine. That is 5.4 µs a message, and 160,000 to 195,000 a second.
+
+`perf` attributes 46% to BLAKE3's compression, mostly of payloads, and 6% to LtHash. Taking the node's fingerprints would save the former.
+It was not tried: the client's own hash is what shows that the node returns the same bytes.
