@@ -178,6 +178,11 @@ impl Connector {
             Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
                 ConnectError::WrongProtocol { endpoint }
             }
+            // Temporary, because a proxy may answer in plain text while its node restarts.
+            Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
+                let cause = "the response is not TLS; use the node's listen.grpc port".to_owned();
+                ConnectError::Unreachable { endpoint, cause }
+            }
             Some(rustls::Error::AlertReceived(_)) => {
                 ConnectError::ClientCertificateRejected { endpoint, firm, cause }
             }

@@ -1,7 +1,7 @@
 //! `node.toml`: one node's private settings.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -69,6 +69,20 @@ impl ListenAddresses {
     /// Loopback, because that port has no authentication.
     pub fn get_default_http() -> SocketAddr {
         (Ipv4Addr::LOCALHOST, 7002).into()
+    }
+
+    fn validate(self) -> Result<(), InvalidInput> {
+        let (peer, grpc, http) =
+            (("listen.peer", self.peer), ("listen.grpc", self.grpc), ("listen.http", self.http));
+        for ((key, address), (other_key, other)) in [(grpc, peer), (http, peer), (http, grpc)] {
+            let ips = [address.ip(), other.ip()];
+            let shares_interface = ips[0] == ips[1] || ips.iter().any(IpAddr::is_unspecified);
+            if shares_interface && address.port() == other.port() && address.port() != 0 {
+                let rule = format!("{other_key} uses the same port");
+                return Err(InvalidInput::new(key, address, rule));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -204,6 +218,13 @@ impl NodeConfig {
         if self.consumers.len() > MAX_CONSUMERS {
             let rule = format!("the limit is {MAX_CONSUMERS}");
             return Err(InvalidInput::new("count of consumers", self.consumers.len(), rule));
+        }
+        self.listen.validate()?;
+        let directory = &self.storage.data_directory;
+        // Otherwise the log would be in a subdirectory of that name, on the wrong disk.
+        if directory.to_string_lossy().starts_with(['~', '$']) {
+            let rule = "`~` and variables are not expanded; write the absolute path";
+            return Err(InvalidInput::new("storage.data_directory", directory.display(), rule));
         }
         let disk_budget = self.storage.disk_budget;
         if disk_budget < MIN_DISK_BUDGET {

@@ -36,6 +36,11 @@ pub fn init_node(config: &NodeConfig) -> Result<()> {
 pub fn check_node(config: &NodeConfig) -> Result<SystemTime> {
     let identity = Identity::load(config)?;
     config.storage.to_options(&identity.committee)?;
+    if config.network.congestion_control.is_some()
+        && let Ok(socket) = tokio::net::TcpSocket::new_v4()
+    {
+        SocketOptions::new(&config.network, &socket)?;
+    }
     Ok(identity.trust.expires_at)
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use humantime::Timestamp;
 use rivenhall_client::Client;
@@ -36,7 +36,13 @@ pub(crate) struct FirmArgument {
 
 impl FirmArgument {
     pub(crate) fn open_directory(&self) -> Result<FirmDirectory> {
-        Ok(FirmDirectory::open(&self.directory)?)
+        let firm = FirmDirectory::open(&self.directory)?;
+        ensure!(
+            firm.member_path().exists(),
+            "--dir {} has no member.toml; expected the directory from `rivenhall keygen firm`",
+            self.directory.display()
+        );
+        Ok(firm)
     }
 }
 

@@ -34,8 +34,9 @@ pub(super) fn list_conditions(status: &StatusReport) -> BTreeMap<Condition, Stri
             1 => longest,
             count => format!("{count} chains are blocked; {longest}"),
         });
+    // Also without a quorum, whose loss must not be logged as the end of this condition.
     let no_slack = list_nodes(|it| !it.available)
-        .filter(|_| status.has_quorum && status.quorum_slack <= 0)
+        .filter(|_| status.quorum_slack <= 0)
         .map(|nodes| format!("the quorum has no slack without {nodes}"));
     let holders = status.retention_holders.join(", ");
     [

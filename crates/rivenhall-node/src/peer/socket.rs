@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::InvalidInput;
 use rustix::net::sockopt::set_tcp_congestion;
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpStream, lookup_host};
 
 use crate::config::NetworkConfig;
 use crate::listener::create_socket;
@@ -32,7 +32,7 @@ impl SocketOptions {
     /// Applies `config` to `listener`, whose connections inherit it.
     pub(crate) fn new(
         config: &NetworkConfig,
-        listener: &TcpListener,
+        listener: &(impl AsFd + AsRawFd),
     ) -> Result<Self, InvalidInput> {
         open_receive_window(listener);
         let name = config.congestion_control.as_deref().unwrap_or(BBR);
@@ -113,6 +113,7 @@ fn open_receive_window(socket: &impl AsRawFd) {
 #[cfg(test)]
 mod tests {
     use rustix::net::sockopt::{socket_recv_buffer_size, tcp_congestion};
+    use tokio::net::TcpListener;
 
     use super::*;
 

@@ -1,5 +1,6 @@
 //! `member.toml`, which is all that leaves a firm in the ceremony, and the assembly of a committee.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml};
@@ -62,8 +63,15 @@ impl AssembledCommittee {
     /// The result does not depend on the order of `member_paths`.
     pub fn new(member_paths: &[impl AsRef<Path>], limits: Limits) -> Result<Self> {
         let mut file = CommitteeFile { limits, firms: Vec::new(), nodes: Vec::new() };
-        for path in member_paths {
+        let mut paths_by_node = BTreeMap::new();
+        for path in member_paths.iter().map(AsRef::as_ref) {
             let MemberFile { firm, nodes } = MemberFile::load(path)?;
+            for &NodeEntry { id, .. } in &nodes {
+                if let Some(other_path) = paths_by_node.insert(id, path.display()) {
+                    let reason = format!("{other_path} already has a node with id = {id}");
+                    return Err(FileError::new_invalid(path, reason).into());
+                }
+            }
             file.firms.push(firm);
             file.nodes.extend(nodes);
         }

@@ -17,21 +17,21 @@ pub(crate) enum Command {
     /// Add a client, and write its key, certificate and profile into DIR/client-NAME
     ///
     /// The client can read the status of the firm's nodes, and otherwise only do what the options
-    /// allow. Each option can be repeated.
+    /// allow. Each option can be repeated, or take a comma-separated list.
     Issue {
         #[command(flatten)]
         client: ClientArguments,
         /// Subjects that it may publish to, such as 'settlement.>'
-        #[arg(long, value_name = "PATTERN")]
+        #[arg(long, value_name = "PATTERN", value_delimiter = ',')]
         publish: Vec<SubjectPattern>,
         /// Subjects that it may read
-        #[arg(long, value_name = "PATTERN")]
+        #[arg(long, value_name = "PATTERN", value_delimiter = ',')]
         subscribe: Vec<SubjectPattern>,
         /// A producer name that it may use; a final * matches any suffix
-        #[arg(long = "producer", value_name = "NAME")]
+        #[arg(long = "producer", value_name = "NAME", value_delimiter = ',', requires = "publish")]
         producers: Vec<NamePattern>,
         /// A named consumer that it may resume and commit; a final * matches any suffix
-        #[arg(long = "consumer", value_name = "NAME")]
+        #[arg(long = "consumer", value_name = "NAME", value_delimiter = ',')]
         consumers: Vec<NamePattern>,
         /// Let it change retention and list all consumers
         #[arg(long)]

@@ -91,8 +91,17 @@ async fn mistakes_in_the_ceremony_are_named() {
         ("keygen firm --dir new --name a/b", FAILED, "firm name"),
         (&format_keygen_command(0), FAILED, "already lists that node"),
         (&format_keygen_command(0).replace(":7000", ""), INVALID_ARGUMENTS, "HOST:PORT"),
+        (&format_keygen_command(0).replace(":7001", ":7000"), FAILED, "listen.peer uses the same"),
+        (&format_keygen_command(0).replace(":7001", ":7002"), FAILED, "listen.grpc uses the same"),
+        (&(format_keygen_command(0) + " --data-directory=~/data"), FAILED, "not expanded"),
+        ("client issue --dir f0/node-0 new", FAILED, "keygen firm"),
+        ("client issue --dir f0 new --producer payments", INVALID_ARGUMENTS, "--publish"),
         (&assemble, FAILED, "4 to 1024"),
-        (&format!("{assemble} same-id.toml"), FAILED, "id = 2"),
+        (
+            &format!("{assemble} same-id.toml"),
+            FAILED,
+            "f2/member.toml already has a node with id = 2",
+        ),
         (&format!("{assemble} other-firm.toml"), FAILED, "own firm"),
         (&format!("{assemble} f3/member.toml --limits limits.toml"), FAILED, "other signing keys"),
         (
@@ -148,13 +157,22 @@ async fn renewal_supports_one_file_for_certificate_and_key() {
 }
 
 #[tokio::test]
+async fn node_check_refuses_an_unknown_congestion_control() {
+    let workspace = Workspace::generate().await;
+    let (path, setting) = ("node-0/node.toml", "[network]\ncongestion_control = 'BBR'");
+    workspace.write_file(path, workspace.read_file(path).replace("[network]", setting));
+    let result = workspace.run(&format!("node check --config {path}")).await;
+    result.expect_failure(FAILED, &["network.congestion_control"]);
+}
+
+#[tokio::test]
 async fn revocation_ends_open_streams() {
     let cluster = Cluster::start().await;
     let reload_firm =
         || cluster.node_pids[..2].iter().for_each(|&pid| send_signal(pid, Signal::HUP));
     let profile = "--profile firm-0/client-app/client.toml";
     cluster
-        .run("client issue --dir firm-0 app --publish test --subscribe test")
+        .run("client issue --dir firm-0 app --publish a,test --subscribe test,b")
         .await
         .expect_success();
     cluster.run(&format!("status {profile}")).await.expect_failure(FAILED, &["not reloaded"]);
