@@ -13,6 +13,7 @@ from ._native import (
     MessageId,
     NodeStatus,
     ProducerCounters,
+    ProducerStatus,
     Receipt,
     Requirement,
 )
@@ -57,6 +58,7 @@ __all__ = [
     "Producer",
     "ProducerCounters",
     "ProducerOptions",
+    "ProducerStatus",
     "ProducerStoppedError",
     "ProfileError",
     "PublishError",

@@ -16,6 +16,7 @@ from ._native import (
     Message,
     MessageId,
     NodeStatus,
+    ProducerStatus,
     Receipt,
     Requirement,
 )
@@ -122,6 +123,11 @@ class AsyncClient(_base.BaseClient):
 
     async def list_consumers(self) -> dict[int, list[ConsumerStatus] | RivenhallError]:
         return await run_operation(self._native.list_consumers())
+
+    async def get_producer(
+        self, name: str, *, firm: str | None = None
+    ) -> dict[int, ProducerStatus | RivenhallError]:
+        return await run_operation(self._native.get_producer(name, firm))
 
     async def get_status(self) -> NodeStatus:
         return await run_operation(self._native.get_status())

@@ -68,6 +68,11 @@ class BaseClient:
         return self._native.firm
 
     @property
+    def firms(self) -> set[str]:
+        """All firms of the committee."""
+        return self._native.firms
+
+    @property
     def node_ids(self) -> list[int]:
         """The profile's nodes, in failover order."""
         return self._native.node_ids

@@ -12,6 +12,7 @@ from ._native import (
     Message,
     MessageId,
     NodeStatus,
+    ProducerStatus,
     Receipt,
     Requirement,
 )
@@ -142,6 +143,12 @@ class Client(_base.BaseClient):
     def list_consumers(self) -> dict[int, list[ConsumerStatus] | RivenhallError]:
         """Maps each node of the profile to its consumers, or to the error of its request."""
         return self._native.list_consumers().wait()
+
+    def get_producer(
+        self, name: str, *, firm: str | None = None
+    ) -> dict[int, ProducerStatus | RivenhallError]:
+        """Maps each node of the profile to the producer's status. `firm` defaults to its own."""
+        return self._native.get_producer(name, firm).wait()
 
     def get_status(self) -> NodeStatus:
         """Returns the status of the first node that responds."""

@@ -1,6 +1,6 @@
 //! The entry point: parses options, creates the other classes and makes look-ups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
@@ -49,6 +49,12 @@ impl Client {
     #[getter]
     fn firm(&self) -> &str {
         self.inner.firm()
+    }
+
+    #[getter]
+    fn firms(&self) -> BTreeSet<&str> {
+        let committee = self.inner.committee();
+        committee.node_ids().map(|node| committee.firm_name(node)).collect()
     }
 
     #[getter]
@@ -148,15 +154,22 @@ impl Client {
     fn list_consumers(&self) -> Operation {
         let client = self.clone();
         Operation::spawn(self.runtime, async move {
-            let mut results = BTreeMap::new();
-            for (node, response) in client.inner.list_consumers().await {
-                let result = response.map_err(convert_error).and_then(|statuses| {
-                    statuses.into_iter().map(|it| ConsumerStatus::decode(it, &client)).collect()
-                });
-                results.insert(node.0, result.map_or_else(Listing::Error, Listing::Consumers));
-            }
-            Ok(results)
+            Ok(convert_responses(client.inner.list_consumers().await, |statuses| {
+                let statuses = statuses.into_iter().map(|it| ConsumerStatus::decode(it, &client));
+                statuses.collect::<PyResult<Vec<_>>>()
+            }))
         })
+    }
+
+    fn get_producer(&self, name: &str, firm: Option<&str>) -> PyResult<Operation> {
+        let (client, name) = (self.inner.clone(), parse_text(name)?);
+        let firm = firm.unwrap_or(client.firm()).to_owned();
+        Ok(Operation::spawn(self.runtime, async move {
+            Ok(convert_responses(client.get_producer(&firm, &name).await, |response| {
+                let proto::GetProducerResponse { delivered_sequence, acked_sequence } = response;
+                Ok(ProducerStatus { delivered_sequence, acked_sequence })
+            }))
+        }))
     }
 
     fn get_status(&self) -> Operation {
@@ -193,11 +206,37 @@ impl Client {
     }
 }
 
-/// One node's response to `list_consumers`.
+/// The exception is returned and not raised, so that it hides no other node's response.
 #[derive(IntoPyObject)]
-enum Listing {
-    Consumers(Vec<ConsumerStatus>),
+enum NodeResponse<T> {
+    Value(T),
     Error(PyErr),
+}
+
+fn convert_responses<T, U>(
+    responses: Vec<(NodeId, Result<T, client::Error>)>,
+    convert: impl Fn(T) -> PyResult<U>,
+) -> BTreeMap<u16, NodeResponse<U>> {
+    BTreeMap::from_iter(responses.into_iter().map(|(node, response)| {
+        let result = response.map_err(convert_error).and_then(&convert);
+        (node.0, result.map_or_else(NodeResponse::Error, NodeResponse::Value))
+    }))
+}
+
+/// The highest numbers of a producer at one node. Both are 0 for an unknown producer.
+#[pyclass(frozen, get_all, module = "rivenhall")]
+pub(crate) struct ProducerStatus {
+    delivered_sequence: u64,
+    /// Includes the messages that wait for a certificate.
+    acked_sequence: u64,
+}
+
+#[pymethods]
+impl ProducerStatus {
+    fn __repr__(&self) -> String {
+        let Self { delivered_sequence, acked_sequence } = self;
+        format!("<ProducerStatus: {delivered_sequence} delivered, {acked_sequence} acked>")
+    }
 }
 
 /// What an application needs to know about one node. `rivenhall status` shows more.

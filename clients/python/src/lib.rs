@@ -21,7 +21,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         certificate::Certificate,
-        client::{Client, NodeStatus},
+        client::{Client, NodeStatus, ProducerStatus},
         consumer::{Consumer, ConsumerStatus},
         cursor::Cursor,
         ids::{MessageId, Requirement},

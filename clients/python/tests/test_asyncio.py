@@ -41,6 +41,7 @@ def test_every_coroutine(async_client: AsyncClient, name: str) -> None:
         assert fingerprints == [receipt.fingerprint for receipt in receipts]
         assert (await client.open_consumer("audit")).cursor == subscriber.cursor
         assert list(await client.list_consumers()) == [0, 1]
+        assert list(await client.get_producer(name)) == [0, 1]
         assert (await client.get_status()).node in client.node_ids
         assert (await client.get_certificate(message.id)).producer_sequence == 100
         with pytest.raises(rivenhall.NotFoundError):

@@ -31,6 +31,18 @@ def test_other_firm_receives_every_field(cluster: LocalCluster, client: Client, 
     assert message.requires == [Requirement("firm-0", name, 1)]
 
 
+def test_get_producer_answers_for_each_node(private_cluster: LocalCluster) -> None:
+    sender, client = (Client.connect(private_cluster.get_profile(f"firm-{i}")) for i in (0, 1))
+    sender.create_producer("payments").publish("order", b"").wait()
+    client.subscribe(preferred_node=2).read_message()
+    private_cluster.kill_node(3)
+    for firm, expected in (("firm-0", 1), (None, 0)):
+        status, error = client.get_producer("payments", firm=firm).values()
+        assert isinstance(status, rivenhall.ProducerStatus)
+        assert (status.delivered_sequence, status.acked_sequence) == (expected, expected)
+        assert isinstance(error, rivenhall.UnavailableError)
+
+
 def test_used_number_accepts_only_the_same_content(client: Client, name: str) -> None:
     original = client.create_producer(name).publish(name, b"pay 100").wait()
     repeated = client.create_producer(name).publish(name, b"pay 100").wait()
