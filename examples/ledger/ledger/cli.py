@@ -9,9 +9,10 @@ from rivenhall import Client, RivenhallError
 
 from . import outbox
 from .consumer import FencedError, run_consumer
-from .database import Connection, LedgerError, connect_database, create_schema
+from .database import Connection, LedgerError, check_payee, connect_database, create_schema
 from .instructions import InvalidInstruction
 from .publisher import run_publisher
+from .restore import restore_outbox
 
 # Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
 FENCED_EXIT_STATUS = 3
@@ -41,19 +42,24 @@ def parse_arguments() -> argparse.Namespace:
     cancel = commands.add_parser("cancel", help="cancel an order")
     cancel.add_argument("order_key", help="what `ledger order` printed")
     commands.add_parser("positions", help="print each firm's net position")
+    commands.add_parser("restore", parents=[profile], help="complete the outbox of a backup")
     return parser.parse_args()
 
 
 def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
     match options.command:
         case "init":
-            create_schema(connection, Client.connect(options.profile).firm, outbox.PRODUCERS)
+            create_schema(connection, Client.connect(options.profile), outbox.PRODUCERS)
         case "limit":
             print(outbox.submit_limit_change(connection, options.account, options.max_amount))
         case "order":
+            check_payee(connection, options.payee)
             print(outbox.submit_order(connection, options.account, options.payee, options.amount))
         case "cancel":
             print(outbox.submit_cancellation(connection, options.order_key))
+        case "restore":
+            row_count = restore_outbox(connection, Client.connect(options.profile))
+            print(f"added {row_count} rows to the outbox")
         case "positions":
             for firm, balance in connection.execute("SELECT * FROM positions ORDER BY firm"):
                 print(firm, balance)
@@ -70,6 +76,9 @@ def main() -> int:
         else:
             with connect_database(options.database) as connection:
                 run_single_command(connection, options)
+    except psycopg.errors.UndefinedTable as error:
+        print(f"error: {error.diag.message_primary}; run `ledger init`", file=sys.stderr)
+        return 1
     except (LedgerError, InvalidInstruction, RivenhallError, psycopg.Error) as error:
         print(f"error: {error}", file=sys.stderr)
         return FENCED_EXIT_STATUS if isinstance(error, FencedError) else 1

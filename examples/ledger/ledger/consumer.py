@@ -6,7 +6,7 @@ from typing import NoReturn
 
 from rivenhall import Client, Cursor
 
-from .database import Connection, LedgerError, run_with_retries
+from .database import Connection, LedgerError, check_firm, run_with_retries
 from .effects import apply_messages
 from .instructions import SUBJECT_PATTERN
 
@@ -21,13 +21,19 @@ class FencedError(LedgerError):
 
 def run_consumer(conninfo: str, client: Client) -> None:
     # Only once: two instances that took a new epoch at each reconnect would alternate forever.
-    epoch = run_with_retries(conninfo, _acquire_epoch)
+    epoch = run_with_retries(conninfo, lambda connection: _acquire_epoch(connection, client))
     logging.getLogger(__name__).info("consuming with epoch %d", epoch)
     run_with_retries(conninfo, lambda connection: _consume_messages(connection, client, epoch))
 
 
-def _acquire_epoch(connection: Connection) -> int:
+def _acquire_epoch(connection: Connection, client: Client) -> int:
     """Waits for the older instance's open transaction, and makes all its later ones fail."""
+    # An instance with a wrong profile must fail before it stops the one that works.
+    check_firm(connection, client)
+    cursor = client.open_consumer(CONSUMER_NAME).cursor
+    probe = client.subscribe(cursor, subjects=[SUBJECT_PATTERN], from_earliest=True)
+    with probe, suppress(TimeoutError):
+        probe.read_message(IDLE_COMMIT_INTERVAL_SECONDS)
     [(epoch,)] = connection.execute("UPDATE consumer_state SET epoch = epoch + 1 RETURNING epoch")
     return int(epoch)
 

@@ -49,9 +49,22 @@ def run_with_retries(conninfo: str, work: Callable[[Connection], T]) -> T:
             time.sleep(RETRY_DELAY_SECONDS)
 
 
-def create_schema(connection: Connection, firm: str, producers: list[str]) -> None:
+def create_schema(connection: Connection, client: rivenhall.Client, producers: list[str]) -> None:
     with connection.transaction():
         connection.execute(files("ledger").joinpath("schema.sql").read_bytes())
+        connection.execute("INSERT INTO firms SELECT unnest(%s::text[])", [list(client.firms)])
         connection.execute(
-            "INSERT INTO outbox_producers SELECT %s, unnest(%s::text[])", (firm, producers)
+            "INSERT INTO outbox_producers SELECT %s, unnest(%s::text[])", (client.firm, producers)
         )
+
+
+def check_firm(connection: Connection, client: rivenhall.Client) -> None:
+    [(firm,)] = connection.execute("SELECT DISTINCT firm FROM outbox_producers")
+    if firm != client.firm:
+        raise LedgerError(f"the database belongs to {firm}, but the profile to {client.firm}")
+
+
+def check_payee(connection: Connection, payee: str) -> None:
+    firms = [firm for (firm,) in connection.execute("SELECT firm FROM firms ORDER BY firm")]
+    if payee not in firms:
+        raise LedgerError(f"payee {payee!r} is not one of the firms {', '.join(firms)}")

@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from rivenhall import Client, Producer, PublishError
 
-from .database import Connection, LedgerError, run_with_retries
+from .database import Connection, LedgerError, check_firm, run_with_retries
 
 MAX_BATCH_ROW_COUNT = 5000
 POLL_INTERVAL_SECONDS = 0.02
@@ -25,10 +25,8 @@ def run_publisher(conninfo: str, client: Client, producer_name: str) -> None:
 
 
 def _publish_outbox(connection: Connection, client: Client, producer_name: str) -> NoReturn:
-    [(firm,)] = connection.execute("SELECT DISTINCT firm FROM outbox_producers")
-    if firm != client.firm:
-        raise LedgerError(f"the database belongs to {firm}, but the profile to {client.firm}")
-    _recover_receipts(connection, firm, producer_name)
+    check_firm(connection, client)
+    _recover_receipts(connection, client.firm, producer_name)
     [(next_sequence,)] = connection.execute(
         """SELECT coalesce(
                (SELECT min(producer_sequence) FROM outbox

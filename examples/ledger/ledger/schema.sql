@@ -2,6 +2,11 @@
 
 -- Private to the firm.
 
+-- The committee's firms, which are the valid payees.
+CREATE TABLE firms (
+    firm text PRIMARY KEY
+);
+
 CREATE TABLE outbox_producers (
     firm text NOT NULL,
     producer text PRIMARY KEY,

@@ -1,7 +1,9 @@
 """The commands of the guide, fencing, and the independence of the delivery order."""
 
 import itertools
+import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -37,6 +39,7 @@ def test_commands_of_the_guide(firm: Firm) -> None:
     assert "has no limit" in firm.run_command("order", "fx", "firm-1", "1", expected_status=1)
     assert "1 to 18 digits" in firm.run_command("limit", "fx", "-1", expected_status=1)
     assert firm.run_command("limit", "fx", "500") == "firm-0/risk/1"
+    assert "not one of" in firm.run_command("order", "fx", "Firm-1", "1", expected_status=1)
     assert "not an order" in firm.run_command("cancel", "firm-0/risk/1", expected_status=1)
     for amount in ("100", "900", "250"):
         order_key = firm.run_command("order", "fx", "firm-1", amount)
@@ -70,6 +73,53 @@ def test_second_consumer_fences_a_paused_one(firm: Firm) -> None:
     old_consumer.send_signal(signal.SIGCONT)
     assert old_consumer.wait() == FENCED_EXIT_STATUS
     assert firm.query_rows("SELECT count(*) FROM instructions") == [(2,)]
+
+
+def test_consumer_with_a_wrong_profile_fences_nobody(firm: Firm, tmp_path: Path) -> None:
+    other_profile = f"--profile={tmp_path}/cluster/firm-1/client.toml"
+    assert "belongs to firm-0" in firm.run_command("consume", other_profile, expected_status=1)
+    cluster = LocalCluster(tmp_path / "restricted", consumers=["ledger"])
+    options = {"subscribe": "--consumer=ledger", "consumers": "--subscribe=ledger.>"}
+    for missing_key, option in options.items():
+        command = ["rivenhall", "client", "issue", f"--dir={cluster.directory}/firm-0"]
+        subprocess.run([*command, missing_key, option], check=True)
+    with cluster:
+        for missing_key in options:
+            profile = f"--profile={cluster.get_profile(f'firm-0/client-{missing_key}')}"
+            assert f"`{missing_key}`" in firm.run_command("consume", profile, expected_status=1)
+    assert firm.query_rows("SELECT epoch FROM consumer_state") == [(0,)]
+
+
+def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path: Path) -> None:
+    def run_services(instruction_count: int, *commands: str) -> None:
+        for command in commands:
+            firm.run_command(*command.split())
+        for service in SERVICES:
+            firm.start_service(service)
+        firm.wait_for_condition(f"count(*) = {instruction_count} FROM instructions")
+        for service in SERVICES:
+            firm.kill_service(service)
+
+    def copy_database(source: str, destination: str) -> None:
+        firm.server.kill_server()
+        shutil.rmtree(destination, ignore_errors=True)
+        subprocess.run(["cp", "--archive", source, destination], check=True)
+        firm.server.start_server()
+
+    run_services(2, "limit fx 10", "order fx firm-1 7")
+    firm.run_command("order", "fx", "firm-1", "3")
+    copy_database(firm.server.directory, f"{tmp_path}/backup")
+    run_services(6, "limit fx 500", "order fx firm-1 100", "cancel firm-0/payments/1")
+    copy_database(f"{tmp_path}/backup", firm.server.directory)
+
+    restore = ["restore", f"--profile={firm.profile}"]
+    assert "has caught up" in firm.run_command(*restore, expected_status=1)
+    run_services(6)
+    assert firm.run_command(*restore) == "added 3 rows to the outbox"
+    assert firm.run_command(*restore) == "added 0 rows to the outbox"
+    # Equal to an order that the backup lacks, and allowed only by a limit that it lacks.
+    run_services(7, "order fx firm-1 100")
+    assert firm.run_command("positions") == "firm-0 -203\nfirm-1 203"
 
 
 def test_publisher_stops_when_its_number_has_other_content(firm: Firm) -> None:
