@@ -28,3 +28,10 @@ publishes a fixed number of messages per fault, 525 in all, and every assertion 
 
 The test fails with each of four mutants: no epoch check, no transaction around the cursor and the effects, a late limit
 that accepts no order, and a late order that ignores its cancellation.
+
+## Restoring a backup
+
+The guide first told operators to copy their own instructions back to the outbox by hand. That missed `outbox_accounts`, so new
+orders would have required an outdated limit, and nothing said when the consumer had caught up. `ledger restore` does both, and
+asks every node of the firm for its highest acked number. The delivered number would miss an instruction in flight. Having the
+consumer maintain the outbox needs no command, but races with new instructions while it catches up; it was not built.
