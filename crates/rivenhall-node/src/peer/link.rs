@@ -105,13 +105,13 @@ impl Link {
 
     async fn run_outbound(mut self) {
         let period_factor = self.transport.config.committee.period_factor();
-        // Hundreds of simultaneous handshakes would all time out.
-        let max_start_delay = MAX_DIAL_DELAY * (period_factor - 1);
-        tokio::time::sleep(max_start_delay.mul_f64(rand::random())).await;
         let mut dial_delay = MIN_DIAL_DELAY;
         let mut disconnected_at = Instant::now();
         loop {
-            match dial_peer(&self.transport.config, self.peer).await {
+            let permit = self.transport.dial_permits.acquire().await;
+            let result = dial_peer(&self.transport.config, self.peer).await;
+            drop(permit);
+            match result {
                 Ok(stream) => {
                     let connected_at = Instant::now();
                     let error = self.serve_stream(stream).await;

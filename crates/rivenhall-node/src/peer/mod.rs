@@ -22,7 +22,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rivenhall_protocol::{Committee, NodeId, PeerMessage};
 use rivenhall_storage::StoreReader;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Duration, Instant};
 
 pub use self::interceptor::PeerInterceptor;
@@ -36,6 +36,9 @@ use crate::trust::SharedTrust;
 
 /// Several ack intervals of traffic from 63 peers. Each peer's byte share bounds the memory.
 const INPUT_QUEUE_LENGTH: usize = 1024;
+
+/// When a large committee starts, more simultaneous handshakes would all time out and be repeated.
+const MAX_DIAL_COUNT: usize = 64;
 
 /// The transport's input to the engine. Events have their own channel, because the engine stops
 /// reading messages while its disk is backlogged.
@@ -74,6 +77,7 @@ pub(crate) struct TransportConfig {
 struct Transport {
     config: TransportConfig,
     started_at: Instant,
+    dial_permits: Semaphore,
     store: StoreReader,
     read_failure_limiter: Mutex<LogLimiter>,
     events: mpsc::Sender<PeerEvent>,
@@ -100,6 +104,7 @@ pub(crate) fn start_transport(
     let transport = Transport {
         config,
         started_at: Instant::now(),
+        dial_permits: Semaphore::new(MAX_DIAL_COUNT),
         store,
         read_failure_limiter: Mutex::default(),
         events,
