@@ -28,6 +28,10 @@ use crate::output::{Outgoing, Output};
 use crate::state::DurableState;
 use crate::wire::{Fetch, FetchKind, HeightMask, PeerMessage};
 
+/// A node that is behind has an offer for every claim, and its scans must not keep it behind. This
+/// gives 130 ms at 256 nodes and 2 s at 1,000.
+const SCAN_INTERVAL_PER_CLAIM: Duration = Duration::from_micros(2);
+
 /// What repair reads of the rest of the replica.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
@@ -138,7 +142,9 @@ impl Repair {
 
     /// A scan reads every claim, so scans are no more frequent than rounds of acks.
     pub(super) fn get_timeout(&self, ack_interval: Duration) -> Option<Duration> {
-        self.is_active.then(|| self.scanned_at + ack_interval.max(STALL_TIMEOUT / 4))
+        let node_count = self.fetchers.len() as u32 / 2;
+        let min_interval = (STALL_TIMEOUT / 4).max(SCAN_INTERVAL_PER_CLAIM * node_count.pow(2));
+        self.is_active.then(|| self.scanned_at + ack_interval.max(min_interval))
     }
 
     pub(super) fn advance(&mut self, view: View, router: &mut Router, outbox: &mut Outbox) {
