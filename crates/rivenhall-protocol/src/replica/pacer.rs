@@ -113,7 +113,7 @@ impl Pacer {
 
     /// The least time between commits, unless an output waits.
     pub(super) fn commit_interval(&self) -> Duration {
-        self.compute_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
+        self.ack_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
     }
 
     fn compute_interval(&self) -> Duration {
