@@ -16,6 +16,9 @@ use crate::store::Store;
 const STEP_BYTES: usize = 4 << 20;
 /// Each record costs a few system calls, however small it is.
 const STEP_RECORDS: usize = 1024;
+/// Small uncached reads take a tenth of a core at the full rate, which a busy node cannot spare.
+const BUSY_DIVISOR: usize = 16;
+const BUSY_STEP_BYTES: u64 = 8 << 20;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a short log from being read continuously.
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -24,6 +27,8 @@ const PASS_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) struct Scrubber {
     next_index: LogIndex,
     next_step_at: Duration,
+    /// The log's total at the previous step.
+    logged_bytes: u64,
     pass_count: u64,
     patch_files: BTreeSet<BatchId>,
 }
@@ -118,7 +123,10 @@ impl Scrubber {
         let catalog = reader.store.catalog.read();
         self.next_index = self.next_index.max(catalog.retired.next_index());
         let last_index = catalog.progress.last_index;
+        let growth_bytes = catalog.logged_bytes - self.logged_bytes;
+        self.logged_bytes = catalog.logged_bytes;
         drop(catalog);
+        let divisor = if growth_bytes > BUSY_STEP_BYTES { BUSY_DIVISOR } else { 1 };
         let (mut extract, mut delivery_count) = (Extract::default(), 0);
         while self.next_index <= last_index {
             let (entries, end_index) =
@@ -127,8 +135,8 @@ impl Scrubber {
                     (Vec::new(), reader.list_segments(|it| it.first_index > self.next_index)[0])
                 });
             for entry in entries.into_iter().filter(|entry| !entry.delivery.is_skip()) {
-                if extract.size_bytes >= STEP_BYTES
-                    || extract.records.len().max(delivery_count) >= STEP_RECORDS
+                if extract.size_bytes >= STEP_BYTES / divisor
+                    || extract.records.len().max(delivery_count) >= STEP_RECORDS / divisor
                 {
                     self.next_index = entry.index;
                     return false;
