@@ -88,9 +88,9 @@ impl FileSystem for OsFileSystem {
     fn open_direct_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         let flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::DIRECT;
         match rustix::fs::open(self.path.join(name), flags, Mode::empty()) {
-            Err(rustix::io::Errno::INVAL) => {
-                Err(io::Error::other("the file system does not support storage.direct_io"))
-            }
+            Err(rustix::io::Errno::INVAL) => Err(io::Error::other(
+                "the file system lacks O_DIRECT; set storage.direct_io = false",
+            )),
             result => Ok(Box::new(DirectFile::new(OsFile(result?.into())))),
         }
     }
