@@ -20,8 +20,11 @@ use crate::commands::Command;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A node is sized for 4 cores. More workers would only add wake-ups and memory, above all when
-/// many nodes share a machine.
+/// With the default of 1 s, a busy node returns and faults in again about 1,000 pages a second.
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+
+/// Workers get half of the cores, because the kernel's network and disk paths take as much CPU time
+/// as they do. More than this would only add wake-ups.
 const MAX_WORKER_THREADS: usize = 4;
 
 /// Byzantine reliable causal broadcast between the firms of a consortium
@@ -42,6 +45,7 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let Cli { command, log_format } = Cli::parse();
     init_logging(command.get_default_log_level(), log_format);
     match run_command(command) {
@@ -53,7 +57,7 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(MAX_WORKER_THREADS))
+        .worker_threads((core_count / 2).clamp(2, MAX_WORKER_THREADS).min(core_count))
         .enable_all()
         .build()
         .context("cannot start the Tokio runtime")?;
