@@ -9,12 +9,13 @@ One file per design decision: the problem, the options with their numbers, and w
 | [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, and running counts of votes |
-| [log-writes](log-writes.md) | Coalesced commits, and direct I/O behind a switch |
+| [log-writes](log-writes.md) | Coalesced commits and direct I/O |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
+| [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
 | [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
