@@ -117,11 +117,18 @@ impl Maintainer {
     ) -> Result<BTreeSet<LogIndex>> {
         let (reader, retired_index) = (step.reader, self.store.catalog.read().retired.last_index);
         let mut live = BTreeSet::from_iter(step.request.pinned.iter().copied());
+        // Most references are to batches, which refer to nothing and so need no read.
+        let mut batches = BTreeSet::new();
         for first_index in reader.list_segments(|segment| {
             segment.first_index > retired_index
                 && segment.oldest_reference.is_some_and(|index| index <= retired_index)
         }) {
-            live.append(&mut reader.query_index_at(first_index, |it| it.references().clone())?);
+            reader.query_index_at(first_index, |index| {
+                live.extend(index.references());
+                let delivered =
+                    index.list_deliveries(first_index).iter().map(|it| it.delivery.batch);
+                batches.extend(delivered.filter(|&batch| batch <= retired_index));
+            })?;
         }
         // A certificate covers the ancestors of its batch, and one per batch would take more space
         // than the batches.
@@ -129,7 +136,7 @@ impl Maintainer {
         live.extend(kept.values().flatten().filter(|it| it.range.is_last).map(|it| it.proof));
         live.retain(|&index| index <= retired_index);
 
-        let mut unread = live.clone();
+        let mut unread = &live - &batches;
         while let Some(index) = unread.pop_last() {
             let metadata =
                 ignore_unreadable(reader.read_stored(index, SegmentReader::read_metadata))?;
