@@ -20,9 +20,6 @@ use crate::commands::Command;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// With the default of 1 s, a busy node returns and faults in again about 1,000 pages a second.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-
 /// Workers get half of the cores, because the kernel's network and disk paths take as much CPU time
 /// as they do. More than this would only add wake-ups.
 const MAX_WORKER_THREADS: usize = 4;
@@ -45,7 +42,6 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let Cli { command, log_format } = Cli::parse();
     init_logging(command.get_default_log_level(), log_format);
     match run_command(command) {
