@@ -254,7 +254,7 @@ fn commit_is_deferred_only_under_sustained_load_and_while_no_output_waits() {
     assert_eq!(handle_batch(&mut node, &batches[0]), Some(Duration::ZERO));
     batches[1..19].iter().for_each(|batch| node.receive_batches([batch]));
     assert_eq!(node.replica.get_commit_interval(), None);
-    assert_eq!(handle_batch(&mut node, &batches[19]), Some(Duration::from_millis(1)));
+    assert_eq!(handle_batch(&mut node, &batches[19]), Some(Duration::from_millis(2)));
     node.replica.advance(node.now + Duration::from_millis(4));
     assert_eq!(node.replica.get_commit_interval(), Some(Duration::ZERO));
 }
