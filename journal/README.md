@@ -18,6 +18,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
 | [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
+| [scale](scale.md) | Compressed acks in the log, a failed trial with 1,000 nodes, and the limits at 10,000 |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |

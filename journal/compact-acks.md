@@ -23,5 +23,5 @@ A connection that carries one signer gains only for idle chains, and with none i
 between regions, where acks at 10 ms intervals therefore remain up to 1.2 times the reference payload. Collecting a region's
 acks at one node first would remove most of that, for one more hop.
 
-A dictionary has 32 slots per chain up to 128 nodes (96 KiB at 64) and one from 513 nodes on. At 1,000 nodes, both directions
-of all connections take 96 MB.
+A dictionary has 32 slots per chain up to 64 nodes (96 KiB), and four from 257 nodes on. A connection that carries one signer has
+one. At 1,000 nodes, both directions of all connections take 132 MB. The [log](scale.md#acks-in-the-log) uses the same encoding.
