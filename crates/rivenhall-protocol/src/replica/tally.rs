@@ -47,6 +47,43 @@ struct Support {
     signer_count: usize,
 }
 
+/// B8: how many of each signer's newest acks are not current. That holds for all chains, so it is
+/// counted once per ack, and not once per chain and step.
+#[derive(Clone, Debug, Default)]
+struct StaleCounts {
+    /// The sum of the known incarnations, which only rise.
+    incarnation_sum: u128,
+    excluded: Vec<NodeId>,
+    /// By signer. `None` after its queue has changed.
+    counts: Vec<Option<usize>>,
+}
+
+impl StaleCounts {
+    fn update_counts(
+        &mut self,
+        queues: &[VecDeque<QueuedAck>],
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) {
+        let incarnation_sum = state.announcements().map(|it| u128::from(it.incarnation.0)).sum();
+        if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
+            *self = Self { incarnation_sum, excluded: excluded.to_vec(), counts: Vec::new() };
+        }
+        self.counts.resize(queues.len(), None);
+        for (count, queue) in self.counts.iter_mut().zip(queues) {
+            let stale = queue.iter().rev().take_while(|it| !it.is_current(excluded, state));
+            count.get_or_insert_with(|| stale.count());
+        }
+    }
+}
+
+impl QueuedAck {
+    fn is_current(&self, excluded: &[NodeId], state: &DurableState) -> bool {
+        let statement = &self.ack.statement;
+        state.is_current_without(statement, excluded)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Tally {
     /// Indexed by signer, oldest first. Acks can arrive before the batches that they cover, so
@@ -55,6 +92,8 @@ pub(super) struct Tally {
     /// By signer and chain, how many of the newest acks only report their tip (B7, S3). Searching
     /// those would cost 54,000 look-ups per ack with 21 forked chains of 64.
     report_counts: Vec<Vec<u16>>,
+    /// Without and with excluded nodes.
+    stale_counts: [StaleCounts; 2],
     max_queue_length: usize,
     logged_acks: AckStream,
     quorum: usize,
@@ -72,6 +111,7 @@ impl Tally {
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
         Self {
             queues: vec![VecDeque::new(); node_count],
+            stale_counts: Default::default(),
             report_counts: vec![vec![0; node_count]; node_count],
             max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
@@ -107,6 +147,10 @@ impl Tally {
             return false;
         }
         let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
+        for count in self.stale_counts.iter_mut().filter_map(|it| it.counts.get_mut(signer.index()))
+        {
+            *count = None;
+        }
         let report_counts = &mut self.report_counts[signer.index()];
         let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
         for (((claims, support), tip), chain) in chains {
@@ -216,11 +260,12 @@ impl Tally {
 
     /// The q highest votes of one sender incarnation (B8), highest first.
     fn find_quorum(
-        &self,
+        &mut self,
         sender: NodeId,
         excluded: &[NodeId],
         state: &DurableState,
     ) -> Option<Vec<Vote>> {
+        self.stale_counts[excluded.len().min(1)].update_counts(&self.queues, excluded, state);
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
         votes.extend(
@@ -248,8 +293,10 @@ impl Tally {
         if self.get_claims(sender).acked[signer_index] <= certified_height {
             return None;
         }
+        let stale_count = self.stale_counts[excluded.len().min(1)].counts[signer_index];
+        let report_count = usize::from(self.report_counts[signer_index][sender.index()]);
         (self.queues[signer_index].iter().enumerate().rev())
-            .skip(self.report_counts[signer_index][sender.index()].into())
+            .skip(report_count.max(stale_count.unwrap_or(0)))
             .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
             .find_map(|(queue_index, _)| {
                 self.get_vote(signer_index, queue_index, sender, excluded, state)
@@ -269,7 +316,7 @@ impl Tally {
         let (statement, tip) = (&ack.statement, ack.tips[sender.index()]);
         let is_vote = chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
             && statement.knowledge.is_vote(sender, tip)
-            && state.is_current_without(statement, excluded);
+            && self.queues[signer_index][queue_index].is_current(excluded, state);
         let (incarnation, height) = (tip.incarnation, tip.height);
         is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
     }
