@@ -28,6 +28,10 @@ const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
 /// they need not wait for a flooding client's round trip.
 const WINDOW_RESERVE_DIVISOR: usize = 8;
 
+/// A backlog is sent in batches of this size, which stay in the CPU's cache while they are copied,
+/// decrypted and hashed. Half of the default `window_batches` of them fill `window_bytes`.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
 /// R6: a hot sender splits an interval's messages into batches for several stripes, so that no
 /// connection carries a burst. At 10 ms intervals, four fill half of the default window in 320 ms.
 const MAX_SPLIT_COUNT: usize = 4;
@@ -223,10 +227,12 @@ impl Batcher {
         let split_count = (self.queued_bytes / MIN_SPLIT_BYTES).min(MAX_SPLIT_COUNT);
         let has_room =
             state.own_chain().pending_count() < state.committee().limits().window_batches / 2;
-        if self.is_striping && has_room && split_count > 1 {
-            self.queued_bytes.div_ceil(split_count)
-        } else {
+        if !has_room {
             usize::MAX
+        } else if self.is_striping && split_count > 1 {
+            self.queued_bytes.div_ceil(split_count).min(TARGET_BATCH_BYTES)
+        } else {
+            TARGET_BATCH_BYTES
         }
     }
 
