@@ -70,8 +70,7 @@ program. The machine had about three runnable threads per core, so the times are
 | 512,000 short-lived producers after 30 min | 454 ns | 12.1 MB | 43 ms |
 | 1,024,000 after 60 min | 579 ns | 12.5 MB | 47 ms |
 
-The process peaked at 72 MiB. The earlier version was not timed. With 400,000 live producers, encoding
-a checkpoint is a visible pause; a persistent map would move it off the engine's thread.
+The process peaked at 72 MiB. The earlier version was not timed.
 
 ## An expiry time in the future
 
@@ -79,3 +78,18 @@ If a client and its node share a clock that is days ahead, the node expires that
 days. The expiry time cannot fall, because dropped producers would return. Limiting its speed by the monotonic clock fails for the first
 expiry and after an idle week. So the refusal states the expiry time, and the client takes it as the creation time of a name that it has
 not used yet. Such producers are dropped only once the clock has caught up, and count against `max_producers` until then.
+
+## Memory in the soak
+
+The soak has about 400,000 live producers. It failed with a peak of 559 MiB, and its median p99 grew from 107 to 135 ms. Ascending keys
+leave a `BTreeMap` half empty, each move of the base held two more copies, and the engine encoded every checkpoint. Producers are now in
+sorted pages that clones share, and maintenance encodes a clone of the state. The two changes were not measured apart.
+
+| Run | Producers | Peak memory, MiB | Median of each second's p99, by third, ms |
+|---|---|---|---|
+| Before, 12 minutes | 403,000 | 355 | The publishers fell behind |
+| After (as in 9bc75b9), 60 minutes | 1,008,000 | 378 | 63, 69, 68 |
+
+The short run did not reproduce the 559 MiB, so the table does not prove that these changes removed it. The host may explain the growth
+of p99: each short-lived publisher waits for one receipt at a time, ten times a second, so a virtual machine that loses 20% of its time to
+its host brings it to its limit. The passing run lost 0 to 12%. A first attempt on one that lost up to 34% was stopped after 4 minutes.

@@ -36,3 +36,10 @@ With single rules removed from the source, as in `tests/mutations`, the shortest
 
 Neither tool found any of the six faults that [reading the code](recovery.md) did. Those need seven nodes, several openings,
 a snapshot or a clone.
+
+## Files behind their checksums
+
+The targets for shard files, outline files and archive objects fix each envelope's checksum, and then run a real store on the file.
+Bounds that the readers index by were checked before the first run. The fuzzer still found three defects within minutes: an endless
+loop if an outline file's two lists of ranges differ, a subscription that passed a gap in an archive index, and an allocation of 4 GB
+for a shard's stated size.
