@@ -25,6 +25,8 @@ const REORDER_BUDGET_BYTES: usize = 128 << 20;
 /// For whichever senders exceed their shares. Half of it holds the other stripes of 100 MB/s while
 /// a relay is replaced (R6). The rest takes what is on its way when this node unsubscribes.
 const REORDER_RESERVE_BYTES: usize = 96 << 20;
+/// Limits both in a small committee, where a node that lags under overload fills them completely.
+const MAX_REORDER_BYTES_PER_NODE: usize = 8 << 20;
 
 /// One sender's batches that wait for their parents, or for room in the chain.
 #[derive(Clone, Debug, Default)]
@@ -62,7 +64,7 @@ pub(super) struct Intake {
 
 impl Intake {
     pub(super) fn new(committee: &Committee) -> Self {
-        let share_bytes = REORDER_BUDGET_BYTES / committee.size();
+        let share_bytes = (REORDER_BUDGET_BYTES / committee.size()).min(MAX_REORDER_BYTES_PER_NODE);
         Self {
             buffers: vec![ReorderBuffer::default(); committee.size()],
             lineages: vec![Lineage::default(); committee.size()],
@@ -117,7 +119,7 @@ impl Intake {
     /// Whether the buffer of `sender` exceeds its share, while half of the reserve is in use.
     pub(super) fn is_half_full(&self, sender: NodeId) -> bool {
         self.count_excess_bytes(&self.buffers[sender.index()]) > 0
-            && self.count_reserved_bytes() > REORDER_RESERVE_BYTES / 2
+            && self.count_reserved_bytes() > self.get_reserve_bytes() / 2
     }
 
     fn count_excess_bytes(&self, buffer: &ReorderBuffer) -> usize {
@@ -135,7 +137,11 @@ impl Intake {
             return self.max_buffer_bytes;
         }
         let used_bytes = self.count_reserved_bytes() - self.count_excess_bytes(own_buffer);
-        self.max_buffer_bytes.max(REORDER_RESERVE_BYTES.saturating_sub(used_bytes))
+        self.max_buffer_bytes.max(self.get_reserve_bytes().saturating_sub(used_bytes))
+    }
+
+    fn get_reserve_bytes(&self) -> usize {
+        REORDER_RESERVE_BYTES.min(self.buffers.len() * MAX_REORDER_BYTES_PER_NODE)
     }
 
     /// Buffers a batch from a peer, unless it is old, abandoned or far ahead.
