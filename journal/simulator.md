@@ -105,7 +105,7 @@ A campaign of about 8 core-hours at 2502472 passed about 93,500 seeds and failed
 | 3103000976 | A node recovers an intact disk | A forgotten announcement, revealed at a restart ([recovery](recovery.md)) |
 
 Of 112 seeds at 64 nodes (7e4e37c), 75 passed and 36 had not finished after 16 minutes. Seed 8505 exceeded a disk budget of
-6,358,656 bytes by 2,579, which is **open**.
+6,358,656 bytes by 2,579 ([retention](retention.md)).
 
 Three campaigns after those fixes ran 116,744 seeds and failed 12. Eight are described in the same two files. The other four are from fce8ac3 with
 a more frequent `withhold_opening`:
@@ -116,6 +116,12 @@ a more frequent `withhold_opening`:
 | 5049002048 (4 nodes) | A full node never freed space | Its archive waited for a damaged batch, and the patch did not fit on the disk. | The last four patches are read from memory until they fit. |
 | 5051001286 | A node never fetched a certified batch | A liar's other batch of that height waited for room in the reorder buffer, and each fetch excluded the buffered heights. | A fetch never excludes its first height. |
 | 5050001490 | `TOO_OLD_TO_COMPARE` without any deletion | A faulty node of the firm had skipped the number, which is outside the assumptions. | The check accepts exactly that case. |
+
+The next 8 core-hours, with those changes, failed 9 of 56,945 seeds. Eight were caused by the new statement of releases
+([recovery](recovery.md)). In 5182005487, a consumer had committed beyond a snapshot before it was installed. Only the next
+delivery would have released it, and the cluster was full. The installation now releases it.
+
+Four shorter campaigns on successive commits then passed 80,642 seeds, and 8.1 core-hours at c5573c1 passed 65,634. None failed.
 
 No seed has shown a fork, a wrong receipt, or a message shown twice.
 
