@@ -79,9 +79,9 @@ duplicate shows only after the queueing delay. In one trace a node requested 1.5
 queue grew from 0.8 to 3.3 s. A second copy therefore has to be paid for when it is requested.
 
 That model keeps the slow rate for what is already queued, so even without waste its queue of 1.4 s outlasts the
-run. `tests/congestion.rs` therefore uses 70% in place of 40%. One slow node then peaks at 745 ms and is back at
-133 ms five seconds later. A slow region is still at 2.6 s, so that test fails and is marked as ignored. A fetch
-of selected lanes is the next thing to try. Keeping a slow source until it reaches its successor's first batch
+run. `tests/congestion.rs` was therefore eased to 70% in place of 40%. One slow node then peaks at 745 ms and is back at
+133 ms five seconds later. A slow region is still at 2.6 s, so that test failed. These rules
+have since been [replaced](overload.md), and the test is back at 40%. Keeping a slow source until it reaches its successor's first batch
 was tried without an expiry, and left the single node at 387 ms.
 
 Faults now cost more at their onset. The runs of the first table give a p99 of 741 ms in the second of the

@@ -26,7 +26,7 @@ pub struct TcpModel {
 pub(crate) struct TcpStream {
     /// Beyond the initial window.
     window_growth_bytes: usize,
-    /// The size of each piece in flight, and when it will be acknowledged.
+    /// The size of each piece in flight, and when it will be acknowledged. Pieces leave in order.
     in_flight: VecDeque<(usize, Duration)>,
     in_flight_bytes: usize,
     sent_at: Duration,
@@ -59,7 +59,7 @@ impl TcpStream {
             size_bytes -= piece_bytes;
             self.packet_room_bytes -= piece_bytes;
             self.in_flight_bytes += piece_bytes;
-            self.in_flight.push_back((piece_bytes, self.sent_at + round_trip));
+            self.in_flight.push_back((piece_bytes, sent_at + round_trip));
             completed_at = completed_at.max(sent_at);
         }
         completed_at

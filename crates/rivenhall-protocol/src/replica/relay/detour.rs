@@ -9,31 +9,83 @@ use std::time::Duration;
 use super::Topology;
 use super::health::HealthMonitor;
 use super::route::LEASE_DURATION;
+use crate::feed::Lane;
 use crate::ids::NodeId;
 use crate::replica::repair::View;
 
 /// A new peer has to enlarge its congestion window first, so the choice should seldom change.
 const CHOICE_INTERVAL: Duration = Duration::from_secs(30);
+/// A quarter of Linux's largest send buffer, which a retransmission holds for further round trips.
+/// Beyond it, a connection's own feeds would queue behind the second copies.
+const MAX_BYTES_PER_ROUND_TRIP: f64 = (1 << 20) as f64;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The feeds that this node receives from one region.
+#[derive(Clone, Copy, Debug, Default)]
+struct Load {
+    /// Since the last measurement.
+    received_bytes: u64,
+    /// Whether their detour has room for the stripes. Acks and small batches always take it.
+    has_room: bool,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Detours {
     /// Indexed by the source's region: the peer that sends the second copy, and when it was chosen.
     choices: Vec<Option<(NodeId, Duration)>>,
+    /// Indexed in the same way.
+    loads: Vec<Load>,
+    measured_at: Duration,
     /// A congested node has no capacity for second copies.
     paused_until: Duration,
 }
 
 impl Detours {
     pub(super) fn new(topology: &Topology) -> Self {
-        Self { choices: vec![None; topology.regions().len()], paused_until: Duration::ZERO }
+        Self {
+            choices: vec![None; topology.regions().len()],
+            loads: vec![Load::default(); topology.regions().len()],
+            measured_at: Duration::ZERO,
+            paused_until: Duration::ZERO,
+        }
     }
 
-    /// The peer that is to send a second copy of the feeds from `source`.
-    pub(super) fn get_peer(&self, source: NodeId, topology: &Topology) -> Option<NodeId> {
-        self.choices[topology.get_region_index(source)].map(|(peer, _)| peer)
+    /// The peer that is to send a second copy of a `lane` that comes from `source`.
+    pub(super) fn get_peer(
+        &self,
+        source: NodeId,
+        lane: Lane,
+        topology: &Topology,
+    ) -> Option<NodeId> {
+        let index = topology.get_region_index(source);
+        let (peer, _) = self.choices[index]?;
+        (self.loads[index].has_room || !matches!(lane, Lane::Stripe(_))).then_some(peer)
+    }
+
+    /// Counts a new batch of a feed from `source`, whichever path it has taken.
+    pub(super) fn count_batch(&mut self, source: NodeId, body_bytes: u32, topology: &Topology) {
+        self.loads[topology.get_region_index(source)].received_bytes += u64::from(body_bytes);
+    }
+
+    fn allocate_room(&mut self, topology: &Topology, view: View) {
+        let elapsed = view.now - std::mem::replace(&mut self.measured_at, view.now);
+        let mut carried_bytes = Vec::from_iter(self.loads.iter().map(|it| it.received_bytes));
+        for (load, choice) in self.loads.iter_mut().zip(&self.choices) {
+            let received_bytes = std::mem::take(load).received_bytes;
+            let Some((peer, _)) = *choice else { continue };
+            let carried_bytes = &mut carried_bytes[topology.get_region_index(peer)];
+            let round_trip_count =
+                elapsed.div_duration_f64(view.peers.get_bounded_round_trip(peer));
+            load.has_room = (*carried_bytes + received_bytes) as f64
+                <= round_trip_count * MAX_BYTES_PER_ROUND_TRIP;
+            *carried_bytes += if load.has_room { received_bytes } else { 0 };
+        }
     }
 
     pub(super) fn advance(&mut self, topology: &Topology, health: &HealthMonitor, view: View) {
+        if view.now >= self.measured_at + MEASUREMENT_INTERVAL {
+            self.allocate_room(topology, view);
+        }
         if view.is_congested {
             self.paused_until = view.now + LEASE_DURATION;
         }

@@ -164,6 +164,9 @@ impl Router {
             mode.handle_pushed_batch(now);
             self.congestion.count_batch(peer, header.body_bytes);
         }
+        if is_new && let Some(detours) = &mut self.detours {
+            detours.count_batch(route.source, header.body_bytes, &self.topology);
+        }
         if peer == route.source {
             route.handle_source_message(position, false);
         } else if is_new && position > *excused_position {
@@ -324,7 +327,7 @@ impl Router {
                     self.has_changed = true;
                 }
                 let detour = (self.detours.as_ref())
-                    .and_then(|it| it.get_peer(route.source, &self.topology));
+                    .and_then(|it| it.get_peer(route.source, lane, &self.topology));
                 if detour.is_some_and(|peer| route.extend_lease(peer, view.now + LEASE_DURATION)) {
                     outbox.counters.increment(Counter::DetourLeased);
                     self.has_changed = true;
