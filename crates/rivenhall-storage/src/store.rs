@@ -46,8 +46,9 @@ pub struct StoreOptions {
     /// The memory for the indexes of sealed segments.
     pub index_cache_bytes: usize,
     /// Appends with `O_DIRECT`, which saves the CPU time of allocating and writing back the page
-    /// cache. Turn it off where the file system lacks it, or where replays of recent data matter
-    /// more than the write rate (see `journal/log-writes.md`).
+    /// cache. It is off because recent data beyond the batch cache is then read from the disk, so a
+    /// subscriber that falls behind at 100 MB/s may stay behind. Turn it on where small reads are
+    /// fast and memory is scarce (see `journal/log-writes.md`).
     pub direct_io: bool,
 }
 
@@ -66,7 +67,7 @@ impl Default for StoreOptions {
             batch_cache_bytes: 128 << 20,
             // About 8 indexes of segments whose batches hold a few 2 KB messages each.
             index_cache_bytes: 32 << 20,
-            direct_io: true,
+            direct_io: false,
         }
     }
 }
