@@ -109,6 +109,9 @@ pub struct StorageConfig {
     pub replay_retention: Duration,
     /// See [`StoreOptions::direct_io`].
     pub direct_io: bool,
+    /// The memory for recent batches.
+    #[serde(with = "size_text")]
+    pub batch_cache: ByteSize,
 }
 
 impl Default for StorageConfig {
@@ -119,6 +122,7 @@ impl Default for StorageConfig {
             disk_budget: ByteSize(options.disk_budget_bytes),
             replay_retention: options.replay_retention,
             direct_io: options.direct_io,
+            batch_cache: ByteSize(options.batch_cache_bytes as u64),
             is_restored: false,
         }
     }
@@ -142,6 +146,7 @@ impl StorageConfig {
             disk_budget_bytes: self.disk_budget.as_u64(),
             replay_retention: self.replay_retention,
             direct_io: self.direct_io,
+            batch_cache_bytes: self.batch_cache.as_u64() as usize,
             ..StoreOptions::default()
         })
     }
