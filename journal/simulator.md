@@ -147,3 +147,15 @@ The aim was 20 seeds a second and core at 4 nodes. Before the backlog phase, the
 `cargo simulate`, on an oversubscribed machine). It was 9 before retention and archives were simulated.
 A profile at that point had Ed25519 at about a third of the time, BLAKE3 and the allocator at about 8%
 each, and no function of the replica above 1%. A fake signature scheme would gain at most 1.5 times.
+
+## 64 nodes
+
+| Cause of an unfinished seed | Change | Effect |
+|---|---|---|
+| A segment of 2 KiB held one ack, so maintenance took the whole run. A budget of 256 KiB held two quorums. | These sizes grow with the committee above 13 nodes. | Seed 8504 had not reached one simulated second in 150 s, and then passed in 353 s. |
+| Each chain keeps one quorum, and 64 of them exceeded the minimum budget of 6.7 MB. In seed 8500, three nearly full nodes were still recovering after 30 s. | The product's minimum budget includes those quorums, and so does the progress phase's. | The seed passes, but as another run, so the cause is inferred. |
+| Each ack caused a search of every queued ack for each forked chain. | First, failed searches were remembered. | Seed 8506 fell from 423 to 94 s with the same hash, but liars' announcements kept invalidating the results. |
+| The same, and acks that are not current (B8) | Instead, the search skips each signer's newest reports and stale acks by their count. | About 60% of the profile fell to about 25%. |
+
+Seeds 20000 to 20099 then all passed at 64 nodes. The slowest took over 15 minutes. They ran on a merge
+that preceded 074e898, without the last changes to recovery, the batch size and the reorder buffers.
