@@ -26,8 +26,8 @@ passed only because its best phase was 74,100/s.
 
 | Scenario | Buffered | Direct | Direct, with `POSIX_FADV_WILLNEED` for 4 MiB after a read |
 |---|---|---|---|
-| `stall`: seconds until current, at most 30 | 21.4, 25.4, 21.4, 23.5, 19.8 | 30.4, 38.4 | 39.9, 38.4 |
+| `stall`: seconds until current, at most 30 | 21.4, 25.4, 21.4, 23.5, 19.8 | 30.4, 38.4, 25.1 | 39.9, 38.4 |
 | `absent-member`: refusals, none allowed | 0, 0, 0 | 9, 5 | 8, 0 |
 
 With direct writes, catch-up and compaction read from the one disk that all nodes of these scenarios write to. The guess that they
-only lacked read-ahead was wrong, and prefetching was dropped. This is **open**. Not tried: buffered writes while a peer lags.
+only lacked read-ahead was wrong, and prefetching was dropped. Writes are buffered by default again. Not tried: buffered writes while a peer lags.
