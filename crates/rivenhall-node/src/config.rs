@@ -15,7 +15,7 @@ use crate::archive::ArchiveConfig;
 use crate::error::{NodeError, Result};
 
 /// A smaller value is a mistake in the unit.
-const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(1);
+const MIN_STORAGE_SIZE: ByteSize = ByteSize::mib(1);
 
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
@@ -231,10 +231,15 @@ impl NodeConfig {
             let rule = "`~` and variables are not expanded; write the absolute path";
             return Err(InvalidInput::new("storage.data_directory", directory.display(), rule));
         }
-        let disk_budget = self.storage.disk_budget;
-        if disk_budget < MIN_DISK_BUDGET {
-            let rule = format!("expected at least {MIN_DISK_BUDGET}, with a unit as in \"20GiB\"");
-            return Err(InvalidInput::new("storage.disk_budget", disk_budget, rule));
+        let StorageConfig { disk_budget, batch_cache, .. } = self.storage;
+        for (key, size) in
+            [("storage.disk_budget", disk_budget), ("storage.batch_cache", batch_cache)]
+        {
+            if size < MIN_STORAGE_SIZE {
+                let rule =
+                    format!("expected at least {MIN_STORAGE_SIZE}, with a unit as in \"20GiB\"");
+                return Err(InvalidInput::new(key, size, rule));
+            }
         }
         if let Some(lifetime) = self.protocol.unnamed_producer_lifetime
             && lifetime < MIN_PRODUCER_LIFETIME
