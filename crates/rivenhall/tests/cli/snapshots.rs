@@ -89,12 +89,14 @@ async fn named_consumer_continues_from_its_cursor_after_its_node_loses_the_disk(
     cluster.kill_node(1).await;
     std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
     let _node = cluster.spawn_node(1);
-    cluster.wait_for_status(1, "ready", true).await;
+    // Until the consumer commits again, it holds everything after the snapshot. That can fill the disk.
+    cluster.wait_for_status(1, "delivered_count", 120).await;
 
     // The committed cursor was on the lost disk, which must not turn into a silent skip.
     cluster.run(SUBSCRIBE).await.expect_failure(FAILED, &["deleted"]);
     let result = cluster.run(&format!("{SUBSCRIBE} --cursor {cursor} --count 20")).await;
     assert_eq!(get_column(&result.expect_json_lines(), "sequence"), Vec::from_iter(101..=120));
+    cluster.wait_for_status(1, "ready", true).await;
 }
 
 #[tokio::test]
