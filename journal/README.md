@@ -9,7 +9,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, and running counts of votes |
-| [log-writes](log-writes.md) | Coalesced commits and direct I/O |
+| [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
@@ -41,9 +41,9 @@ One file per design decision: the problem, the options with their numbers, and w
 | [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
 | [overload](overload.md) | Measured queueing delay instead of a budget for duplicates |
 | [packet-loss](packet-loss.md) | Second copies through a third region |
-| [allocator](allocator.md) | mimalloc without huge pages |
+| [allocator](allocator.md) | mimalloc with huge pages |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
-| [reference-load](reference-load.md) | First runs on 64 machines, and why 50,000/s is not sustained |
+| [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |
 | [certificate-renewal](certificate-renewal.md) | The ceremony, reloading at SIGHUP and graceful shutdown |
 | [python-client](python-client.md) | Python polls the Rust futures |
@@ -52,4 +52,3 @@ One file per design decision: the problem, the options with their numbers, and w
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
 | [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
-| [overload](overload.md) | Batches of 256 KiB, and smaller reorder buffers in a small committee |

@@ -23,10 +23,11 @@ There, CPU per message varied more between runs than between allocators, so page
 The first two columns are from 150,000 messages on 4 nodes. The replay took 7.2, 6.7 and 7.2 µs of the node's CPU per message
 with glibc, and 6.3, 6.0 and 6.5 with mimalloc.
 
-mimalloc's default of transparent huge pages was a mistake here: zeroing them took 20% of all cycles of one profiled run.
-Such a fault also stalls its task for the whole 2 MiB.
+mimalloc's default of transparent huge pages looked like a mistake: zeroing them took 20% of all cycles of one profiled run.
+Such a fault also stalls its task for the whole 2 MiB. But alternating runs of release builds on an idle 32-core machine gave a
+median of 10.6 µs per message with huge pages, and 11.67 without. A longer purge delay showed no clear gain.
 
 ## Decision
 
-mimalloc without huge pages. It keeps freed memory for a few seconds and then returns it, so the node's quotas still bound
+mimalloc with huge pages. It keeps freed memory for a few seconds and then returns it, so the node's quotas still bound
 its resident size. Buffer pools would not reach the buffers of rustls and h2, and tuning glibc needs `unsafe`.

@@ -41,9 +41,11 @@ One record is urgent although no output waits for it: the mark of a disk loss in
 | Read the active segment directly too | A buffered read during a direct write can leave a stale page, which would look like damage. |
 | Fill spares directly | Otherwise the first pass allocates the same pages. |
 
-It is off by default, because it has not been compared on whole clusters, where the scrub, compaction and lagging subscribers
-then read from the disk.
+It is off by default. On [64 machines](reference-load.md) it gave the nodes the better tail, 360 against 2,911 ms. But a subscriber
+that leaves the batch cache then reads from the disk and never catches up, even with a cache of 512 MiB, and the `stall` and
+`absent-member` scenarios fail.
 
-## Not tried
+## Spares
 
-Spares are still filled with zeros, so the first pass writes every byte twice; `fallocate` was not measured.
+Spares are filled with zeros, so the first pass writes every byte twice. Without that (`experiments/no-zero-fill.patch`), a message
+cost 10.18 against 10.1 µs, which is within the noise. `fallocate` was not measured.

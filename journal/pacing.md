@@ -70,6 +70,12 @@ out of the 50 ms that the reference load has above propagation. The first 40 ms 
 now have no effect, and one timeout adds at most a quarter of that until the intervals have stretched.
 That threshold is a judgement, not a measurement.
 
+## Intervals of 20 ms
+
+On 64 machines at 25,000/s, sustained intervals of 20 ms gave a p99 of 339 ms, and 14 ms gave 343 ms: what a shorter
+wait saves, queueing for the CPU takes back. The limit is now 20 ms, with two commits per interval. Earlier trials of
+20 ms had understated the gain, because configuring an interval also disabled the coalescing of commits.
+
 ## What remains
 
 The controller settles where the machine is just saturated, since only then are timeouts late. A

@@ -52,3 +52,4 @@ That did not last with 64 keys and payloads passing through the cache. Cores to 
 | The library's batches, IFMA backend | 0.168 | 0.159 to 0.223 |
 
 I had replaced the batches by 8-bit tables on the first figure alone. They are still the default, although the last row is faster.
+`experiments/ifma-batches.patch` has that verifier.
