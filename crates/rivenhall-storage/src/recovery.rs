@@ -81,9 +81,13 @@ impl<'a> Recovery<'a> {
         Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
+    fn is_next_record_deleted(&self) -> bool {
+        self.state.last_index() < self.catalog.manifest.deleted.last_index
+    }
+
     fn recover_log(&mut self) -> Result<()> {
         // Case 5
-        if self.state.last_index() < self.catalog.manifest.deleted.last_index {
+        if self.is_next_record_deleted() {
             let path = self.directory.get_file_path(FileName::Checkpoint);
             return Err(StorageError::Damaged { path, offset: 0, damage: Damage::BothCopies });
         }
@@ -99,7 +103,9 @@ impl<'a> Recovery<'a> {
     fn discard_unreadable_suffix(&self, cause: &StorageError) -> Result<()> {
         let (first_index, end) = (self.catalog.active.first_index(), self.catalog.active.get_end());
         mark_loss(self.directory, &cause.to_string())?;
-        if end.index <= self.state.last_index().max(self.catalog.retired.last_index) {
+        if self.is_next_record_deleted()
+            || end.index <= self.state.last_index().max(self.catalog.retired.last_index)
+        {
             discard_checkpoint(self.directory)?;
         }
         truncate_log(self.directory, &self.identity, first_index, end)

@@ -12,6 +12,7 @@ use rivenhall_protocol::{
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
 use crate::cluster::{COMMITTEE, create_key};
+use crate::disk_loss::assert_loss_after;
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
     list_files, read_file, read_from_cursor, read_visible_ids,
@@ -208,6 +209,15 @@ fn each_damaged_or_missing_metadata_file_is_restored_after_deletions() {
             assert_ne!(read_file(&file_system, name), damaged_content, "{name}");
         }
     }
+}
+
+#[test]
+fn missing_checkpoints_after_deletions_are_a_disk_loss() {
+    let (file_system, _) = store_pruned_history();
+    for name in ["checkpoint", "checkpoint.copy"] {
+        file_system.remove_file(name).unwrap();
+    }
+    assert_loss_after(&file_system, 0);
 }
 
 #[test]

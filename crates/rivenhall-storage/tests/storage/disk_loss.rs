@@ -39,7 +39,7 @@ fn count_marks_after(store: &HistoryStore, record_count: u64) -> u64 {
 
 /// The second start must not add a mark.
 #[track_caller]
-fn assert_loss_after(file_system: &MemoryFileSystem, record_count: u64) {
+pub(crate) fn assert_loss_after(file_system: &MemoryFileSystem, record_count: u64) {
     for _ in 0..2 {
         assert_eq!(count_marks_after(&start_store(file_system, false).unwrap(), record_count), 1);
     }
