@@ -10,6 +10,7 @@ from commands import BARRIER_SUBJECT
 from plan import DiskKind
 from record import (
     CERTIFIED,
+    CHECKPOINT_START,
     EXITED,
     KILLED,
     MARKER_SUBJECT,
@@ -239,6 +240,8 @@ def check_accusations(record: Record) -> Iterator[str]:
 
 def check_progress(record: Record) -> Iterator[str]:
     yield from record.errors
+    if record.plan.duration_s >= 60 and not record.list_honest_events(CHECKPOINT_START):
+        yield "invalid run: no honest node started from a checkpoint"
     yield from (f"no recovery: {loss}" for loss, end_s in list_recoveries(record) if end_s == inf)
 
 

@@ -126,6 +126,15 @@ class Plan:
                 start_s = end_s
         return [row._replace(end_s=min(row.end_s, self.duration_s)) for row in faults]
 
+    def find_outage_end_s(self) -> float:
+        """Returns the end of the first fault that stops every node."""
+        faults = self.list_faults()
+        for fault in faults:
+            group = [row for row in faults if row.start_s == fault.start_s]
+            if len({row.node for row in group}) == len(self.nodes):
+                return max(row.end_s for row in group)
+        raise ValueError(f"no fault stops every node within duration_s = {self.duration_s}")
+
     def list_disk_losses(self) -> list[DiskLoss]:
         rng = Random(f"{self.seed} disks")
         kinds = rng.sample(list(DiskKind), len(DiskKind))

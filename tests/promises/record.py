@@ -10,6 +10,7 @@ from plan import Plan
 # Exit statuses of `rivenhall publish`. KILLED is the recorder's own SIGKILL.
 CERTIFIED, REFUSED, UNKNOWN, KILLED = 0, 3, 4, -9
 # Kinds of events that the checks read, besides those of `DiskKind`.
+CHECKPOINT_START = "start from a checkpoint"
 EXITED, REPLACED, RECOVERED = "exit", "replaced machine", "recovery"
 STORE_BYTES, MEMORY_BYTES = "store bytes", "memory bytes"
 MARKER_SUBJECT = "order.marker"

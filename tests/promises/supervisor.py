@@ -14,7 +14,16 @@ from random import Random
 
 from commands import Commands
 from plan import Clock, DiskKind, DiskLoss, FaultKind, Plan
-from record import EXITED, MEMORY_BYTES, RECOVERED, REPLACED, STORE_BYTES, Event, read_events
+from record import (
+    CHECKPOINT_START,
+    EXITED,
+    MEMORY_BYTES,
+    RECOVERED,
+    REPLACED,
+    STORE_BYTES,
+    Event,
+    read_events,
+)
 
 TICK_S = 0.1
 BEHAVIORS = """ack_everything withhold_acks false_progress zero_progress false_incarnations
@@ -128,7 +137,7 @@ class Supervisor:
         if is_liar := self.node in self.plan.liars:
             self.choose_behaviors()
         if (self.directory / "data/checkpoint").exists():
-            self.log_event("start from a checkpoint")
+            self.log_event(CHECKPOINT_START)
         arguments = ["node", "run", f"--config={self.directory}/node.toml", "--stop-on-stdin-close"]
         with self.log_path.open("ab") as log:
             self.process = self.commands.spawn_process(

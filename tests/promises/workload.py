@@ -84,7 +84,7 @@ class Workload:
         self.recorder.run_subscriber(rng, history, node)
 
     def wait_until_full(self, node: int) -> None:
-        """Returns after `node` has named its consumer as the holder, and after its next kill."""
+        """Waits until `node` names its consumer as the holder, then for a kill and an outage."""
         status = self.commands.get_status(node)
         while f"consumer {CONSUMER}" not in status.get("retention_holders", []) or status["ready"]:
             self.commands.closed.wait(0.5)
@@ -95,6 +95,8 @@ class Workload:
         kills = (row for row in self.plan.list_faults() if row[:2] == (node, FaultKind.KILL))
         delays_s = (self.recorder.clock.get_remaining_s(kill.end_s) for kill in kills)
         self.commands.closed.wait(next(filter(None, delays_s), 0))
+        outage_end_s = self.plan.find_outage_end_s()
+        self.commands.closed.wait(self.recorder.clock.get_remaining_s(outage_end_s))
 
     def run_load(self) -> None:
         recorder, plan, index = self.recorder, self.plan, self.recorder.index
