@@ -22,6 +22,12 @@ A smaller window would throttle a sender across regions, so the batch size and t
 allocator's purge delay, was wrong. Of the last four runs, the one with 84,200/s missed 90% of its best phase. The one with 72,800/s
 passed only because its best phase was 74,100/s.
 
+Eight more runs of the final variant kept 99, 84, 80, 75, 71, 70 and 62%, and 94% on a machine whose best phase was only 73,700/s. The
+last five ran under a profiler. **So the 90% are missed in most runs.** The profile is flat, and the machine goes from 6.0-6.9 to 6.7-7.6 busy
+cores. Publishers then outrun the subscribers, which share those cores: the completion p99 exceeds the receipt p99 by 4.4 s. Counted until
+the backlog has drained, the same runs complete 96,000 to 106,000/s, except on the slow machine. Disk writes also rise from 850 to
+1,400 MB/s, more than the receipts explain. Shards or carry files are the suspects; that was not checked.
+
 ## Direct I/O
 
 | Scenario | Buffered | Direct | Direct, with `POSIX_FADV_WILLNEED` for 4 MiB after a read |
