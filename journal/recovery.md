@@ -97,3 +97,10 @@ after a minute, a node that recovered once would stay excluded, and the attempt 
 ## Cost
 
 Without a recovery: two bytes per ack, and one round trip per start.
+
+## An endless start-up
+
+Seed 6885000192 never finished. A node had lost both checkpoints, and every retired segment was already deleted. Recovery
+discarded the manifest only if the damage lay in a retired segment, so it truncated the log, found the same damage and
+repeated that forever. It now also discards the manifest if the next record to replay is deleted. The simulator has no
+wall-clock timeout per seed, so the campaign only stopped printing; one process per seed under `timeout` identified it.
