@@ -104,3 +104,10 @@ Seed 6885000192 never finished. A node had lost both checkpoints, and every reti
 discarded the manifest only if the damage lay in a retired segment, so it truncated the log, found the same damage and
 repeated that forever. It now also discards the manifest if the next record to replay is deleted. The simulator has no
 wall-clock timeout per seed, so the campaign only stopped printing; one process per seed under `timeout` identified it.
+
+## An open stall
+
+The next campaign, at d19fc8c, ran 8.4 core-hours, and 1 of about 92,000 seeds failed P6. In seed 9112001182, of 7 nodes, node 3 is
+faulty, and node 2 gets an empty disk twice while history is being deleted. It stays at 1 of 5 covered peers, writes its last
+record at 7.4 s, and keeps repeating its release. Nodes 1 and 4 have abandoned node 3 and warn that nodes 2 and 3 hold
+digests; no disk is full. That is within f faults, so it is a bug. Its cause is not known, and the seed is not yet in `failed-seeds.txt`.
