@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Replica;
-use crate::ids::{Height, NodeId};
-use crate::names::ProducerName;
-use crate::warning::LimitUsage;
+use crate::types::ids::{Height, NodeId};
+use crate::types::names::ProducerName;
+use crate::types::warning::LimitUsage;
 
 /// Why the next batch of a chain is not delivered. Every batch in flight has a blocker, so only
 /// one that persists is a fault.

@@ -5,60 +5,47 @@
 //! [`Replica::advance`], and drains [`Replica::poll_record`] and [`Replica::poll_output`]. Time
 //! is a [`Duration`] since an origin of the driver's choice, and never decreases.
 
-mod acker;
-mod admission;
-mod batcher;
-mod consumers;
-mod delivery;
+mod broadcast;
 mod diagnosis;
-mod expiry;
-mod intake;
-mod lineage;
+mod fetch;
 mod outbox;
-mod pacer;
 mod peers;
-mod ranges;
+mod publish;
 mod recovery;
-mod refetch;
 mod relay;
-mod repair;
 mod retention;
-mod session;
 mod snapshots;
-mod space;
 mod status;
-mod tally;
 mod usage;
-mod wait_list;
 
 use std::time::Duration;
 
-use self::acker::Acker;
-use self::batcher::Batcher;
+use self::broadcast::acker::Acker;
+use self::broadcast::intake::{self, Intake};
+use self::broadcast::pacer::Pacer;
+pub use self::broadcast::pacer::Settings;
+use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
-use self::expiry::ExpiryClock;
-use self::intake::Intake;
+use self::fetch::refetch::Refetcher;
+use self::fetch::{Repair, View};
 use self::outbox::Outbox;
-use self::pacer::Pacer;
-pub use self::pacer::Settings;
 use self::peers::Peers;
+use self::publish::batcher::Batcher;
+use self::publish::expiry::ExpiryClock;
 use self::recovery::Recovery;
-use self::refetch::Refetcher;
 use self::relay::{Forwarder, Router, Topology};
-use self::repair::{Repair, View};
 use self::retention::Retention;
 use self::snapshots::Snapshots;
-use self::tally::Tally;
 pub use self::usage::BufferUsage;
-use crate::counters::{Counter, Counters};
 use crate::crypto::SigningKey;
-use crate::ids::{LogIndex, NodeId};
-use crate::names::ProducerName;
-use crate::output::{Outgoing, Output, SessionId};
-use crate::query::Answer;
-use crate::record::Record;
 use crate::state::DurableState;
-use crate::submission::Submission;
+use crate::state::record::Record;
+use crate::types::counters::{Counter, Counters};
+use crate::types::ids::{LogIndex, NodeId};
+use crate::types::names::ProducerName;
+use crate::types::output::{Outgoing, Output, SessionId};
+use crate::types::query::Answer;
+use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 
 /// A node that signs nothing may have no work until its next input.
@@ -155,7 +142,7 @@ impl Replica {
             PeerMessage::Fetch(request) => {
                 let max_batch_count = state.committee().max_pending_batches();
                 let chain = state.get_chain(request.chain);
-                let response = repair::build_response(request, chain, max_batch_count);
+                let response = fetch::build_response(request, chain, max_batch_count);
                 outbox.push_output(Output::Send(peer, Outgoing::Response(response)));
             }
             PeerMessage::FetchDone(request) => {

@@ -6,15 +6,15 @@
 
 use std::collections::VecDeque;
 
-use super::delivery::WorkList;
-use super::space::DiskSpace;
-use crate::counters::Counters;
-use crate::feed::Lane;
-use crate::ids::{LogIndex, NodeId};
-use crate::output::{Outgoing, Output};
-use crate::record::Record;
+use super::broadcast::delivery::WorkList;
+use super::retention::space::DiskSpace;
 use crate::state::DurableState;
+use crate::state::record::Record;
+use crate::types::counters::Counters;
+use crate::types::ids::{LogIndex, NodeId};
+use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
+use crate::wire::feed::Lane;
 
 /// A third of a second at 100 MB/s, which rides out a slow sync.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::NodeId;
+use crate::types::ids::NodeId;
 
 /// A peer can inflate its round trip, and must not prolong a timeout that way.
 pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);

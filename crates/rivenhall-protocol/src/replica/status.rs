@@ -1,7 +1,7 @@
 //! What a replica reports about itself: whether it accepts messages, and each member's progress.
 
 use super::Replica;
-use crate::output::{MemberStatus, Phase, RefusalReason, Status};
+use crate::types::output::{MemberStatus, Phase, RefusalReason, Status};
 
 impl Replica {
     pub fn has_quorum(&self) -> bool {

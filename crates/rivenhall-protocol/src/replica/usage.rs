@@ -1,7 +1,7 @@
 //! How full the buffers are that a member can fill (R4).
 
 use super::Replica;
-use crate::ids::NodeId;
+use crate::types::ids::NodeId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BufferUsage {

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::siblings::Findings;
-use crate::batch::VerifiedBatch;
 use crate::crypto::Digest;
-use crate::header::{Evidence, Header, SignedHeader, Slot, Tip};
-use crate::ids::{Height, Incarnation, LogIndex, Sequence};
-use crate::names::ProducerKey;
-use crate::producers::Producers;
-use crate::snapshot::Skip;
-use crate::summary::Summary;
+use crate::state::producers::Producers;
+use crate::types::batch::VerifiedBatch;
+use crate::types::header::{Evidence, Header, SignedHeader, Slot, Tip};
+use crate::types::ids::{Height, Incarnation, LogIndex, Sequence};
+use crate::types::names::ProducerKey;
+use crate::types::snapshot::Skip;
+use crate::types::summary::Summary;
 
 /// A batch that is in the log and not yet delivered. Its body is not in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]

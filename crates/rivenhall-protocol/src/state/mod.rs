@@ -2,7 +2,13 @@
 //! the same function, [`DurableState::apply`]; a checkpoint is its encoding.
 
 mod chain;
+pub(crate) mod copies;
+pub(crate) mod logged_ack;
+pub(crate) mod paged_map;
+pub(crate) mod producers;
+pub(crate) mod record;
 mod recovery;
+pub(crate) mod redelivery;
 mod release;
 mod rules;
 mod siblings;
@@ -10,19 +16,19 @@ mod siblings;
 use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
+use self::copies::CopySearch;
+use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
 use self::release::Release;
-use crate::certificate::VerifiedCertificate;
-use crate::codec;
-use crate::committee::Committee;
-use crate::copies::CopySearch;
-use crate::error::{PeerFault, ensure};
-use crate::header::{Evidence, Tip, get_producer_expiry};
-use crate::ids::{Height, LogIndex, NodeId};
-use crate::names::ProducerKey;
-use crate::record::{Delivery, Record};
-use crate::snapshot::{Snapshot, SnapshotHeaders};
+use crate::types::certificate::VerifiedCertificate;
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::header::{Evidence, Tip, get_producer_expiry};
+use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::names::ProducerKey;
+use crate::types::snapshot::{Snapshot, SnapshotHeaders};
+use crate::wire::codec;
 
 #[derive(Clone, Debug)]
 pub struct DurableState {

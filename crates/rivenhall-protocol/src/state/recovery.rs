@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, DurableState};
-use crate::ack::AckStatement;
-use crate::header::Tip;
-use crate::ids::{Height, Incarnation, NodeId};
-use crate::incarnation::{Knowledge, SignedAnnouncement};
-use crate::signed::Signed;
+use crate::crypto::signed::Signed;
+use crate::types::ack::AckStatement;
+use crate::types::header::Tip;
+use crate::types::ids::{Height, Incarnation, NodeId};
+use crate::types::incarnation::{Knowledge, SignedAnnouncement};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryRecord {

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::chain::PendingBatch;
 use super::{Chain, DurableState};
-use crate::consumer::{ConsumerName, ConsumerState, ReleaseBlocker};
-use crate::cursor::Cursor;
-use crate::ids::{Height, MessageId, NodeId};
-use crate::record::HoldChange;
+use crate::state::record::HoldChange;
+use crate::types::consumer::{ConsumerName, ConsumerState, ReleaseBlocker};
+use crate::types::cursor::Cursor;
+use crate::types::ids::{Height, MessageId, NodeId};
 
 /// `released` trails the slowest consumer by at most 1/31 of its longest backlog. The frontiers of
 /// 256 nodes take 256 KiB.

@@ -2,11 +2,11 @@
 
 use super::DurableState;
 use super::chain::PendingBatch;
-use crate::counters::Counter::*;
-use crate::counters::Counters;
-use crate::ids::{Height, NodeId};
-use crate::record::Delivery;
-use crate::summary::{ProducerRun, RequiredNumber};
+use crate::state::record::Delivery;
+use crate::types::counters::Counter::*;
+use crate::types::counters::Counters;
+use crate::types::ids::{Height, NodeId};
+use crate::types::summary::{ProducerRun, RequiredNumber};
 
 impl DurableState {
     /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next

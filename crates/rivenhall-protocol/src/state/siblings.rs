@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::DurableState;
-use crate::copies::{Copies, CopySearch, Overlap, find_overlaps};
-use crate::header::get_producer_expiry;
-use crate::ids::{Height, NodeId, Sequence};
-use crate::names::ProducerName;
-use crate::outline::Outline;
-use crate::producers::Horizon;
-use crate::warning::{LimitKind, LimitUsage};
+use crate::state::copies::{Copies, CopySearch, Overlap, find_overlaps};
+use crate::state::producers::Horizon;
+use crate::types::header::get_producer_expiry;
+use crate::types::ids::{Height, NodeId, Sequence};
+use crate::types::names::ProducerName;
+use crate::types::outline::Outline;
+use crate::types::warning::{LimitKind, LimitUsage};
 
 /// The results of the checks on a pending batch. Without them, a sender could make every step of
 /// this node cost a batch's worth of look-ups.

@@ -12,21 +12,21 @@ use super::coverage::{
     View, is_covered, is_current_reply, is_reply, list_unreported_chains, store_unreported_chains,
 };
 use super::exchange::{Exchange, send_message};
-use crate::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
+use crate::crypto::signed::{Hashed, Signed};
 use crate::crypto::{Digest, SigningKey};
-use crate::header::HeaderFields;
-use crate::ids::{Incarnation, NodeId};
-use crate::incarnation::{Announcement, SignedAnnouncement};
-use crate::opening::Opening;
-use crate::output::{Outgoing, Output};
-use crate::record::Record;
-use crate::recovery_message::RecoveryMessage;
-use crate::replica::intake;
+use crate::replica::broadcast::intake;
+use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
-use crate::replica::tally::Tally;
-use crate::signed::{Hashed, Signed};
+use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
+use crate::types::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
+use crate::types::header::HeaderFields;
+use crate::types::ids::{Incarnation, NodeId};
+use crate::types::incarnation::{Announcement, SignedAnnouncement};
+use crate::types::opening::Opening;
+use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
+use crate::wire::recovery_message::RecoveryMessage;
 
 /// A scan compares every peer's tips with this node's.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);

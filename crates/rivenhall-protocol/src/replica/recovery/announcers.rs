@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::{Incarnation, NodeId};
 use crate::state::DurableState;
+use crate::types::ids::{Incarnation, NodeId};
 
 /// A liar can delay quorums once in this time. Afterwards a recovered node is no longer left out.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(60);

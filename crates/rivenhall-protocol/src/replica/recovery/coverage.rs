@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::ack::VerifiedAck;
-use crate::header::Tip;
-use crate::ids::NodeId;
-use crate::record::Record;
-use crate::replica::lineage::Lineage;
+use crate::replica::broadcast::lineage::Lineage;
+use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
-use crate::replica::space::DiskSpace;
-use crate::replica::tally::Tally;
+use crate::replica::retention::space::DiskSpace;
+use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
+use crate::types::ack::VerifiedAck;
+use crate::types::header::Tip;
+use crate::types::ids::NodeId;
 
 #[derive(Clone, Copy)]
 pub(super) struct View<'a> {

@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ack::Ack;
-use crate::header::Tip;
-use crate::ids::NodeId;
-use crate::output::{Outgoing, Output};
-use crate::recovery_message::{RecoveryMessage, Statements};
+use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
-use crate::replica::tally::Tally;
 use crate::state::{Chain, DurableState};
+use crate::types::ack::Ack;
+use crate::types::header::Tip;
+use crate::types::ids::NodeId;
+use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
+use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
 /// What an ack refers to is normally in transit, and arrives within the longest one-way delay.
 /// This also limits what a false claim costs (R3).

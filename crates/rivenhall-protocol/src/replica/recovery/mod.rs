@@ -14,19 +14,19 @@ use self::adoption::Adoption;
 use self::announcers::Announcers;
 use self::coverage::View;
 use self::exchange::Exchange;
+use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
-use super::tally::Tally;
 use super::{Replica, intake};
-use crate::ack::{Ack, AckStatement, Progress, ReleaseProof};
-use crate::header::{Header, Tip};
-use crate::ids::NodeId;
-use crate::incarnation::SignedAnnouncement;
-use crate::output::{Outgoing, Output, Phase};
-use crate::record::Record;
-use crate::recovery_message::{RecoveryMessage, Statements};
-use crate::signed::{Hashed, Signed};
+use crate::crypto::signed::{Hashed, Signed};
 use crate::state::DurableState;
+use crate::state::record::Record;
+use crate::types::ack::{Ack, AckStatement, Progress, ReleaseProof};
+use crate::types::header::{Header, Tip};
+use crate::types::ids::NodeId;
+use crate::types::incarnation::SignedAnnouncement;
+use crate::types::output::{Outgoing, Output, Phase};
 use crate::wire::PeerMessage;
+use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
 #[derive(Clone, Debug)]
 enum Mode {

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use crate::committee::Limits;
-use crate::ids::NodeId;
-use crate::replica::repair::STALL_TIMEOUT;
+use crate::replica::fetch::STALL_TIMEOUT;
+use crate::types::committee::Limits;
+use crate::types::ids::NodeId;
 
 /// Shorter than any timeout that leads to a second copy of a chain that is still advancing.
 const HALF_LIFE: Duration = Duration::from_millis(50);

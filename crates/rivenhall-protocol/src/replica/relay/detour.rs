@@ -9,9 +9,9 @@ use std::time::Duration;
 use super::Topology;
 use super::health::HealthMonitor;
 use super::route::LEASE_DURATION;
-use crate::feed::Lane;
-use crate::ids::NodeId;
-use crate::replica::repair::View;
+use crate::replica::fetch::View;
+use crate::types::ids::NodeId;
+use crate::wire::feed::Lane;
 
 /// A new peer has to enlarge its congestion window first, so the choice should seldom change.
 const CHOICE_INTERVAL: Duration = Duration::from_secs(30);

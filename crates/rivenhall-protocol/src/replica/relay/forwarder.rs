@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Position, Topology, get_position};
-use crate::ack::VerifiedAck;
-use crate::batch::VerifiedBatch;
-use crate::counters::Counter;
-use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
-use crate::ids::{Height, LogIndex, NodeId};
-use crate::output::{Outgoing, Output};
-use crate::replica::intake::Intake;
+use crate::replica::broadcast::intake::Intake;
+use crate::replica::broadcast::tally::Tally;
+use crate::replica::fetch::View;
 use crate::replica::outbox::Outbox;
-use crate::replica::repair::View;
-use crate::replica::tally::Tally;
 use crate::state::DurableState;
+use crate::types::ack::VerifiedAck;
+use crate::types::batch::VerifiedBatch;
+use crate::types::counters::Counter;
+use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
+use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 
 /// An own ack goes to every peer this often, so that no relay can hide what exists. In a larger
 /// committee it goes to 64 of them in turn.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use super::Topology;
 use super::route::get_failure_timeout;
-use crate::ack::VerifiedAck;
-use crate::ids::NodeId;
+use crate::replica::fetch::{View, get_stall_timeout};
 use crate::replica::peers::MAX_ROUND_TRIP;
-use crate::replica::repair::{View, get_stall_timeout};
+use crate::types::ack::VerifiedAck;
+use crate::types::ids::NodeId;
 
 /// A peer relays again once it has kept up for this long.
 pub(super) const PROBATION: Duration = Duration::from_secs(1);

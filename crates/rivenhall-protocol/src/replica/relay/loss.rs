@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::replica::repair::STALL_TIMEOUT;
+use crate::replica::fetch::STALL_TIMEOUT;
 
 /// Of the last 16 seconds. At 0.1% loss and the reference load, most seconds have a stall.
 const START_SECOND_COUNT: u32 = 4;

@@ -23,11 +23,11 @@ pub(super) use self::route::{LEASE_DURATION, get_lateness_timeout};
 pub(super) use self::router::{LeaseRequest, Router};
 pub(super) use self::topology::Topology;
 use super::Replica;
-use super::repair::View;
-use crate::ack::VerifiedAck;
-use crate::batch::VerifiedBatch;
-use crate::header::Header;
-use crate::ids::{Incarnation, NodeId};
+use super::fetch::View;
+use crate::types::ack::VerifiedAck;
+use crate::types::batch::VerifiedBatch;
+use crate::types::header::Header;
+use crate::types::ids::{Incarnation, NodeId};
 
 /// Orders the messages of one feed: an incarnation, and a height or an ack's counter.
 type Position = (Incarnation, u64);

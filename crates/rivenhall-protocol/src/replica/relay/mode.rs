@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::route::get_failure_timeout;
-use crate::ids::{Height, NodeId};
-use crate::replica::repair::View;
+use crate::replica::fetch::View;
+use crate::types::ids::{Height, NodeId};
 
 /// A node subscribes again once it trails its peers' deliveries by less than this. That is above
 /// the longest round trip, so pulling can get there, and the reorder buffer covers the remainder.

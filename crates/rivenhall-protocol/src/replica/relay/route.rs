@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Position;
-use crate::ids::NodeId;
+use crate::replica::fetch::{View, get_stall_timeout};
 use crate::replica::peers::MAX_ROUND_TRIP;
-use crate::replica::repair::{View, get_stall_timeout};
+use crate::types::ids::NodeId;
 
 /// Spans many samples, so that a pause in the feed does not end a useful lease.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(2);

@@ -14,15 +14,15 @@ use super::mode::Mode;
 use super::overload::OverloadMeter;
 use super::route::{LEASE_DURATION, Route, get_failure_timeout};
 use super::{Position, Topology, get_position};
-use crate::ack::Ack;
-use crate::committee::Limits;
-use crate::counters::Counter;
-use crate::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
-use crate::header::Header;
-use crate::ids::NodeId;
+use crate::replica::fetch::{View, get_stall_timeout};
 use crate::replica::outbox::Outbox;
-use crate::replica::repair::{View, get_stall_timeout};
+use crate::types::ack::Ack;
+use crate::types::committee::Limits;
+use crate::types::counters::Counter;
+use crate::types::header::Header;
+use crate::types::ids::NodeId;
 use crate::wire::PeerMessage;
+use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 
 const CHECKS_PER_STALL_TIMEOUT: u32 = 3;
 /// Requests are repeated, because a transport may drop any frame.

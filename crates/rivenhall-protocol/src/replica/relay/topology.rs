@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::committee::Committee;
-use crate::feed::Lane;
-use crate::ids::NodeId;
+use crate::types::committee::Committee;
+use crate::types::ids::NodeId;
+use crate::wire::feed::Lane;
 
 #[derive(Clone, Copy, Debug)]
 struct Location {

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::send_message;
-use crate::ids::NodeId;
-use crate::output::Output;
-use crate::query::Query;
 use crate::replica::outbox::Outbox;
-use crate::snapshot_message::{Attestation, ChunkId, SnapshotMessage};
+use crate::types::ids::NodeId;
+use crate::types::output::Output;
+use crate::types::query::Query;
+use crate::wire::snapshot_message::{Attestation, ChunkId, SnapshotMessage};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Request {

@@ -13,11 +13,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::committee::Committee;
-use crate::ids::{Height, NodeId};
-use crate::position::{compute_intersection, compute_union, is_within, raise_heights};
-use crate::snapshot_message::SnapshotOffer;
 use crate::state::DurableState;
+use crate::types::committee::Committee;
+use crate::types::ids::{Height, NodeId};
+use crate::types::position::{compute_intersection, compute_union, is_within, raise_heights};
+use crate::wire::snapshot_message::SnapshotOffer;
 
 /// How long the peers get to agree on what is stable. Their offers differ in age, and each follows
 /// a maintenance step, which an idle node runs once a second.

@@ -4,20 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::send_message;
-use crate::codec;
-use crate::committee::Committee;
 use crate::crypto::Digest;
-use crate::error::PeerFault;
-use crate::ids::{Height, NodeId};
-use crate::outline::OutlineSet;
-use crate::output::Output;
-use crate::position::{compute_union, is_within};
-use crate::query::Query;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
-use crate::snapshot::Snapshot;
-use crate::snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotPart};
 use crate::state::DurableState;
+use crate::types::committee::Committee;
+use crate::types::error::PeerFault;
+use crate::types::ids::{Height, NodeId};
+use crate::types::outline::OutlineSet;
+use crate::types::output::Output;
+use crate::types::position::{compute_union, is_within};
+use crate::types::query::Query;
+use crate::types::snapshot::Snapshot;
+use crate::wire::codec;
+use crate::wire::snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotPart};
 
 #[derive(Clone, Debug)]
 pub(super) struct Transfer {

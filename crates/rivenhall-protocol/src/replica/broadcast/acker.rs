@@ -1,0 +1,83 @@
+//! When this node signs and sends an ack. What it may ack is B3, in `state/rules.rs`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::tally::Tally;
+use crate::crypto::SigningKey;
+use crate::replica::outbox::Outbox;
+use crate::state::DurableState;
+use crate::state::record::Record;
+use crate::types::ack::{Ack, Progress, VerifiedAck};
+use crate::types::output::Outgoing;
+use crate::wire::PeerMessage;
+use crate::wire::feed::Lane;
+
+/// An ack that only reports deliveries is on no message's critical path, and would make the next
+/// one wait for the interval. So it is deferred by this many intervals.
+const PROGRESS_DELAY_INTERVALS: u32 = 8;
+/// An idle node repeats its ack, because a transport may drop any frame.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Acker {
+    /// When the last ack with new tips was signed.
+    pub(crate) extended_at: Option<Duration>,
+    sent_at: Duration,
+    pub(crate) timeout: Duration,
+}
+
+impl Acker {
+    /// Acks at once when idle, and at most once per `interval` under load.
+    pub(crate) fn advance(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        key: &SigningKey,
+        tally: &mut Tally,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(extended_at) = self.extended_at.filter(|&time| now < time + interval) {
+            self.timeout = extended_at + interval;
+            return;
+        }
+        // A tip that returns to its last acked value after a truncation needs a record too.
+        let has_moved = state.extend_acked_tips(&mut outbox.counters);
+        let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
+        let newest = newest.filter(|ack| {
+            state.acked_tips().eq(ack.tips.iter().copied())
+                && ack.statement.knowledge == state.get_knowledge()
+        });
+        let current = newest
+            .filter(|ack| ack.progress.released == state.released_heights())
+            .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
+        self.timeout = match (newest, current) {
+            (None, _) => *self.extended_at.insert(now),
+            (Some(_), None) => self.sent_at + interval * PROGRESS_DELAY_INTERVALS,
+            (Some(_), Some(_)) => self.sent_at + REPEAT_INTERVAL,
+        };
+        if now >= self.timeout {
+            let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));
+            outbox.push_own_message(Lane::Acks, Outgoing::Message(PeerMessage::Ack(ack)));
+            (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
+        }
+    }
+}
+
+fn sign_ack(
+    key: &SigningKey,
+    tally: &mut Tally,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) -> Arc<VerifiedAck> {
+    let tips = state.acked_tips().collect();
+    let (counter, knowledge) = (state.ack_counter() + 1, state.get_knowledge());
+    let delivered = state.delivered_heights().collect();
+    let progress = Progress { delivered, released: state.released_heights().to_vec() };
+    let ack = Ack::sign(state.node(), counter, knowledge, tips, progress, state.committee(), key);
+    let ack = Arc::new(VerifiedAck(ack));
+    let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
+    tally.insert_ack(Arc::clone(&ack), Some(index));
+    ack
+}

@@ -1,0 +1,256 @@
+//! Takes batches, certificates, announcements and evidence from peers into the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::lineage::Lineage;
+use crate::replica::outbox::Outbox;
+use crate::state::record::Record;
+use crate::state::{DurableState, RecoveryRecord};
+use crate::types::batch::VerifiedBatch;
+use crate::types::certificate::VerifiedCertificate;
+use crate::types::committee::Committee;
+use crate::types::counters::Counter;
+use crate::types::error::PeerFault;
+use crate::types::header::{Evidence, Header};
+use crate::types::ids::{Height, NodeId};
+use crate::types::incarnation::SignedAnnouncement;
+use crate::types::opening::Opening;
+use crate::types::output::{Outgoing, Output};
+use crate::wire::{HeightMask, PeerMessage};
+
+/// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
+/// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
+const REORDER_BUDGET_BYTES: usize = 128 << 20;
+/// For whichever senders exceed their shares. Half of it holds the other stripes of 100 MB/s while
+/// a relay is replaced (R6). The rest takes what is on its way when this node unsubscribes.
+const REORDER_RESERVE_BYTES: usize = 96 << 20;
+/// Limits both in a small committee, where a node that lags under overload fills them completely.
+const MAX_REORDER_BYTES_PER_NODE: usize = 8 << 20;
+
+/// One sender's batches that wait for their parents, or for room in the chain.
+#[derive(Clone, Debug, Default)]
+struct ReorderBuffer {
+    batches: BTreeMap<Height, Arc<VerifiedBatch>>,
+    size_bytes: usize,
+}
+
+impl ReorderBuffer {
+    /// R4: drops the highest heights on overflow, so that the lowest always make progress.
+    fn insert(&mut self, batch: Arc<VerifiedBatch>, max_bytes: usize) {
+        self.size_bytes += batch.weight_bytes();
+        if let Some(replaced) = self.batches.insert(batch.header().height, batch) {
+            self.size_bytes -= replaced.weight_bytes();
+        }
+        while self.size_bytes > max_bytes
+            && self.batches.len() > 1
+            && let Some((_, dropped)) = self.batches.pop_last()
+        {
+            self.size_bytes -= dropped.weight_bytes();
+        }
+    }
+
+    fn remove(&mut self, height: Height) -> Option<Arc<VerifiedBatch>> {
+        self.batches.remove(&height).inspect(|batch| self.size_bytes -= batch.weight_bytes())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Intake {
+    buffers: Vec<ReorderBuffer>,
+    max_buffer_bytes: usize,
+    lineages: Vec<Lineage>,
+}
+
+impl Intake {
+    pub(crate) fn new(committee: &Committee) -> Self {
+        let share_bytes = (REORDER_BUDGET_BYTES / committee.size()).min(MAX_REORDER_BYTES_PER_NODE);
+        Self {
+            buffers: vec![ReorderBuffer::default(); committee.size()],
+            lineages: vec![Lineage::default(); committee.size()],
+            max_buffer_bytes: share_bytes.max(committee.limits().max_batch_bytes),
+        }
+    }
+
+    pub(crate) fn lineages(&self) -> &[Lineage] {
+        &self.lineages
+    }
+
+    pub(crate) fn count_buffered(&self, sender: NodeId) -> usize {
+        self.buffers[sender.index()].batches.len()
+    }
+
+    pub(crate) fn list_buffered(
+        &self,
+        sender: NodeId,
+    ) -> impl Iterator<Item = &Arc<VerifiedBatch>> {
+        self.buffers[sender.index()].batches.values()
+    }
+
+    /// The highest height of `sender` that is neither stored nor buffered, below a buffered one.
+    pub(crate) fn find_last_missing(&self, sender: NodeId, state: &DurableState) -> Option<Height> {
+        let batches = &self.buffers[sender.index()].batches;
+        let mut parents = batches.keys().rev().map(|height| Height(height.0 - 1));
+        let height = parents.find(|parent| !batches.contains_key(parent))?;
+        (height > state.get_chain(sender).stored_height()).then_some(height)
+    }
+
+    /// The buffered heights of `sender` above `first`. A batch that waits at `first` could not be
+    /// stored, and must not keep out another one of that height (B7).
+    pub(crate) fn build_mask(&self, sender: NodeId, first: Height) -> HeightMask {
+        let mut mask = HeightMask::default();
+        let batches =
+            self.buffers[sender.index()].batches.range(first.next()..first + HeightMask::LENGTH);
+        batches.for_each(|(height, _)| mask.insert(height.count_above(first)));
+        mask
+    }
+
+    /// Whether a batch of `sender` at `height` is stored or buffered.
+    pub(crate) fn holds_height(
+        &self,
+        sender: NodeId,
+        height: Height,
+        state: &DurableState,
+    ) -> bool {
+        height <= state.get_chain(sender).stored_height()
+            || self.buffers[sender.index()].batches.contains_key(&height)
+    }
+
+    /// Whether the buffer of `sender` exceeds its share, while half of the reserve is in use.
+    pub(crate) fn is_half_full(&self, sender: NodeId) -> bool {
+        self.count_excess_bytes(&self.buffers[sender.index()]) > 0
+            && self.count_reserved_bytes() > self.get_reserve_bytes() / 2
+    }
+
+    fn count_excess_bytes(&self, buffer: &ReorderBuffer) -> usize {
+        buffer.size_bytes.saturating_sub(self.max_buffer_bytes)
+    }
+
+    fn count_reserved_bytes(&self) -> usize {
+        self.buffers.iter().map(|buffer| self.count_excess_bytes(buffer)).sum()
+    }
+
+    /// The share of `sender`, and if `added_bytes` exceed it, what the others leave of the reserve.
+    fn get_buffer_limit(&self, sender: NodeId, added_bytes: usize) -> usize {
+        let own_buffer = &self.buffers[sender.index()];
+        if own_buffer.size_bytes + added_bytes <= self.max_buffer_bytes {
+            return self.max_buffer_bytes;
+        }
+        let used_bytes = self.count_reserved_bytes() - self.count_excess_bytes(own_buffer);
+        self.max_buffer_bytes.max(self.get_reserve_bytes().saturating_sub(used_bytes))
+    }
+
+    fn get_reserve_bytes(&self) -> usize {
+        REORDER_RESERVE_BYTES.min(self.buffers.len() * MAX_REORDER_BYTES_PER_NODE)
+    }
+
+    /// Buffers a batch from a peer, unless it is old, abandoned or far ahead.
+    pub(crate) fn buffer_batch(
+        &mut self,
+        batch: Arc<VerifiedBatch>,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let header = batch.signed_header().clone();
+        let chain = state.get_chain(header.sender);
+        let max_bytes = self.get_buffer_limit(header.sender, batch.weight_bytes());
+        let buffer = &mut self.buffers[header.sender.index()];
+        let lineage = &mut self.lineages[header.sender.index()];
+        let evidence = (chain.find_equivocation(&header))
+            .or_else(|| lineage.find_equivocation(&header))
+            .or_else(|| {
+                Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
+            });
+        let is_abandoned = lineage.is_abandoned(&header, chain);
+        if let Some(opening) = batch.opening.as_ref().filter(|_| !is_abandoned) {
+            let max_count = state.committee().max_pending_batches() + Committee::MAX_OPENING_COUNT;
+            lineage.insert_opening(&header, opening, max_count);
+            drop_superseded_batches(opening, &header, state, outbox);
+        }
+        let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
+        if !is_abandoned && (1..=state.committee().max_pending_batches()).contains(&distance) {
+            buffer.insert(batch, max_bytes);
+            outbox.work_list.insert(header.sender);
+        } else if distance > 0 {
+            outbox.counters.increment(Counter::BatchDropped);
+        }
+        if let Some(evidence) = evidence {
+            store_evidence(evidence, state, outbox);
+        }
+    }
+
+    /// Appends the buffered batches that continue the stored branch of `sender`. An error is the
+    /// sender's fault, whoever relayed the batch.
+    pub(crate) fn store_batches(
+        &mut self,
+        sender: NodeId,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) -> Result<(), PeerFault> {
+        let buffer = &mut self.buffers[sender.index()];
+        while !buffer.batches.is_empty()
+            && let (chain, committee) = (state.get_chain(sender), state.committee())
+            && chain.stored_height() < state.get_max_pending_height(sender)
+            && chain.pending_bytes() < committee.max_pending_bytes()
+            && let height = chain.stored_height().next()
+            && buffer.batches.get(&height).is_some_and(|it| outbox.space.can_store_batch(it, state))
+            && let Some(batch) = buffer.remove(height)
+            && chain.is_extended_by(batch.header())
+            && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
+        {
+            batch.header().validate_link(chain.stored_header())?;
+            outbox.append_record(state, Record::Batch(batch));
+        }
+        Ok(())
+    }
+}
+
+/// B4: the acks in an opening prove that no earlier incarnation can certify a batch above its
+/// parent. The announcement is first, so that this node never votes for a replacement.
+fn drop_superseded_batches(
+    opening: &Opening,
+    header: &Header,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    store_announcement(&opening.announcement, state, outbox);
+    let (chain, parent_slot) = (header.sender, opening.get_parent_slot(header));
+    if let Some(height) = state.get_chain(chain).find_truncation(header.incarnation, parent_slot) {
+        outbox.append_record(state, Record::Recovery(RecoveryRecord::Truncation { chain, height }));
+    }
+}
+
+/// S3: stores an announcement that exceeds the recorded one. Every later ack names it.
+pub(crate) fn store_announcement(
+    announcement: &SignedAnnouncement,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    if announcement.incarnation > state.get_incarnation(announcement.node) {
+        let record = RecoveryRecord::Announcement(announcement.clone());
+        outbox.append_record(state, Record::Recovery(record));
+    }
+}
+
+/// B5: accepts a certificate from anyone, if it continues what is certified here.
+pub(crate) fn store_certificate(
+    certificate: Arc<VerifiedCertificate>,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    let usable_heights =
+        certificate.headers[0].height..=state.get_last_certifiable_height(&certificate);
+    if usable_heights.contains(&state.get_chain(certificate.chain()).certified_height().next())
+        && outbox.space.can_store_proof(certificate.chain(), state)
+    {
+        outbox.append_record(state, Record::Certificate(certificate));
+    }
+}
+
+/// B7: stores and forwards the first proof against a sender.
+pub(crate) fn store_evidence(evidence: Evidence, state: &mut DurableState, outbox: &mut Outbox) {
+    if state.get_chain(evidence.sender()).evidence.is_none() {
+        outbox.append_record(state, Record::Evidence(evidence.clone()));
+        outbox.push_output(Output::Broadcast(Outgoing::Message(PeerMessage::Evidence(evidence))));
+    }
+}

@@ -1,0 +1,8 @@
+//! B2 to B5: a batch is stored, acked, certified by a quorum of acks and delivered.
+
+pub(super) mod acker;
+pub(super) mod delivery;
+pub(super) mod intake;
+pub(super) mod lineage;
+pub(super) mod pacer;
+pub(super) mod tally;

@@ -1,0 +1,189 @@
+//! The intervals between batches and between acks.
+//!
+//! Every batch and ack costs each peer a frame, a signature verification and a share of a sync. So
+//! the intervals are short only for a burst, and stretch while this node is short of CPU. The sign
+//! of that is how late its timeouts fire (see `journal/pacing.md`).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::types::consumer::ConsumerName;
+
+/// At any committee size, a node has at most 6,700 acks a second to verify.
+const MIN_INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
+/// It also has at most 2.5 million tips a second to read, which matters from 375 nodes on.
+const MIN_INTERVAL_PER_TIP: Duration = Duration::from_nanos(400);
+/// Under sustained load it has 1,000 acks, unless that takes more than [`MAX_SUSTAINED_INTERVAL`].
+const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// A message waits for one interval on average, which is 8% of the propagation time across 8
+/// regions. With half of this, 64 machines of 4 cores cannot carry 100 MB/s.
+const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(20);
+/// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
+const BURST_ACK_COUNT: u32 = 4;
+/// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
+const COMMITS_PER_INTERVAL: u32 = 2;
+
+/// With a free core, a millisecond timer fires up to 2 ms late.
+const TARGET_LATENESS: Duration = Duration::from_millis(3);
+/// A scan of all claims takes longer in a larger committee, so the target is at least this fraction
+/// of the shortest interval.
+const TARGET_LATENESS_RATIO: f64 = 0.1;
+/// A busy machine with cores to spare has runs of late timeouts, which add up to less than this.
+const TOLERATED_LATENESS: Duration = Duration::from_millis(40);
+/// An idle node has few timeouts, so the stretch also decays with time.
+const LATENESS_HALF_LIFE: Duration = Duration::from_secs(5);
+const MAX_STRETCH: u32 = 64;
+
+/// A node's own tuning, which need not match its peers'.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The least time between batches that are not full. `None` adapts it.
+    pub batch_interval: Option<Duration>,
+    /// The least time between acks. `None` adapts it.
+    pub ack_interval: Option<Duration>,
+    /// D1: how long after its creation an unnamed producer can publish and retry.
+    pub unnamed_producer_lifetime: Duration,
+    /// G5: lets the node skip messages that it has not released, if its peers have deleted them.
+    pub is_rejoining: bool,
+    /// Publishes are refused while this many bytes wait for a batch.
+    pub max_queued_bytes: usize,
+    /// Nothing is released until all of these have committed it.
+    pub consumers: BTreeSet<ConsumerName>,
+    /// Whether nothing is released until `Replica::handle_archived` has reported it.
+    pub has_archive: bool,
+    /// R6: the region of each node. If it is empty, this node receives directly from every signer.
+    pub regions: Vec<String>,
+    /// R6: whether feeds from distant regions also come through a third one under packet loss.
+    pub uses_detours: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        // The queue's limit is above the node's quota for clients, which refuses them fairly.
+        Self {
+            batch_interval: None,
+            ack_interval: None,
+            // Clients use a name for 5 minutes, which leaves 15 for retries and for clock errors.
+            unnamed_producer_lifetime: Duration::from_mins(20),
+            is_rejoining: false,
+            max_queued_bytes: 128 << 20,
+            consumers: BTreeSet::new(),
+            has_archive: false,
+            regions: Vec::new(),
+            uses_detours: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Pacer {
+    settings: Settings,
+    min_interval: Duration,
+    sustained_interval: Duration,
+    /// When the token bucket will be full again.
+    refilled_at: Duration,
+    is_load_sustained: bool,
+    /// The running sum of each timeout's lateness less the target.
+    excess_lateness: Duration,
+    adjusted_at: Duration,
+}
+
+impl Pacer {
+    pub(crate) fn new(settings: Settings, node_count: usize) -> Self {
+        let min_interval =
+            MIN_INTERVAL_PER_NODE.max(MIN_INTERVAL_PER_TIP * node_count as u32) * node_count as u32;
+        let sustained_interval = SUSTAINED_INTERVAL_PER_NODE * node_count as u32;
+        Self {
+            settings,
+            min_interval,
+            sustained_interval: sustained_interval.min(MAX_SUSTAINED_INTERVAL).max(min_interval),
+            refilled_at: Duration::ZERO,
+            is_load_sustained: false,
+            excess_lateness: Duration::ZERO,
+            adjusted_at: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn batch_interval(&self) -> Duration {
+        self.settings.batch_interval.unwrap_or(self.compute_interval())
+    }
+
+    pub(crate) fn ack_interval(&self) -> Duration {
+        self.settings.ack_interval.unwrap_or(self.compute_interval())
+    }
+
+    /// The least time between commits, unless an output waits.
+    pub(crate) fn commit_interval(&self) -> Duration {
+        self.ack_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
+    }
+
+    fn compute_interval(&self) -> Duration {
+        let base = if self.is_load_sustained { self.sustained_interval } else { self.min_interval };
+        base + self.excess_lateness.saturating_sub(TOLERATED_LATENESS)
+    }
+
+    /// Takes a token for an ack that this node has signed. The bucket can be overdrawn by its own
+    /// size, so that a short gap in sustained load does not start a burst.
+    pub(crate) fn handle_own_ack(&mut self, now: Duration) {
+        let token_duration = 2 * self.sustained_interval;
+        let burst_duration = BURST_ACK_COUNT * token_duration;
+        let deficit = self.refilled_at.saturating_sub(now) + token_duration;
+        self.is_load_sustained = deficit > burst_duration;
+        self.refilled_at = now + deficit.min(2 * burst_duration);
+    }
+
+    /// The step of one timeout is bounded, so a single pause has no effect.
+    pub(crate) fn handle_timeout(&mut self, now: Duration, lateness: Duration) {
+        // Time spent waiting for a core is not idle time.
+        let elapsed = now.saturating_sub(self.adjusted_at + lateness);
+        let decay = 0.5_f64.powf(elapsed.div_duration_f64(LATENESS_HALF_LIFE));
+        let max_step = self.compute_interval().max(TOLERATED_LATENESS / 4);
+        let target_lateness = TARGET_LATENESS.max(self.min_interval.mul_f64(TARGET_LATENESS_RATIO));
+        let lateness = lateness.min(target_lateness + max_step);
+        self.excess_lateness = (self.excess_lateness.mul_f64(decay) + lateness)
+            .saturating_sub(target_lateness)
+            .min(TOLERATED_LATENESS + (MAX_STRETCH - 1) * self.min_interval);
+        self.adjusted_at = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn intervals_are_short_for_a_burst_and_long_under_sustained_load() {
+        let (mut pacer, mut now) = (Pacer::new(Settings::default(), 4), Duration::ZERO);
+        let mut intervals_us = Vec::new();
+        for _ in 0..100 {
+            pacer.handle_own_ack(now);
+            intervals_us.push(pacer.ack_interval().as_micros());
+            now += pacer.ack_interval() + Duration::from_millis(1);
+        }
+        assert_eq!(intervals_us, [[600; 4].as_slice(), &[4000; 96]].concat());
+        pacer.handle_own_ack(now + Duration::from_millis(50));
+        assert_eq!(pacer.ack_interval(), Duration::from_micros(600));
+    }
+
+    #[test]
+    fn occasional_late_timeouts_do_not_stretch_the_intervals() {
+        let (mut pacer, mut now) = (Pacer::new(Settings::default(), 64), Duration::ZERO);
+        let base_interval = pacer.ack_interval();
+        let lateness_ms = [[500, 20, 8, 8].as_slice(), &[1; 16]].concat().repeat(10);
+        for lateness in lateness_ms.into_iter().map(Duration::from_millis) {
+            now += base_interval + lateness;
+            pacer.handle_timeout(now, lateness);
+            assert_eq!(pacer.ack_interval(), base_interval);
+        }
+    }
+
+    #[test]
+    fn intervals_stretch_under_pressure_and_relax_when_idle() {
+        let mut pacer = Pacer::new(Settings::default(), 64);
+        let (base_interval, lateness) = (pacer.ack_interval(), Duration::from_secs(1));
+        (1..20).for_each(|count| pacer.handle_timeout(count * lateness, lateness));
+        assert_eq!(pacer.ack_interval(), MAX_STRETCH * base_interval);
+        pacer.handle_timeout(Duration::from_secs(60), Duration::ZERO);
+        assert_eq!(pacer.ack_interval(), base_interval);
+    }
+}

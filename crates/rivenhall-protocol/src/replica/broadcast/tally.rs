@@ -1,0 +1,323 @@
+//! Every node's recent acks: the quorums that they form, and the heights that they claim.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use crate::replica::outbox::Outbox;
+use crate::state::DurableState;
+use crate::state::logged_ack::AckStream;
+use crate::state::record::{Quorum, Record};
+use crate::types::ack::VerifiedAck;
+use crate::types::committee::Committee;
+use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
+
+/// Shared equally by the signers (R4). At 64 nodes it holds 400 ms of acks.
+const ACK_BUDGET_BYTES: usize = 12 << 20;
+/// One chain's entry in an ack, in memory.
+const ACK_ENTRY_BYTES: usize = 72;
+
+#[derive(Clone, Debug)]
+struct QueuedAck {
+    ack: Arc<VerifiedAck>,
+    /// A peer's ack is written to the log when a quorum first uses it.
+    index: Option<LogIndex>,
+}
+
+/// One signer's best ack for a chain.
+#[derive(Clone, Copy)]
+struct Vote {
+    incarnation: Incarnation,
+    height: Height,
+    signer_index: usize,
+    queue_index: usize,
+}
+
+/// Unproven heights of one chain, indexed by the node that claims them.
+#[derive(Clone, Debug)]
+pub(crate) struct Claims {
+    pub(crate) acked: Vec<Height>,
+    pub(crate) delivered: Vec<Height>,
+}
+
+/// How many signers have acked a chain above `floor`, which is at most its certified height.
+#[derive(Clone, Copy, Debug, Default)]
+struct Support {
+    floor: Height,
+    signer_count: usize,
+}
+
+/// B8: how many of each signer's newest acks are not current. That holds for all chains, so it is
+/// counted once per ack, and not once per chain and step.
+#[derive(Clone, Debug, Default)]
+struct StaleCounts {
+    /// The sum of the known incarnations, which only rise.
+    incarnation_sum: u128,
+    excluded: Vec<NodeId>,
+    /// By signer. `None` after its queue has changed.
+    counts: Vec<Option<usize>>,
+}
+
+impl StaleCounts {
+    fn update_counts(
+        &mut self,
+        queues: &[VecDeque<QueuedAck>],
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) {
+        let incarnation_sum = state.announcements().map(|it| u128::from(it.incarnation.0)).sum();
+        if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
+            *self = Self { incarnation_sum, excluded: excluded.to_vec(), counts: Vec::new() };
+        }
+        self.counts.resize(queues.len(), None);
+        for (count, queue) in self.counts.iter_mut().zip(queues) {
+            let stale = queue.iter().rev().take_while(|it| !it.is_current(excluded, state));
+            count.get_or_insert_with(|| stale.count());
+        }
+    }
+}
+
+impl QueuedAck {
+    fn is_current(&self, excluded: &[NodeId], state: &DurableState) -> bool {
+        let statement = &self.ack.statement;
+        state.is_current_without(statement, excluded)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Tally {
+    /// Indexed by signer, oldest first. Acks can arrive before the batches that they cover, so
+    /// with only the newest ones a distant receiver might never hold a quorum that it can link.
+    queues: Vec<VecDeque<QueuedAck>>,
+    /// By signer and chain, how many of the newest acks only report their tip (B7, S3). Searching
+    /// those would cost 54,000 look-ups per ack with 21 forked chains of 64.
+    report_counts: Vec<Vec<u16>>,
+    /// Without and with excluded nodes.
+    stale_counts: [StaleCounts; 2],
+    max_queue_length: usize,
+    logged_acks: AckStream,
+    quorum: usize,
+    /// Both are indexed by chain.
+    claims: Vec<Claims>,
+    supports: Vec<Support>,
+    /// The chains on which a recent ack may have completed a quorum.
+    candidates: BTreeSet<NodeId>,
+}
+
+impl Tally {
+    pub(crate) fn new(committee: &Committee) -> Self {
+        let node_count = committee.size();
+        let heights = vec![Height(0); node_count];
+        let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
+        Self {
+            queues: vec![VecDeque::new(); node_count],
+            stale_counts: Default::default(),
+            report_counts: vec![vec![0; node_count]; node_count],
+            max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
+            claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
+            logged_acks: AckStream::default(),
+            quorum: committee.quorum(),
+            supports: vec![Support::default(); node_count],
+            candidates: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn take_candidates(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.candidates)
+    }
+
+    pub(crate) fn get_claims(&self, chain: NodeId) -> &Claims {
+        &self.claims[chain.index()]
+    }
+
+    pub(crate) fn count_acks(&self, signer: NodeId) -> usize {
+        self.queues[signer.index()].len()
+    }
+
+    pub(crate) fn get_newest_ack(&self, signer: NodeId) -> Option<&Arc<VerifiedAck>> {
+        self.queues[signer.index()].back().map(|queued| &queued.ack)
+    }
+
+    /// Returns whether `ack` is its signer's newest, and ignores it otherwise. `index` is given if
+    /// it is in the log.
+    pub(crate) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) -> bool {
+        let signer = ack.signer();
+        let newest_version = self.get_newest_ack(signer).map(|newest| newest.statement.version());
+        if Some(ack.statement.version()) <= newest_version {
+            return false;
+        }
+        let has_lost_disk = newest_version.is_some_and(|it| it.0 < ack.statement.version().0);
+        for count in self.stale_counts.iter_mut().filter_map(|it| it.counts.get_mut(signer.index()))
+        {
+            *count = None;
+        }
+        let report_counts = &mut self.report_counts[signer.index()];
+        let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
+        for (((claims, support), tip), chain) in chains {
+            let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
+            support.signer_count += usize::from(tip.height > support.floor);
+            support.signer_count -= usize::from(old_height > support.floor);
+            let is_vote = ack.statement.knowledge.is_vote(NodeId(chain), *tip);
+            let report_count = &mut report_counts[usize::from(chain)];
+            *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
+            if is_vote && support.signer_count >= self.quorum && tip.height > support.floor {
+                self.candidates.insert(NodeId(chain));
+            }
+            if has_lost_disk {
+                claims.delivered[signer.index()] = Height(0);
+            }
+        }
+        self.insert_delivered(signer, &ack.progress.delivered);
+        let queue = &mut self.queues[signer.index()];
+        if queue.len() == self.max_queue_length {
+            queue.pop_front();
+        }
+        queue.push_back(QueuedAck { ack, index });
+        true
+    }
+
+    /// The acks in the log that a later quorum may refer to.
+    pub(crate) fn list_pinned_indexes(&self) -> impl Iterator<Item = LogIndex> {
+        let queued = self.queues.iter().flatten().filter_map(|queued| queued.index);
+        queued.chain(self.logged_acks.get_last_index())
+    }
+
+    /// Unpins the acks up to `last_index`. A peer's ack is written again if a quorum needs it. An
+    /// ack of `own_node` is a decision and is written once, so the newest one stays pinned.
+    pub(crate) fn forget_indexes(&mut self, own_node: NodeId, last_index: LogIndex) {
+        self.logged_acks.forget_indexes(last_index);
+        let is_old = |queued: &QueuedAck| queued.index.is_some_and(|index| index <= last_index);
+        for (signer_index, queue) in self.queues.iter_mut().enumerate() {
+            if signer_index == own_node.index() {
+                while queue.len() > 1 && queue.pop_front_if(|queued| is_old(queued)).is_some() {}
+            } else {
+                queue.iter_mut().filter(|it| is_old(it)).for_each(|queued| queued.index = None);
+            }
+        }
+    }
+
+    /// Notes heights that `node` reports as delivered or depends on (R2).
+    pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &[Height]) {
+        for (claims, &height) in self.claims.iter_mut().zip(heights) {
+            let claim = &mut claims.delivered[node.index()];
+            *claim = height.max(*claim);
+        }
+    }
+
+    /// Records the quorum for the highest stored batch of `sender` that has a new one.
+    pub(crate) fn certify_chain(
+        &mut self,
+        sender: NodeId,
+        recent_announcers: &[NodeId],
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let chain = state.get_chain(sender);
+        if self.count_signers_above(sender, chain.certified_height()) < self.quorum
+            || chain.stored_height() <= chain.certified_height()
+            || !outbox.space.can_store_proof(sender, state)
+        {
+            return;
+        }
+        self.prefetch_tips(sender);
+        let mut votes = self.find_quorum(sender, &[], state);
+        if votes.is_none() && !recent_announcers.is_empty() {
+            votes = self.find_quorum(sender, recent_announcers, state);
+        }
+        let Some(votes) = votes else { return };
+        let height = votes[votes.len() - 1].height;
+        let batch_count = votes[0].height.count_above(chain.certified_height());
+        let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
+        let mut acks = Vec::with_capacity(votes.len());
+        for vote in votes {
+            let QueuedAck { ack, index } = &mut self.queues[vote.signer_index][vote.queue_index];
+            acks.push(*index.get_or_insert_with(|| {
+                let index = LogIndex(state.last_index().0 + 1);
+                let ack = self.logged_acks.compress_ack(index, ack, state.committee());
+                outbox.append_record(state, Record::PeerAck(ack))
+            }));
+        }
+        acks.sort_unstable();
+        outbox
+            .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
+    }
+
+    /// The cache misses of this loop overlap. The search would wait for them one at a time.
+    fn prefetch_tips(&self, chain: NodeId) {
+        for queued in self.queues.iter().filter_map(VecDeque::back) {
+            std::hint::black_box(queued.ack.tips[chain.index()]);
+        }
+    }
+
+    fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
+        let (claims, support) = (&self.claims[chain.index()], &mut self.supports[chain.index()]);
+        if support.floor != floor {
+            let signer_count = claims.acked.iter().filter(|&&height| height > floor).count();
+            *support = Support { floor, signer_count };
+        }
+        support.signer_count
+    }
+
+    /// The q highest votes of one sender incarnation (B8), highest first.
+    fn find_quorum(
+        &mut self,
+        sender: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vec<Vote>> {
+        self.stale_counts[excluded.len().min(1)].update_counts(&self.queues, excluded, state);
+        let quorum = self.quorum;
+        let mut votes = Vec::with_capacity(self.queues.len());
+        votes.extend(
+            (0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, excluded, state)),
+        );
+        // Incarnations never fall along a chain, so this order also groups them.
+        votes.sort_by_key(|vote| Reverse(vote.height));
+        let start = (votes.windows(quorum))
+            .position(|votes| votes[0].incarnation == votes[quorum - 1].incarnation)?;
+        votes.drain(..start);
+        votes.truncate(quorum);
+        Some(votes)
+    }
+
+    /// The signer's newest vote for a stored, uncertified batch of `sender`.
+    fn find_vote(
+        &self,
+        signer_index: usize,
+        sender: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vote> {
+        let certified_height = state.get_chain(sender).certified_height();
+        // Saves a cache miss on the ack.
+        if self.get_claims(sender).acked[signer_index] <= certified_height {
+            return None;
+        }
+        let stale_count = self.stale_counts[excluded.len().min(1)].counts[signer_index];
+        let report_count = usize::from(self.report_counts[signer_index][sender.index()]);
+        (self.queues[signer_index].iter().enumerate().rev())
+            .skip(report_count.max(stale_count.unwrap_or(0)))
+            .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
+            .find_map(|(queue_index, _)| {
+                self.get_vote(signer_index, queue_index, sender, excluded, state)
+            })
+    }
+
+    /// `None` unless that ack votes for a stored batch of `sender`.
+    fn get_vote(
+        &self,
+        signer_index: usize,
+        queue_index: usize,
+        sender: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<Vote> {
+        let (chain, ack) = (state.get_chain(sender), &self.queues[signer_index][queue_index].ack);
+        let (statement, tip) = (&ack.statement, ack.tips[sender.index()]);
+        let is_vote = chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
+            && statement.knowledge.is_vote(sender, tip)
+            && self.queues[signer_index][queue_index].is_current(excluded, state);
+        let (incarnation, height) = (tip.incarnation, tip.height);
+        is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
+    }
+}

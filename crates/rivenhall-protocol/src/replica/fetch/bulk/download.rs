@@ -1,0 +1,220 @@
+//! Obtains one range from any mix of peers that hold it whole, hold a shard, or lie.
+//!
+//! One peer at a time is asked for the range. If it sends a shard and a proof instead, enough
+//! others are asked for their shards. A peer without a shard may hold the range whole, so it is
+//! asked for that in turn.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::sources::{LIAR_DELAY, REQUEST_TIMEOUT, Sources};
+use crate::crypto::Digest;
+use crate::replica::fetch::View;
+use crate::replica::outbox::Outbox;
+use crate::types::ids::{Height, NodeId};
+use crate::types::output::Output;
+use crate::types::query::Query;
+use crate::types::range::{
+    HashedShard, RangeId, RangeRequest, RangeResponse, Rebuild, RebuildOutcome, VerifiedProof,
+    VerifiedRange,
+};
+
+/// The state of the exchange with one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Attempt {
+    /// Holds the height that the peer had reported as delivered, as does `NoRange`.
+    AwaitingRange(Height),
+    AwaitingShard,
+    HasShard,
+    NoShard,
+    NoRange(Height),
+    TimedOut,
+    Lied,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Collecting,
+    Rebuilding,
+    Complete(Arc<VerifiedRange>),
+    /// Every candidate has been asked.
+    Failed,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Download {
+    pub(super) id: RangeId,
+    pub(super) started_at: Duration,
+    stage: Stage,
+    attempts: BTreeMap<NodeId, Attempt>,
+    /// At most one per peer.
+    shards: Vec<HashedShard>,
+    /// With its sender. A proof costs q signature verifications, so only one is requested.
+    proof: Option<(NodeId, Arc<VerifiedProof>)>,
+}
+
+impl Download {
+    pub(super) fn new(id: RangeId, now: Duration) -> Self {
+        let (attempts, shards) = (BTreeMap::new(), Vec::new());
+        Self { id, started_at: now, stage: Stage::Collecting, attempts, shards, proof: None }
+    }
+
+    pub(super) fn get_range(&self) -> Option<&Arc<VerifiedRange>> {
+        if let Stage::Complete(range) = &self.stage { Some(range) } else { None }
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        matches!(self.stage, Stage::Failed)
+    }
+
+    pub(super) fn is_denied(&self) -> bool {
+        self.attempts.values().any(|attempt| matches!(attempt, Attempt::NoRange(_)))
+    }
+
+    /// Whether a peer has denied the range, and no certificate shows that it is closed.
+    pub(super) fn may_be_open(&self) -> bool {
+        self.proof.is_none() && self.is_denied()
+    }
+
+    /// Sends the requests or the query that are due. Only peers that report `min_height` as
+    /// delivered are asked.
+    pub(super) fn advance(
+        &mut self,
+        min_height: Height,
+        view: View,
+        sources: &mut Sources,
+        outbox: &mut Outbox,
+    ) {
+        let Stage::Collecting = self.stage else { return };
+        let mut missing_count = 0;
+        if let Some((proof_sender, proof)) = self.proof.clone() {
+            let (root, shard_count) = self.find_largest_group();
+            missing_count = view.state.committee().shard_threshold().saturating_sub(shard_count);
+            if missing_count == 0 {
+                let rebuild = Rebuild { proof, proof_sender, shards: self.shards.clone(), root };
+                self.stage = Stage::Rebuilding;
+                return outbox.push_output(Output::Query(Query::Rebuild(rebuild)));
+            }
+        }
+        let claims = &view.tally.get_claims(self.id.chain).delivered;
+        self.stage = Stage::Failed;
+        for (is_shard_only, request_count) in [(false, 1), (true, missing_count)] {
+            let request = RangeRequest { id: self.id, is_shard_only };
+            let outstanding_count = self.count_outstanding(is_shard_only);
+            if outstanding_count > 0 {
+                self.stage = Stage::Collecting;
+            }
+            for _ in outstanding_count..request_count {
+                let candidates: Vec<_> = (view.peers.connected_ids())
+                    .filter(|peer| claims[peer.index()] >= min_height)
+                    .filter(|&peer| self.is_candidate(peer, is_shard_only))
+                    .collect();
+                if !candidates.is_empty() {
+                    self.stage = Stage::Collecting;
+                }
+                let peer = sources.send_request(request, candidates.into_iter(), view, outbox);
+                let Some(peer) = peer else { break };
+                let attempt = match is_shard_only {
+                    true => Attempt::AwaitingShard,
+                    false => Attempt::AwaitingRange(claims[peer.index()]),
+                };
+                self.attempts.insert(peer, attempt);
+            }
+        }
+    }
+
+    fn count_outstanding(&self, is_shard_only: bool) -> usize {
+        let is_outstanding = |attempt: &&Attempt| match attempt {
+            Attempt::AwaitingRange(_) => !is_shard_only,
+            Attempt::AwaitingShard => is_shard_only,
+            _ => false,
+        };
+        self.attempts.values().filter(is_outstanding).count()
+    }
+
+    fn is_candidate(&self, peer: NodeId, is_shard_only: bool) -> bool {
+        match self.attempts.get(&peer) {
+            None => is_shard_only == self.proof.is_some(),
+            Some(Attempt::HasShard) => self.proof.is_none(),
+            Some(Attempt::NoShard) => !is_shard_only,
+            Some(_) => false,
+        }
+    }
+
+    /// The most frequent root, and its number of shards.
+    fn find_largest_group(&self) -> (Digest, usize) {
+        let mut counts = BTreeMap::new();
+        self.shards.iter().for_each(|shard| *counts.entry(shard.root).or_default() += 1);
+        counts.into_iter().max_by_key(|&(_, count)| count).unwrap_or_default()
+    }
+
+    /// A shard's holder must be `peer`.
+    pub(super) fn handle_response(
+        &mut self,
+        peer: NodeId,
+        response: RangeResponse,
+        now: Duration,
+        sources: &mut Sources,
+    ) {
+        let Some(attempt) = self.attempts.get_mut(&peer).filter(|it| **it != Attempt::Lied) else {
+            return;
+        };
+        match (response, *attempt) {
+            (RangeResponse::Whole(range), _) => self.complete(range, now, sources),
+            (RangeResponse::Absent(_), Attempt::AwaitingShard) => *attempt = Attempt::NoShard,
+            (
+                RangeResponse::Absent(_) | RangeResponse::Shard(_, None),
+                Attempt::AwaitingRange(claim),
+            ) => *attempt = Attempt::NoRange(claim),
+            (RangeResponse::Absent(_), _) => {}
+            (RangeResponse::Shard(shard, proof), _) => {
+                // A late or repeated shard is used, but does not earn its sender another request.
+                if matches!(attempt, Attempt::AwaitingRange(_) | Attempt::AwaitingShard) {
+                    *attempt = Attempt::HasShard;
+                }
+                if self.shards.iter().all(|other| other.holder != peer) {
+                    self.shards.push(shard);
+                }
+                self.proof = self.proof.take().or(proof.map(|proof| (peer, proof)));
+            }
+        }
+    }
+
+    pub(super) fn handle_timeout(&mut self, peer: NodeId) {
+        if let Some(attempt @ (Attempt::AwaitingRange(_) | Attempt::AwaitingShard)) =
+            self.attempts.get_mut(&peer)
+        {
+            *attempt = Attempt::TimedOut;
+        }
+    }
+
+    pub(super) fn handle_outcome(
+        &mut self,
+        outcome: RebuildOutcome,
+        now: Duration,
+        sources: &mut Sources,
+    ) {
+        let Stage::Rebuilding = self.stage else { return };
+        self.stage = Stage::Collecting;
+        for liar in outcome.liars {
+            sources.record_delay(liar, LIAR_DELAY, now);
+            self.attempts.insert(liar, Attempt::Lied);
+            self.shards.retain(|shard| shard.holder != liar);
+            self.proof.take_if(|(sender, _)| *sender == liar);
+        }
+        if let Some(range) = outcome.range {
+            self.complete(range, now, sources);
+        }
+    }
+
+    /// A denial is the quickest response, so a false one counts as a timeout.
+    fn complete(&mut self, range: Arc<VerifiedRange>, now: Duration, sources: &mut Sources) {
+        for (&peer, attempt) in &self.attempts {
+            if matches!(attempt, Attempt::NoRange(claim) if *claim >= range.last_header().height) {
+                sources.record_delay(peer, REQUEST_TIMEOUT, now);
+            }
+        }
+        *self = Self { stage: Stage::Complete(range), ..Self::new(self.id, self.started_at) };
+    }
+}

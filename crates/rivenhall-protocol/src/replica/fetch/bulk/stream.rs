@@ -1,0 +1,141 @@
+//! The pipeline of one chain: which of its ranges are worth requesting, and how urgently.
+
+use std::collections::VecDeque;
+
+use super::download::Download;
+use super::sources::Sources;
+use crate::replica::fetch::View;
+use crate::replica::outbox::Outbox;
+use crate::replica::relay::Router;
+use crate::types::header::Header;
+use crate::types::ids::{Height, NodeId};
+use crate::types::range::{RangeId, RangePosition, VerifiedRange};
+use crate::wire::FetchKind;
+
+/// With default ranges and 200 ms per response, one chain catches up at 80 MB/s.
+const MAX_DOWNLOADS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub(super) struct Stream {
+    chain: NodeId,
+    /// Consecutive ranges, from the first that this node lacks a part of.
+    pub(super) downloads: VecDeque<Download>,
+    /// R3: the height that f + 1 peers report as delivered.
+    proven_height: Height,
+    /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
+    batches_per_range: usize,
+    /// How far one range advances the causal rank.
+    rank_per_range: u64,
+    /// Whether to request the next range even if no estimate says that it is closed, because
+    /// peers may hold it only as shards.
+    pub(super) may_be_compacted: bool,
+}
+
+/// A batch's rank is at least that of every batch in its causal past, if their senders are honest.
+fn compute_rank(header: &Header) -> u64 {
+    header.dependencies.iter().fold(0, |sum, height| height.0.saturating_add(sum))
+}
+
+impl Stream {
+    pub(super) fn new(chain: NodeId, view: View) -> Self {
+        let limits = view.state.committee().limits();
+        let mean_body_bytes = view.state.get_chain(chain).complete_header().map_or(0, |header| {
+            (header.range.offset_bytes + header.body_bytes) / (header.range.batch_index + 1)
+        });
+        let batches_per_range = limits.range_bytes.div_ceil(mean_body_bytes.max(1) as usize);
+        Self {
+            chain,
+            downloads: VecDeque::new(),
+            proven_height: Height(0),
+            batches_per_range: batches_per_range.min(limits.window_batches),
+            rank_per_range: 0,
+            may_be_compacted: false,
+        }
+    }
+
+    /// The number of batches that are proven to exist, and whose body or certificate is missing.
+    pub(super) fn count_missing_batches(&self, view: View) -> usize {
+        self.proven_height.count_above(view.state.get_chain(self.chain).complete_height())
+    }
+
+    fn count_missing_ranges(&self, view: View) -> usize {
+        self.count_missing_batches(view) / self.batches_per_range
+    }
+
+    fn get_first_number(&self, view: View) -> u64 {
+        RangePosition::new_child(view.state.get_chain(self.chain).complete_header()).number
+    }
+
+    /// Whether requests for single batches would only duplicate the first download. A peer that
+    /// denies a range may still hold the part of it that this node lacks.
+    pub(super) fn is_covering_gap(&self, view: View) -> bool {
+        self.count_missing_ranges(view) > 0
+            && self.downloads.front().is_none_or(|download| !download.is_denied())
+    }
+
+    /// R6: whether further ranges would duplicate batches that this node holds, or that are queued
+    /// for it. A fetch can leave those out.
+    pub(super) fn is_redundant(&self, view: View, router: &Router) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        let has_overlap = (view.is_congested && !router.is_pulling(self.chain))
+            || view.find_last_missing(self.chain, FetchKind::Batches).is_some()
+            || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
+        has_overlap && !self.may_be_compacted
+    }
+
+    /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
+    pub(super) fn update(&mut self, view: View) -> bool {
+        let mut claims = view.tally.get_claims(self.chain).delivered.clone();
+        let index = claims.len() - 1 - view.state.committee().max_faulty();
+        self.proven_height = *claims.select_nth_unstable(index).1;
+
+        let first_number = self.get_first_number(view);
+        self.downloads.retain(|download| download.id.number >= first_number);
+        let expected_count = self.count_missing_ranges(view).max(self.may_be_compacted.into());
+        let failure_index = self.downloads.iter().enumerate().position(|(index, download)| {
+            download.has_failed() || (download.may_be_open() && index >= expected_count)
+        });
+        if let Some(index) = failure_index {
+            self.downloads.truncate(index);
+            self.may_be_compacted = false;
+            // Every range of this length is closed, so the same guess is not repeated.
+            self.batches_per_range = view.state.committee().limits().window_batches;
+        }
+        failure_index != Some(0) && (expected_count > 0 || !self.downloads.is_empty())
+    }
+
+    /// The causal rank of the next range, if it probably exists and the chain has room for it.
+    pub(super) fn find_next_rank(&self, view: View) -> Option<u64> {
+        let (chain, committee) = (view.state.get_chain(self.chain), view.state.committee());
+        let index = self.downloads.len();
+        let waiting_count = chain.complete_height().count_above(chain.delivered_height());
+        let has_room = index < MAX_DOWNLOADS
+            && waiting_count + (index + 1) * self.batches_per_range
+                <= committee.max_pending_batches()
+            && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
+        let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
+        (has_room && exists).then(|| {
+            chain.complete_header().map_or(0, compute_rank) + index as u64 * self.rank_per_range
+        })
+    }
+
+    pub(super) fn start_download(&mut self, view: View) {
+        let number = self.get_first_number(view) + self.downloads.len() as u64;
+        self.downloads.push_back(Download::new(RangeId { chain: self.chain, number }, view.now));
+    }
+
+    pub(super) fn advance(&mut self, view: View, sources: &mut Sources, outbox: &mut Outbox) {
+        let next_height = view.state.get_chain(self.chain).complete_height().next();
+        for (index, download) in self.downloads.iter_mut().enumerate() {
+            let first_height = next_height + index * self.batches_per_range;
+            let min_height = first_height.min(self.proven_height).max(next_height);
+            download.advance(min_height, view, sources, outbox);
+        }
+    }
+
+    pub(super) fn update_estimates(&mut self, range: &VerifiedRange) {
+        let first_rank = compute_rank(range.batches()[0].header());
+        self.batches_per_range = range.batches().len();
+        self.rank_per_range = compute_rank(range.last_header()).saturating_sub(first_rank);
+    }
+}

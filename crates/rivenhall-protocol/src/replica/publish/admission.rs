@@ -1,0 +1,215 @@
+//! Decides which submitted messages enter this node's next batch (D1, D5).
+//!
+//! A [`Draft`] borrows the state from its first decision until it is sealed, so no delivery can
+//! come between a message's admission and the choice of the batch's dependencies.
+
+use std::collections::BTreeMap;
+
+use crate::crypto::SigningKey;
+use crate::state::DurableState;
+use crate::types::batch::{BatchBuilder, VerifiedBatch};
+use crate::types::header::HeaderFields;
+use crate::types::ids::{Height, MessageId, Sequence};
+use crate::types::names::{ProducerName, Requirement};
+use crate::types::output::{Receipt, RefusalReason};
+use crate::types::submission::Submission;
+
+/// What happens to the first messages of a submission.
+pub(crate) enum Decision {
+    /// They have left the submission, and get these receipts once the batch is delivered.
+    Admit(Vec<Receipt>),
+    /// Their numbers are already delivered.
+    Compare,
+    /// Their number is in an undelivered batch of this node. A refusal could be untrue.
+    AwaitOriginal,
+    /// The reason becomes a refusal if it lasts.
+    Wait(RefusalReason),
+    Refuse(RefusalReason),
+}
+
+pub(crate) struct Draft<'a> {
+    state: &'a DurableState,
+    /// Why the node accepts no new message at all.
+    outage: Option<RefusalReason>,
+    fields: HeaderFields,
+    builder: BatchBuilder,
+    /// Each producer's highest number in `builder`.
+    numbers: BTreeMap<ProducerName, u64>,
+    max_body_bytes: usize,
+    split_bytes: usize,
+    /// Once one message does not fit, none does. Small messages would starve a large one.
+    is_full: bool,
+}
+
+impl<'a> Draft<'a> {
+    pub(crate) fn new(state: &'a DurableState, outage: Option<RefusalReason>) -> Self {
+        let (chain, committee) = (state.own_chain(), state.committee());
+        let limits = committee.limits();
+        let free_bytes = limits.window_bytes.saturating_sub(chain.pending_bytes());
+        // B1: the dependencies are everything that this node has delivered.
+        let dependencies = state.delivered_heights().collect();
+        Self {
+            state,
+            outage,
+            fields: HeaderFields {
+                producer_expiry_unix_ms: state.producer_expiry_unix_ms(),
+                ..HeaderFields::new_child(
+                    committee,
+                    state.node(),
+                    chain.stored_header(),
+                    dependencies,
+                )
+            },
+            builder: BatchBuilder::default(),
+            numbers: BTreeMap::new(),
+            // B2
+            max_body_bytes: limits.max_batch_bytes.min(free_bytes),
+            split_bytes: usize::MAX,
+            is_full: free_bytes == 0 || chain.pending_count() >= limits.window_batches,
+        }
+    }
+
+    /// G4: messages beyond `max_bytes` wait for disk space.
+    pub(crate) fn limit_body(&mut self, max_bytes: usize) {
+        self.max_body_bytes = self.max_body_bytes.min(max_bytes);
+    }
+
+    /// The message that reaches `size_bytes` is the last of this batch.
+    pub(crate) fn split_at(&mut self, size_bytes: usize) {
+        self.split_bytes = size_bytes;
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        self.fields.height
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.builder.message_count() == 0
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Admits no further message, although the batch may have room.
+    pub(crate) fn mark_full(&mut self) {
+        self.is_full = true;
+    }
+
+    pub(crate) fn state(&self) -> &'a DurableState {
+        self.state
+    }
+
+    pub(crate) fn outage(&self) -> Option<&RefusalReason> {
+        self.outage.as_ref()
+    }
+
+    /// D1: one above the producer's highest number that is delivered or in this node's chain.
+    pub(crate) fn get_next_number(&self, producer: &ProducerName) -> u64 {
+        self.get_reached_number(self.state.own_firm(), producer) + 1
+    }
+
+    pub(crate) fn decide(&mut self, submission: &mut Submission) -> Decision {
+        let Submission { producer, first_number, after, .. } = &*submission;
+        // S2: the log may lack the producer's numbers.
+        if let Some(reason @ RefusalReason::Recovering(_)) = &self.outage {
+            return Decision::Refuse(reason.clone());
+        }
+        let next_number = self.get_next_number(producer);
+        if *first_number < next_number {
+            let is_delivered = self.count_delivered(submission) > 0;
+            return if is_delivered { Decision::Compare } else { Decision::AwaitOriginal };
+        }
+        let expiry_unix_ms = self.state.producer_expiry_unix_ms();
+        if producer.created_unix_ms().is_some_and(|time| time < expiry_unix_ms) {
+            return Decision::Refuse(RefusalReason::ProducerExpired { expiry_unix_ms });
+        }
+        if let Some(reason) = &self.outage {
+            return Decision::Refuse(reason.clone());
+        }
+        if let Some(usage) = self.state.find_reached_limit(producer) {
+            return Decision::Refuse(RefusalReason::LimitReached(usage));
+        }
+        let is_missing =
+            |id: &MessageId| self.state.get_chain(id.sender).delivered_sequence() < id.sequence;
+        if let Some(id) = after.entries().find(is_missing) {
+            return Decision::Wait(RefusalReason::MissingMessage(id));
+        }
+        // The predecessor may be on its way from another node of the firm.
+        if *first_number > next_number {
+            return Decision::Wait(RefusalReason::SequenceGap);
+        }
+        match self.count_admissible(submission) {
+            (0, Some(reason)) => Decision::Wait(reason),
+            (count, _) => Decision::Admit(self.admit_messages(submission, count)),
+        }
+    }
+
+    /// How many leading messages of `submission` have numbers that are already delivered.
+    pub(crate) fn count_delivered(&self, submission: &Submission) -> usize {
+        let delivered =
+            self.state.get_delivered_number(self.state.node(), submission.producer.to_key());
+        let count = (delivered + 1).saturating_sub(submission.first_number);
+        submission.message_count().min(count as usize)
+    }
+
+    pub(crate) fn seal(self, key: &SigningKey) -> VerifiedBatch {
+        self.builder.seal(self.fields, self.state.committee(), key)
+    }
+
+    /// How many leading messages can enter the batch, and what stops the next one.
+    fn count_admissible(&mut self, submission: &Submission) -> (usize, Option<RefusalReason>) {
+        let max_count = self.state.committee().limits().max_batch_messages;
+        let mut body_bytes = self.builder.body_bytes();
+        for (index, message) in submission.messages.iter().enumerate() {
+            // D5
+            let is_missing = |requirement: &&Requirement| {
+                let Requirement { firm, producer, producer_sequence } = requirement;
+                if firm == self.state.own_firm() && *producer == submission.producer {
+                    *producer_sequence >= submission.first_number + index as u64
+                } else {
+                    *producer_sequence > self.get_reached_number(firm, producer)
+                }
+            };
+            if let Some(requirement) = message.requires.iter().find(is_missing) {
+                return (index, Some(RefusalReason::MissingRequirement(requirement.clone())));
+            }
+            self.is_full |= body_bytes >= self.split_bytes;
+            body_bytes += message.size_bytes;
+            self.is_full |= body_bytes > self.max_body_bytes;
+            self.is_full |= self.builder.message_count() + index == max_count;
+            if self.is_full {
+                return (index, Some(RefusalReason::Overloaded));
+            }
+        }
+        (submission.message_count(), None)
+    }
+
+    fn admit_messages(&mut self, submission: &mut Submission, count: usize) -> Vec<Receipt> {
+        let first_number = submission.first_number;
+        let first_sequence = self.fields.first_sequence.0 + self.builder.message_count() as u64;
+        let (encoding, fingerprints) = submission.take_prefix(count);
+        self.builder.extend(encoding, &fingerprints);
+        self.numbers.insert(submission.producer.clone(), submission.first_number - 1);
+        let create_receipt = |(fingerprint, index)| Receipt {
+            id: MessageId {
+                sender: self.fields.sender,
+                sequence: Sequence(first_sequence + index),
+            },
+            producer_sequence: first_number + index,
+            fingerprint,
+            duplicate: false,
+        };
+        fingerprints.into_iter().zip(0_u64..).map(create_receipt).collect()
+    }
+
+    fn get_reached_number(&self, firm: &str, producer: &ProducerName) -> u64 {
+        match self.numbers.get(producer) {
+            Some(&number) if firm == self.state.own_firm() => number,
+            _ => {
+                let node = self.state.committee().get_firm_nodes(firm)[0];
+                self.state.get_reached_number(self.state.node(), node, producer.to_key())
+            }
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Builds this node's chain from its publish sessions, and issues their receipts.
+//!
+//! The client with the fewest bytes in flight goes first. Its sessions take turns by self-clocked
+//! fair queueing, so a short queue overtakes long ones and none starves.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::admission::Draft;
+use super::session::{Pause, Session};
+use super::wait_list::WaitList;
+use crate::crypto::SigningKey;
+use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
+use crate::state::DurableState;
+use crate::state::record::{Delivery, Record};
+use crate::types::ids::Height;
+use crate::types::names::ProducerName;
+use crate::types::output::{
+    ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
+};
+use crate::types::submission::Submission;
+use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
+
+/// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
+/// batch. They are then released before their segment is deleted.
+const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
+
+/// The last eighth of the window is only for clients that have less than that in flight, so that
+/// they need not wait for a flooding client's round trip.
+const WINDOW_RESERVE_DIVISOR: usize = 8;
+
+/// A backlog is sent in batches of this size, which stay in the CPU's cache while they are copied,
+/// decrypted and hashed. Half of the default `window_batches` of them fill `window_bytes`.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+/// R6: a hot sender splits an interval's messages into batches for several stripes, so that no
+/// connection carries a burst. At 10 ms intervals, four fill half of the default window in 320 ms.
+const MAX_SPLIT_COUNT: usize = 4;
+const MIN_SPLIT_BYTES: usize = 3 * MIN_STRIPED_BYTES;
+
+#[derive(Clone, Copy, Debug)]
+struct Turn {
+    session: SessionId,
+    client: ClientId,
+    /// The virtual time at which the turn would end, in bytes.
+    finish_time: u64,
+}
+
+/// One session's messages in one undelivered batch.
+#[derive(Clone, Debug)]
+struct Admission {
+    height: Height,
+    session: SessionId,
+    client: ClientId,
+    size_bytes: usize,
+    receipts: Vec<Receipt>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Batcher {
+    sessions: BTreeMap<SessionId, (ClientId, Session)>,
+    /// One turn per runnable session.
+    run_queue: Vec<Turn>,
+    /// The highest finish time that has been served.
+    virtual_time: u64,
+    wait_list: WaitList,
+    had_outage: bool,
+    queued_bytes: usize,
+    max_queued_bytes: usize,
+    /// Lowest height first.
+    admissions: VecDeque<Admission>,
+    /// The sum of each client's `admissions`.
+    in_flight_bytes: BTreeMap<ClientId, usize>,
+    is_striping: bool,
+    drafted_at: Duration,
+    next_draft_at: Duration,
+    empty_batch_at: Option<Duration>,
+}
+
+impl Batcher {
+    pub(crate) fn new(max_queued_bytes: usize, is_striping: bool) -> Self {
+        Self { max_queued_bytes, is_striping, ..Self::default() }
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub(crate) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
+        let has_room = self.queued_bytes < self.max_queued_bytes;
+        self.sessions.entry(id).or_insert_with(|| (submission.client, Session::default()));
+        self.update_session(id, |session| session.push_submission(submission, has_room));
+    }
+
+    pub(crate) fn handle_overflow(
+        &mut self,
+        id: SessionId,
+        producer: ProducerName,
+        first_number: u64,
+    ) {
+        self.update_session(id, |session| session.mark_overflow(producer, first_number));
+    }
+
+    pub(crate) fn resume_session(&mut self, id: SessionId) {
+        self.update_session(id, Session::resume);
+    }
+
+    pub(crate) fn close_session(&mut self, id: SessionId) {
+        if let Some((_, session)) = self.sessions.remove(&id) {
+            self.queued_bytes -= session.queued_bytes();
+            self.run_queue.retain(|turn| turn.session != id);
+            self.wait_list.remove(id);
+        }
+    }
+
+    /// Wakes the sessions that wait for `delivery`, which `state` has not applied yet.
+    pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
+        if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
+            let (header, runs) = (&batch.header, &batch.summary.runs);
+            self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
+        }
+    }
+
+    fn wake_sessions(&mut self, ids: BTreeSet<SessionId>) {
+        for id in ids {
+            self.wait_list.remove(id);
+            self.update_session(id, Session::wake);
+        }
+    }
+
+    /// Applies a change that can add queued bytes or make the session runnable.
+    fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
+        let Some((client, session)) = self.sessions.get_mut(&id) else { return };
+        let (was_runnable, old_bytes) = (session.is_runnable(), session.queued_bytes());
+        update(session);
+        self.queued_bytes += session.queued_bytes() - old_bytes;
+        if session.is_runnable() && !was_runnable {
+            let finish_time = self.virtual_time + session.count_turn_bytes();
+            self.run_queue.push(Turn { session: id, client: *client, finish_time });
+        }
+    }
+
+    pub(crate) fn get_timeout(&self) -> Option<Duration> {
+        let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
+        let due_times = [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline()];
+        Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
+    }
+
+    pub(crate) fn issue_receipts(&mut self, delivered_height: Height, outbox: &mut Outbox) {
+        while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
+            self.admissions.pop_front_if(|admission| admission.height <= delivered_height)
+        {
+            match self.get_in_flight_bytes(client) - size_bytes {
+                0 => self.in_flight_bytes.remove(&client),
+                remaining_bytes => self.in_flight_bytes.insert(client, remaining_bytes),
+            };
+            if let Some((_, session)) = self.sessions.get_mut(&id) {
+                session.handle_certified(receipts.len());
+                outbox.push_output(Output::Session(id, SessionEvent::Certified(receipts)));
+            }
+        }
+    }
+
+    /// Makes the next batch due with the next ack, so that both share their writes.
+    pub(crate) fn align_with_ack(&mut self, acked_at: Option<Duration>, interval: Duration) {
+        if let Some(acked_at) = acked_at.filter(|&time| time >= self.drafted_at) {
+            self.next_draft_at = acked_at + interval;
+        }
+    }
+
+    /// Sends a batch at once when idle. Under load it sends one per `interval`, or as many as
+    /// the queued messages fill.
+    pub(crate) fn advance(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        outage: Option<RefusalReason>,
+        key: &SigningKey,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        // An outage refuses the waiting sessions too, so that their clients can fail over.
+        let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
+        self.had_outage = outage.is_some();
+        self.wake_sessions(self.wait_list.list_expired(wake_time));
+        // D4, G4: empty batches release the fingerprints that cause these outages.
+        let may_send = matches!(
+            outage,
+            None | Some(RefusalReason::DiskFull { .. } | RefusalReason::LimitReached(_))
+        );
+        let is_empty_batch_needed = may_send && state.is_holding_firm_state();
+        self.empty_batch_at =
+            is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
+        if self.get_timeout().is_none_or(|timeout| now < timeout) {
+            return;
+        }
+        (self.drafted_at, self.next_draft_at) = (now, now + interval);
+        let split_bytes = self.choose_split_bytes(state);
+        loop {
+            let mut draft = Draft::new(state, outage.clone());
+            draft.limit_body(outbox.space.get_publishable_bytes(state));
+            draft.split_at(split_bytes);
+            let unsynced_bytes =
+                state.own_chain().count_pending_bytes_after(outbox.durable_index());
+            if unsynced_bytes >= CHAIN_UNSYNCED_BYTES {
+                draft.mark_full();
+            }
+            self.fill_draft(now, &mut draft, outbox);
+            let is_full = draft.is_full();
+            if draft.is_empty() && (is_full || self.empty_batch_at.is_none_or(|time| now < time)) {
+                return;
+            }
+            let batch = Arc::new(draft.seal(key));
+            // D5: a message of this node's own chain can be required before it is delivered.
+            let (header, runs) = (batch.header(), &batch.summary.runs);
+            self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
+            let lane = Lane::from_header(header);
+            let index = outbox.append_record(state, Record::Batch(batch));
+            outbox.push_own_message(lane, Outgoing::Batch(index));
+            self.empty_batch_at = None;
+            if !is_full {
+                return;
+            }
+        }
+    }
+
+    fn choose_split_bytes(&self, state: &DurableState) -> usize {
+        let split_count = (self.queued_bytes / MIN_SPLIT_BYTES).min(MAX_SPLIT_COUNT);
+        let has_room =
+            state.own_chain().pending_count() < state.committee().limits().window_batches / 2;
+        if !has_room {
+            usize::MAX
+        } else if self.is_striping && split_count > 1 {
+            self.queued_bytes.div_ceil(split_count).min(TARGET_BATCH_BYTES)
+        } else {
+            TARGET_BATCH_BYTES
+        }
+    }
+
+    fn fill_draft(&mut self, now: Duration, draft: &mut Draft, outbox: &mut Outbox) {
+        let window_bytes = draft.state().committee().limits().window_bytes;
+        let reserve_bytes = window_bytes / WINDOW_RESERVE_DIVISOR;
+        let is_in_reserve =
+            draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
+        let mut turns = std::mem::take(&mut self.run_queue);
+        turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
+        for turn in turns {
+            if is_in_reserve && self.get_in_flight_bytes(turn.client) > reserve_bytes {
+                draft.mark_full();
+            }
+            self.serve_turn(now, turn, draft, outbox);
+        }
+    }
+
+    fn serve_turn(
+        &mut self,
+        now: Duration,
+        mut turn: Turn,
+        draft: &mut Draft,
+        outbox: &mut Outbox,
+    ) {
+        let Turn { session: id, client, .. } = turn;
+        let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
+        let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
+        match session.fill_draft(now, draft, &mut receipts) {
+            Some(Pause::Event(event)) => outbox.push_output(Output::Session(id, event)),
+            Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
+            None => {}
+        }
+        let size_bytes = old_bytes - session.queued_bytes();
+        self.queued_bytes -= size_bytes;
+        if !receipts.is_empty() {
+            self.virtual_time = self.virtual_time.max(turn.finish_time);
+            turn.finish_time = self.virtual_time + session.count_turn_bytes();
+            *self.in_flight_bytes.entry(client).or_default() += size_bytes;
+            let height = draft.height();
+            self.admissions.push_back(Admission {
+                height,
+                session: id,
+                client,
+                size_bytes,
+                receipts,
+            });
+        }
+        if session.is_runnable() {
+            self.run_queue.push(turn);
+        }
+    }
+
+    fn get_in_flight_bytes(&self, client: ClientId) -> usize {
+        self.in_flight_bytes.get(&client).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,276 @@
+//! G4: which records the disk has room for.
+//!
+//! As free space shrinks, the node gives up work in the order of the limits below, which are in
+//! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
+//! records. The limits on batches rise by a reserve for the proofs of those already stored, so that
+//! a full node can still deliver what it has acked.
+
+use crate::state::DurableState;
+use crate::types::batch::VerifiedBatch;
+use crate::types::committee::{Committee, Limits};
+use crate::types::ids::NodeId;
+use crate::types::maintenance::{DiskUsage, MaintenanceReport};
+use crate::wire::tip_dictionary::count_shared_slots;
+
+const UNITS_PER_CAPACITY: u64 = 32;
+
+/// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
+/// 10 s at 100 MB/s with a budget of 6 GiB.
+const PRESSURE_LIMIT: u64 = 10;
+/// Quorums and certificates for heights above the next one to deliver.
+const EARLY_PROOF_LIMIT: u64 = 8;
+const PUBLISH_LIMIT: u64 = 5;
+/// Peers' non-empty batches. It is lower, so that what all nodes have accepted still completes.
+const ACK_LIMIT: u64 = 4;
+/// Empty batches, and batches that are delivered as soon as they are stored.
+const DRAIN_LIMIT: u64 = 2;
+/// All other quorums and certificates.
+const PROOF_LIMIT: u64 = 1;
+/// A quorum can add q acks, which is 120 kB at 64 nodes, for a batch of any size. The reserve for
+/// that stays below the head start of maintenance, so liars' batches cannot stop a healthy node.
+const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
+
+/// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
+/// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
+const PENDING_QUOTA: u64 = 8;
+/// D4: the digests of deleted batches, for all chains together.
+const DIGEST_QUOTA: u64 = 6;
+/// This much more is split into equal shares, so that one firm's silent node does not stop another.
+const DIGEST_RESERVE: u64 = 2;
+/// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
+const PEER_DIGEST_QUOTA: u64 = 10;
+
+impl Committee {
+    /// Every chain may exceed its share of the quota by one batch, and keeps the last quorum of its
+    /// open range. With a smaller budget, those alone could fill the disk.
+    pub fn get_min_disk_budget_bytes(&self) -> u64 {
+        2 * (self.size() * self.limits().max_batch_bytes.max(estimate_quorum_bytes(self))) as u64
+    }
+}
+
+impl Limits {
+    /// G2: the budget from which a node keeps the stable start of every open range. Without that
+    /// start, nobody can encode the range for a peer that has lost the rest with its disk.
+    pub fn get_min_range_budget_bytes(&self, node_count: usize) -> u64 {
+        /// The open ranges of all chains may fill an eighth of the budget.
+        const RANGES_PER_CHAIN: usize = 8;
+        /// A batch's header, record header and entries in the manifest.
+        const BATCH_OVERHEAD_BYTES: usize = 512;
+        let range_bytes = self.range_bytes + self.window_batches * BATCH_OVERHEAD_BYTES;
+        (RANGES_PER_CHAIN * node_count * range_bytes) as u64
+    }
+}
+
+impl DiskUsage {
+    /// G1, G2: whether the budget needs the space of data that could otherwise stay.
+    pub fn is_under_pressure(&self) -> bool {
+        self.get_bytes_above(PRESSURE_LIMIT) == 0
+    }
+
+    fn get_unit_bytes(&self) -> u64 {
+        self.capacity_bytes / UNITS_PER_CAPACITY
+    }
+
+    fn get_bytes_above(&self, limit: u64) -> u64 {
+        self.free_bytes.saturating_sub(self.get_unit_bytes() * limit)
+    }
+}
+
+impl MaintenanceReport {
+    /// D4: the size of the digests of `chain` and its sender's limit, if it exceeds that.
+    pub(crate) fn find_digest_excess(&self, chain: NodeId) -> Option<(u64, u64)> {
+        let mut limits = self.list_digest_limits(DIGEST_QUOTA, DIGEST_RESERVE);
+        limits.nth(chain.index()).filter(|(size_bytes, limit_bytes)| size_bytes > limit_bytes)
+    }
+
+    /// By chain, the size of its digests, and the larger of its share of `reserve` and what the
+    /// other chains leave of `quota`.
+    fn list_digest_limits(&self, quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
+        let (unit_bytes, sizes) = (self.disk.get_unit_bytes(), &self.digest_bytes);
+        let total_bytes: u64 = sizes.iter().sum();
+        sizes.iter().map(move |&size_bytes| {
+            let remaining_bytes = (unit_bytes * quota).saturating_sub(total_bytes - size_bytes);
+            (size_bytes, remaining_bytes.max(unit_bytes * reserve / sizes.len() as u64))
+        })
+    }
+}
+
+/// A lower bound of the free space: the last measurement, less every record since. The budget
+/// therefore holds however late the next measurement is.
+#[derive(Clone, Debug)]
+pub(crate) struct DiskSpace {
+    usage: DiskUsage,
+    /// The records after the maintenance request that is outstanding or was answered last.
+    unmeasured_bytes: u64,
+    /// D4: the chains whose digests exceed what this node acks.
+    digest_limited_chains: Vec<NodeId>,
+    /// The file system has refused a write.
+    pub(crate) is_write_blocked: bool,
+}
+
+impl DiskSpace {
+    /// There is no limit before the first measurement.
+    pub(crate) fn new() -> Self {
+        let usage =
+            DiskUsage { capacity_bytes: u64::MAX, free_bytes: u64::MAX, ..DiskUsage::default() };
+        Self {
+            usage,
+            unmeasured_bytes: 0,
+            digest_limited_chains: Vec::new(),
+            is_write_blocked: false,
+        }
+    }
+
+    pub(crate) fn unmeasured_bytes(&self) -> u64 {
+        self.unmeasured_bytes
+    }
+
+    pub(crate) fn add_record(&mut self, size_bytes: usize) {
+        self.unmeasured_bytes += size_bytes as u64;
+        self.usage.free_bytes = self.usage.free_bytes.saturating_sub(size_bytes as u64);
+    }
+
+    /// The next measurement will include every record so far.
+    pub(crate) fn start_measurement(&mut self) {
+        self.unmeasured_bytes = 0;
+    }
+
+    pub(crate) fn finish_measurement(&mut self, report: &MaintenanceReport) {
+        let free_bytes = report.disk.free_bytes.saturating_sub(self.unmeasured_bytes);
+        self.usage = DiskUsage { free_bytes, ..report.disk };
+        let limits = report.list_digest_limits(PEER_DIGEST_QUOTA, 2 * DIGEST_RESERVE);
+        self.digest_limited_chains = (limits.zip(0..))
+            .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
+            .map(|(_, chain)| NodeId(chain))
+            .collect();
+    }
+
+    /// Whether a batch of the largest size might be more than this node may publish.
+    pub(crate) fn is_low(&self, state: &DurableState) -> bool {
+        self.get_batch_room(PUBLISH_LIMIT, state) < state.committee().limits().max_batch_bytes
+    }
+
+    /// Whether only the space for control records is left.
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.get_bytes_above(DRAIN_LIMIT) == 0
+    }
+
+    pub(crate) fn is_under_pressure(&self) -> bool {
+        self.usage.is_under_pressure()
+    }
+
+    /// R5: whether catch-up may store a batch of `sender`. Batches that are delivered together are
+    /// compacted together, so their shards must fit in the space that a full node has left.
+    pub(crate) fn can_store_ahead(&self, sender: NodeId, state: &DurableState) -> bool {
+        let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
+        state.get_chain(sender).pending_count() == 0
+            || (pending_bytes as u64) < self.usage.get_unit_bytes() * DRAIN_LIMIT
+    }
+
+    /// The largest body of this node's next batch. It uses only the chain's share: a recovering peer
+    /// must store every sender's undelivered batches at once (S4), and has one common quota.
+    pub(crate) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
+        if self.is_within_share(state.node(), state) {
+            self.get_batch_room(PUBLISH_LIMIT, state)
+        } else {
+            0
+        }
+    }
+
+    pub(crate) fn can_store_batch(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let header = batch.header();
+        let is_early =
+            header.dependencies.iter().zip(state.delivered_heights()).any(|it| *it.0 > it.1);
+        if is_early && !self.can_store_early(batch, state) {
+            return false;
+        }
+        // Exempt from the quota, so that batches that wait for this one cannot keep it out.
+        let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
+        let is_draining = is_deliverable || header.message_count == 0;
+        (is_deliverable || self.is_within_quota(header.sender, state))
+            && (is_draining || self.can_add_digests(header.sender, state))
+            && self.get_batch_room(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
+                > batch.body().len()
+    }
+
+    /// At a returning node, a batch may wait for its dependencies until the whole backlog is in.
+    /// It cannot be compacted meanwhile, so such batches get a quarter of the quota.
+    fn can_store_early(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let (chains, size_bytes) = (state.chains(), batch.weight_bytes());
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA / 4) as usize;
+        chains[batch.header().sender.index()].pending_bytes() + size_bytes
+            <= quota_bytes / chains.len()
+            || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() + size_bytes
+                <= quota_bytes
+    }
+
+    /// Whether the next batch of `sender` might be stored, and so is worth fetching.
+    pub(crate) fn can_fetch_batches(&self, sender: NodeId, state: &DurableState) -> bool {
+        !self.is_exhausted()
+            && (is_next_delivery_missing(sender, state) || self.is_within_quota(sender, state))
+    }
+
+    /// Whether a quorum or a certificate for the next uncertified batch of `sender` may be stored.
+    pub(crate) fn can_store_proof(&self, sender: NodeId, state: &DurableState) -> bool {
+        let chain = state.get_chain(sender);
+        if chain.certified_height() > chain.delivered_height() {
+            return self.get_bytes_above(EARLY_PROOF_LIMIT) > 0;
+        }
+        if chain.pending_count() == 0 {
+            return self.get_batch_room(DRAIN_LIMIT, state) > 0;
+        }
+        self.get_bytes_above(PROOF_LIMIT) > 0
+    }
+
+    /// S4: a recovery needs whatever a peer has acked, which is at most a window more.
+    fn can_add_digests(&self, sender: NodeId, state: &DurableState) -> bool {
+        !self.digest_limited_chains.contains(&sender) || state.is_recovering()
+    }
+
+    fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
+        state.get_chain(sender).pending_bytes() <= quota_bytes / state.chains().len()
+    }
+
+    fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
+        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
+        let chains = state.chains();
+        // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
+        (sender == state.node() && state.is_recovering())
+            || self.is_within_share(sender, state)
+            || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
+    }
+
+    /// The space above `limit` that remains if every stored batch, and the next one, needs a quorum
+    /// of its own. Without pressure, the largest reserve fits.
+    fn get_batch_room(&self, limit: u64, state: &DurableState) -> usize {
+        if !self.is_under_pressure() {
+            return self.get_bytes_above(limit);
+        }
+        let counts = state.chains().iter().map(|chain| chain.uncertified_batches().len());
+        let reserve_bytes = (counts.sum::<usize>() + 1) * estimate_quorum_bytes(state.committee());
+        let max_reserve_bytes = (self.usage.get_unit_bytes() * MAX_PROOF_RESERVE) as usize;
+        self.get_bytes_above(limit).saturating_sub(reserve_bytes.min(max_reserve_bytes))
+    }
+
+    fn get_bytes_above(&self, limit: u64) -> usize {
+        if self.is_write_blocked { 0 } else { self.usage.get_bytes_above(limit) as usize }
+    }
+}
+
+/// Whether the batch above the delivered tip of `sender` is certified and not stored.
+fn is_next_delivery_missing(sender: NodeId, state: &DurableState) -> bool {
+    let chain = state.get_chain(sender);
+    chain.pending_count() == 0 && chain.certified_height() > chain.delivered_height()
+}
+
+/// The size in the log of a quorum that shares no ack with another.
+fn estimate_quorum_bytes(committee: &Committee) -> usize {
+    /// The record's header, the statement and the signature. Each chain adds a byte.
+    const FIXED_ACK_BYTES: usize = 200;
+    const TIP_BYTES: usize = 40;
+    let (node_count, quorum) = (committee.size(), committee.quorum());
+    // The acks need half of their group, and its tips.
+    let tip_count = node_count * count_shared_slots(node_count).min(quorum);
+    (quorum + node_count) * (FIXED_ACK_BYTES + node_count) + tip_count * TIP_BYTES
+}

@@ -1,0 +1,274 @@
+//! The records of a node's log. Applying them in order rebuilds its
+//! [`DurableState`](crate::DurableState).
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::state::RecoveryRecord;
+use crate::state::logged_ack::LoggedAck;
+use crate::types::ack::{Ack, VerifiedAck};
+use crate::types::batch::{Batch, VerifiedBatch};
+use crate::types::certificate::{Certificate, VerifiedCertificate};
+use crate::types::committee::Committee;
+use crate::types::consumer::ConsumerName;
+use crate::types::cursor::Cursor;
+use crate::types::error::PeerFault;
+use crate::types::header::{Evidence, Header, SignedHeader};
+use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::types::range::RangePosition;
+use crate::types::snapshot::Skip;
+use crate::types::summary::ProducerRun;
+use crate::wire::codec::{self, Encoded};
+
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// The next batch of a chain, this node's or a peer's.
+    Batch(Arc<VerifiedBatch>),
+    /// This node's decision to ack.
+    Ack(Arc<VerifiedAck>),
+    /// A peer's ack that a [`Quorum`] refers to.
+    PeerAck(LoggedAck),
+    Quorum(Quorum),
+    /// A certificate from a peer.
+    Certificate(Arc<VerifiedCertificate>),
+    Delivery(Delivery),
+    /// G5
+    Skip(Box<Skip>),
+    Evidence(Evidence),
+    /// G4: an operator's decision whether data is retained for `node`.
+    Abandonment {
+        node: NodeId,
+        is_abandoned: bool,
+    },
+    /// D1: unnamed producers created before this Unix time in milliseconds are refused.
+    ProducerExpiry(u64),
+    /// S3: the log may lack statements that this node has signed.
+    DiskLoss,
+    Hold(HoldChange),
+    Recovery(RecoveryRecord),
+}
+
+/// A change of what holds `released` back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldChange {
+    /// The declared consumers.
+    Consumers(BTreeSet<ConsumerName>),
+    Commit(ConsumerName, Cursor),
+    Abandon(ConsumerName),
+    /// The archived heights, or `None` if the node has no archive.
+    Archived(Option<Vec<Height>>),
+}
+
+/// A certificate that this node assembled, as references to earlier records. An ack covers every
+/// chain, so it is stored once and shared by many of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub chain: NodeId,
+    /// The highest certified height.
+    pub height: Height,
+    /// Consecutive batches, from the first newly certified one to the highest acked tip.
+    pub batches: Vec<LogIndex>,
+    #[serde(with = "index_deltas")]
+    pub acks: Vec<LogIndex>,
+}
+
+/// Serde adapter: the differences between indexes, which mostly take one byte if they are sorted.
+mod index_deltas {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::types::ids::LogIndex;
+
+    pub(super) fn serialize<S: Serializer>(
+        indexes: &[LogIndex],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let mut previous = 0;
+        serializer.collect_seq(
+            indexes
+                .iter()
+                .map(|index| index.0.wrapping_sub(std::mem::replace(&mut previous, index.0))),
+        )
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<LogIndex>, D::Error> {
+        let mut indexes = Vec::<LogIndex>::deserialize(deserializer)?;
+        for offset in 1..indexes.len() {
+            indexes[offset].0 = indexes[offset].0.wrapping_add(indexes[offset - 1].0);
+        }
+        Ok(indexes)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub chain: NodeId,
+    pub height: Height,
+    pub first_sequence: Sequence,
+    pub message_count: u32,
+    pub range: RangePosition,
+    pub batch: LogIndex,
+    /// The [`Record::Quorum`] or [`Record::Certificate`] that lists and certifies the header.
+    pub proof: LogIndex,
+    pub duplicates: Vec<DuplicateRun>,
+    /// D3: the messages whose producer and number an earlier delivery used for other content.
+    pub conflict_count: u64,
+    pub producers: Vec<ProducerRun>,
+    /// Whether the chain is of this node's firm, whose retries the node answers (D1).
+    pub is_own_firm: bool,
+    /// Present in a [`Skip`]: the last message of each chain in its snapshot.
+    pub snapshot_cursor: Option<Vec<MessageId>>,
+}
+
+impl Delivery {
+    /// The fields that `header` determines.
+    pub(crate) fn new(header: &Header, batch: LogIndex, proof: LogIndex) -> Self {
+        Self {
+            chain: header.sender,
+            height: header.height,
+            first_sequence: header.first_sequence,
+            message_count: header.message_count,
+            range: header.range,
+            batch,
+            proof,
+            duplicates: Vec::new(),
+            conflict_count: 0,
+            producers: Vec::new(),
+            is_own_firm: false,
+            snapshot_cursor: None,
+        }
+    }
+
+    pub fn is_skip(&self) -> bool {
+        self.snapshot_cursor.is_some()
+    }
+}
+
+/// D3: `count` messages from `first_sequence` on are duplicates of as many from `original` on,
+/// which this node delivered earlier. A third copy has a run for each earlier one, so the runs of
+/// a delivery may overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DuplicateRun {
+    pub first_sequence: Sequence,
+    pub original: MessageId,
+    pub count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Metadata<'a> {
+    Ack(Cow<'a, Ack>),
+    Batch(Cow<'a, SignedHeader>),
+    Quorum(Cow<'a, Quorum>),
+    Certificate(Cow<'a, Certificate>),
+    Delivery(Cow<'a, Delivery>),
+    Skip(Cow<'a, Skip>),
+    Evidence(Cow<'a, Evidence>),
+    ProducerExpiry(u64),
+    DiskLoss,
+    Hold(Cow<'a, HoldChange>),
+    Recovery(Cow<'a, RecoveryRecord>),
+    Abandonment(NodeId, bool),
+    PeerAck(Cow<'a, LoggedAck>),
+}
+
+impl Record {
+    pub fn encode(&self) -> Encoded {
+        let mut payload = Bytes::new();
+        let metadata = match self {
+            Self::Ack(ack) => Metadata::Ack(Cow::Borrowed(&ack.0)),
+            Self::PeerAck(ack) => Metadata::PeerAck(Cow::Borrowed(ack)),
+            Self::Batch(batch) => {
+                payload = batch.body().clone();
+                Metadata::Batch(Cow::Borrowed(batch.signed_header()))
+            }
+            Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
+            Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
+            Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
+            Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
+            Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
+            Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
+            Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
+            Self::DiskLoss => Metadata::DiskLoss,
+            Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
+            Self::Recovery(record) => Metadata::Recovery(Cow::Borrowed(record)),
+        };
+        Encoded { metadata: codec::encode(&metadata).into(), payload }
+    }
+
+    /// Decodes a record of this node's own log, whose signatures it verified before writing.
+    pub fn decode(encoded: Encoded, committee: &Committee) -> Result<Self, PeerFault> {
+        Ok(match codec::decode(&encoded.metadata)? {
+            Metadata::Ack(ack) => {
+                ack.validate(committee)?;
+                Self::Ack(Arc::new(VerifiedAck(ack.into_owned())))
+            }
+            Metadata::PeerAck(ack) => {
+                ack.statement.validate(committee)?;
+                Self::PeerAck(ack.into_owned())
+            }
+            Metadata::Batch(header) => {
+                let batch = Batch { header: header.into_owned(), body: encoded.payload };
+                Self::Batch(Arc::new(batch.verify_content(committee)?))
+            }
+            Metadata::Quorum(quorum) => Self::Quorum(quorum.into_owned()),
+            Metadata::Certificate(certificate) => {
+                Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
+            }
+            Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
+            Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
+            Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
+            Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
+            Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
+            Metadata::DiskLoss => Self::DiskLoss,
+            Metadata::Hold(change) => Self::Hold(change.into_owned()),
+            Metadata::Recovery(record) => Self::Recovery(record.into_owned()),
+        })
+    }
+
+    /// Decodes the header of a [`Record::Batch`] without its body.
+    pub fn decode_header(metadata: &[u8]) -> Result<Header, PeerFault> {
+        Ok(Self::decode_signed_header(metadata)?.content)
+    }
+
+    /// Like [`Self::decode_header`], with the sender's signature.
+    pub fn decode_signed_header(metadata: &[u8]) -> Result<SignedHeader, PeerFault> {
+        match codec::decode(metadata)? {
+            Metadata::Batch(header) => Ok(header.into_owned()),
+            _ => Err(PeerFault::Header("the record is not a batch")),
+        }
+    }
+
+    /// The earlier records that a reader of this one needs.
+    pub fn list_references(&self) -> impl Iterator<Item = LogIndex> {
+        let parts: [&[LogIndex]; 2] = match self {
+            Self::PeerAck(ack) => [ack.previous.as_slice(), &[]],
+            Self::Quorum(quorum) => [&quorum.batches, &quorum.acks],
+            Self::Delivery(delivery) => {
+                [&delivery.batch, &delivery.proof].map(std::slice::from_ref)
+            }
+            _ => [&[], &[]],
+        };
+        parts.into_iter().flatten().copied()
+    }
+
+    /// Roughly the memory that the record holds until it is written. It takes less in the log.
+    pub(crate) fn estimate_size_bytes(&self) -> usize {
+        const STATEMENT_BYTES: usize = 512;
+        STATEMENT_BYTES
+            + match self {
+                Self::Batch(batch) => batch.weight_bytes(),
+                Self::Ack(ack) => size_of_val(&ack.tips[..]) * 3 / 2,
+                Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
+                Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),
+                Self::Certificate(certificate) => {
+                    STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())
+                }
+                _ => 0,
+            }
+    }
+}

@@ -1,0 +1,121 @@
+//! Quorum certificates for a range of one chain.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::verifier::verify_signatures;
+use crate::types::ack::{AckProof, VerifiedAck};
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::header::Header;
+use crate::types::ids::{Height, NodeId};
+
+/// Consecutive headers of one chain, and acks of q nodes whose tips are among them. It certifies
+/// the headers up to the lowest tip; the others only link the higher tips to those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub headers: Vec<Header>,
+    pub acks: Vec<AckProof>,
+}
+
+impl Certificate {
+    /// Panics if `headers` is empty.
+    pub fn assemble(
+        headers: Vec<Header>,
+        acks: impl IntoIterator<Item = impl Deref<Target = VerifiedAck>>,
+    ) -> Self {
+        let chain = headers[0].sender;
+        Self { headers, acks: acks.into_iter().map(|ack| ack.prove_tip(chain)).collect() }
+    }
+
+    /// Drops the headers below `height`, which must be certified.
+    pub fn start_at(mut self, height: Height) -> Self {
+        self.headers.retain(|header| header.height >= height);
+        self
+    }
+
+    /// The limit counts headers from the end of the first range on, so that every certificate can
+    /// be extended down to the start of its range.
+    pub fn is_within_limit(&self, committee: &Committee) -> bool {
+        let counted = self.headers.iter().skip_while(|header| !header.range.is_last);
+        counted.count() <= committee.max_certificate_headers()
+    }
+
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, PeerFault> {
+        self.verify_headers(committee)?;
+        let first = &self.headers[0];
+        for ack in &self.acks {
+            let header = self.headers.get(ack.tip.height.count_above(first.height));
+            check(header.map(Header::tip) == Some(ack.tip), "an acked tip is not a listed header")?;
+            // B8
+            let incarnation = self.acks[0].tip.incarnation;
+            check(ack.tip.incarnation == incarnation, "the tips have different incarnations")?;
+            let is_vote = ack.statement.knowledge.is_vote(first.sender, ack.tip);
+            check(is_vote, "an ack says that its tip is forked or superseded")?;
+        }
+        verify_quorum(&self.acks, first.sender, committee)?;
+        Ok(VerifiedCertificate(self))
+    }
+
+    fn verify_headers(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let is_count_valid = !self.headers.is_empty() && self.is_within_limit(committee);
+        check(is_count_valid, "it has no header or too many")?;
+        for header in &self.headers {
+            header.validate(committee)?;
+            check(header.sender == self.headers[0].sender, "the headers have different senders")?;
+        }
+        self.headers.windows(2).try_for_each(|pair| pair[1].validate_link(Some(&pair[0])))
+    }
+}
+
+/// Checks that `acks` are entries for `chain` from q nodes, of which none is superseded (B8).
+pub(crate) fn verify_quorum(
+    acks: &[AckProof],
+    chain: NodeId,
+    committee: &Committee,
+) -> Result<(), PeerFault> {
+    check(acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
+    let statements = acks.iter().map(|ack| &ack.statement);
+    let signers: BTreeMap<_, _> =
+        statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();
+    check(signers.len() == acks.len(), "a signer is repeated")?;
+    let is_superseded = statements
+        .flat_map(|statement| &statement.knowledge.incarnations)
+        .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
+    check(!is_superseded, "one ack says that the signer of another is superseded")?;
+    acks.iter().try_for_each(|ack| ack.verify_content(chain, committee))?;
+    verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
+}
+
+fn check(condition: bool, rule: &'static str) -> Result<(), PeerFault> {
+    ensure(condition, PeerFault::Certificate(rule))
+}
+
+#[derive(Clone, Debug)]
+pub struct VerifiedCertificate(pub(crate) Certificate);
+
+impl VerifiedCertificate {
+    pub fn chain(&self) -> NodeId {
+        self.headers[0].sender
+    }
+
+    /// The highest height that every ack covers.
+    pub fn certified_height(&self) -> Height {
+        self.acks.iter().map(|ack| ack.tip.height).min().unwrap_or_default()
+    }
+
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl Deref for VerifiedCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}

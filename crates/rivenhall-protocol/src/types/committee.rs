@@ -1,0 +1,279 @@
+//! The members, their keys and the limits that all of them enforce.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::signed::get_max_statement_bytes;
+use crate::crypto::verifier::Verifier;
+use crate::crypto::{Digest, Domain, PublicKey};
+use crate::types::error::{InvalidInput, PeerFault};
+use crate::types::ids::NodeId;
+use crate::types::message::MAX_METADATA_BYTES;
+use crate::types::names::validate_name;
+use crate::types::outline::Outline;
+use crate::wire::codec;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Member {
+    pub firm: String,
+    pub public_key: PublicKey,
+}
+
+impl Member {
+    pub fn validate_firm_name(name: &str) -> Result<(), InvalidInput> {
+        validate_name("firm name", name)
+    }
+}
+
+/// Limits that decide whether a batch is well formed, so the committee digest covers them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_payload_bytes: usize,
+    pub max_batch_bytes: usize,
+    pub max_batch_messages: usize,
+    /// D4: how many messages of a chain another chain of its firm may not yet depend on.
+    pub max_needed_digests: u64,
+    /// D4: the named and unexpired producers of all chains. Each chain has an equal share.
+    pub max_producers: usize,
+    /// B2: how many undelivered batches a chain may have.
+    pub window_batches: usize,
+    /// B2: how many undelivered bytes a chain may have.
+    pub window_bytes: usize,
+    /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
+    pub range_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        // The windows let one sender keep 100 MB/s, or a batch every 2 ms, in flight for a
+        // 300 ms round trip.
+        Self {
+            max_payload_bytes: 1 << 20,
+            max_batch_bytes: 2 << 20,
+            max_batch_messages: 2048,
+            max_needed_digests: 100_000_000,
+            // Liars can fill a third of this, which takes about 110 MB of memory.
+            max_producers: 1 << 22,
+            window_batches: 256,
+            window_bytes: 32 << 20,
+            // At 64 nodes, a shard is then six times as large as the certificate beside it.
+            range_bytes: 2 << 20,
+        }
+    }
+}
+
+impl Limits {
+    fn validate(&self) -> Result<(), InvalidInput> {
+        let check_range = |parameter, value: usize, minimum: usize, maximum: usize| {
+            if (minimum..=maximum).contains(&value) {
+                return Ok(());
+            }
+            Err(InvalidInput::new(parameter, value, format!("expected {minimum} to {maximum}")))
+        };
+        check_range("max_payload_bytes", self.max_payload_bytes, 1, 8 << 20)?;
+        let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
+        check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
+        check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
+        check_range("max_needed_digests", self.max_needed_digests as usize, 1, 1 << 40)?;
+        check_range("max_producers", self.max_producers, 1, 1 << 26)?;
+        check_range("window_batches", self.window_batches, 1, 1 << 12)?;
+        check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
+        check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitteeError {
+    #[error("the committee has {0} nodes; expected 4 to 1024")]
+    Size(usize),
+    #[error("duplicate public_key {key} of nodes {first} and {second}; give each node its own key")]
+    DuplicateKey { key: PublicKey, first: NodeId, second: NodeId },
+    #[error("public_key {key} of node {node} is not a usable Ed25519 key; generate a new one")]
+    InvalidKey { key: PublicKey, node: NodeId },
+    #[error(transparent)]
+    Invalid(#[from] InvalidInput),
+}
+
+#[derive(Clone, Debug)]
+pub struct Committee {
+    members: Vec<Member>,
+    verifiers: Arc<[Verifier]>,
+    firms: BTreeMap<String, Vec<NodeId>>,
+    /// The entry of `firms` for each node.
+    firms_by_node: Vec<Vec<NodeId>>,
+    limits: Limits,
+    digest: Digest,
+}
+
+impl Committee {
+    pub const MIN_SIZE: usize = 4;
+    pub const MAX_SIZE: usize = 1024;
+    /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
+    pub(crate) const MAX_OPENING_COUNT: usize = 8;
+
+    /// A member's index is its [`NodeId`].
+    pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
+        if !(Self::MIN_SIZE..=Self::MAX_SIZE).contains(&members.len()) {
+            return Err(CommitteeError::Size(members.len()));
+        }
+        limits.validate()?;
+        let mut owners = BTreeMap::new();
+        let mut firms = BTreeMap::<_, Vec<_>>::new();
+        let mut verifiers = Vec::new();
+        for (node, member) in (0..).map(NodeId).zip(&members) {
+            let key = member.public_key;
+            Member::validate_firm_name(&member.firm)?;
+            if let Some(first) = owners.insert(key, node) {
+                return Err(CommitteeError::DuplicateKey { key, first, second: node });
+            }
+            verifiers.push(
+                Verifier::new(key, members.len())
+                    .ok_or(CommitteeError::InvalidKey { key, node })?,
+            );
+            firms.entry(member.firm.clone()).or_default().push(node);
+        }
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
+        let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
+        Ok(Self { members, verifiers: verifiers.into(), firms, firms_by_node, limits, digest })
+    }
+
+    pub fn size(&self) -> usize {
+        self.members.len()
+    }
+
+    /// `f`: how many nodes may crash, stall or lie.
+    pub fn max_faulty(&self) -> usize {
+        (self.size() - 1) / 3
+    }
+
+    /// `q`: any two sets of this size share an honest node. `2f + 1` is too few unless
+    /// `n = 3f + 1`.
+    pub fn quorum(&self) -> usize {
+        (self.size() + self.max_faulty()) / 2 + 1
+    }
+
+    /// `k`: how many shards rebuild a range (G2). Over `f` honest nodes hold one, so a quarter of
+    /// them may lose their disks.
+    pub fn shard_threshold(&self) -> usize {
+        (3 * (self.max_faulty() + 1) / 4).max(1)
+    }
+
+    /// Periodic frames to all peers are this many times rarer than at 64 nodes, so that their total
+    /// rate does not grow with the committee.
+    pub fn period_factor(&self) -> u32 {
+        self.size().div_ceil(64) as u32
+    }
+
+    /// Membership is fixed, so there is one epoch.
+    pub fn epoch(&self) -> u64 {
+        0
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        (0..self.size() as u16).map(NodeId)
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        node.index() < self.size()
+    }
+
+    /// Panics if `node` is not a member.
+    pub fn firm_name(&self, node: NodeId) -> &str {
+        &self.members[node.index()].firm
+    }
+
+    /// Panics if `node` is not a member.
+    pub fn public_key(&self, node: NodeId) -> PublicKey {
+        self.members[node.index()].public_key
+    }
+
+    /// The nodes of `firm`; none if there is no such firm.
+    pub fn get_firm_nodes(&self, firm: &str) -> &[NodeId] {
+        self.firms.get(firm).map_or(&[], Vec::as_slice)
+    }
+
+    /// The nodes of the firm of `node`, which is one of them.
+    pub fn get_firm_of(&self, node: NodeId) -> &[NodeId] {
+        &self.firms_by_node[node.index()]
+    }
+
+    /// The other nodes of the firm of `node`.
+    pub(crate) fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.get_firm_of(node).iter().copied().filter(move |&other| other != node)
+    }
+
+    pub(crate) fn max_chain_producers(&self) -> usize {
+        self.limits.max_producers.div_ceil(self.size())
+    }
+
+    /// Bounds an attestation (G5): all headers, or a chunk that its last outline overfills.
+    fn max_attestation_bytes(&self) -> usize {
+        let statement_bytes = get_max_statement_bytes(self.size());
+        let chunk_bytes =
+            self.limits.max_batch_bytes + Outline::get_max_bytes(self.limits.max_batch_messages);
+        chunk_bytes.max(self.size() * statement_bytes) + 5 * statement_bytes
+    }
+
+    /// No honest node sends a larger [`PeerMessage`](crate::PeerMessage).
+    pub fn max_frame_bytes(&self) -> usize {
+        let statement_bytes = get_max_statement_bytes(self.size());
+        let certificate_bytes = (self.max_certificate_headers() + self.quorum()) * statement_bytes;
+        (certificate_bytes + self.max_range_bytes()).max(self.max_attestation_bytes())
+    }
+
+    /// Bounds the encoding of a range together with its signatures.
+    pub(crate) fn max_range_bytes(&self) -> usize {
+        let header_bytes = self.limits.window_batches * get_max_statement_bytes(self.size());
+        let last_body_bytes = self.limits.max_batch_bytes.max(self.max_opening_bytes());
+        header_bytes + self.limits.range_bytes + last_body_bytes
+    }
+
+    /// How many undelivered batches of one chain a node stores. The second window is for a
+    /// receiver that delivers later than the sender does.
+    pub(crate) fn max_pending_batches(&self) -> usize {
+        2 * self.limits.window_batches
+    }
+
+    /// The limit on the body of an opening batch: an announcement and a quorum of ack proofs.
+    pub fn max_opening_bytes(&self) -> usize {
+        (self.quorum() + 1) * get_max_statement_bytes(self.size())
+    }
+
+    pub(crate) fn max_pending_bytes(&self) -> usize {
+        2 * self.limits.window_bytes
+    }
+
+    /// A fetched range, and the links from its last header to the acked tips, openings included.
+    pub(crate) fn max_certificate_headers(&self) -> usize {
+        2 * self.max_pending_batches() + Self::MAX_OPENING_COUNT
+    }
+
+    /// Otherwise all keys get their tables at about the same time, under the first load.
+    pub fn build_verification_tables(&self) {
+        self.verifiers.iter().for_each(|verifier| _ = verifier.build_table());
+    }
+
+    /// The valid signatures that this value and its clones have checked, without cache hits.
+    pub fn count_verified_signatures(&self) -> u64 {
+        self.verifiers.iter().map(Verifier::get_verified_count).sum()
+    }
+
+    pub(crate) fn check_member(&self, node: NodeId) -> Result<(), PeerFault> {
+        self.get_verifier(node).map(drop)
+    }
+
+    pub(crate) fn get_verifier(&self, node: NodeId) -> Result<&Verifier, PeerFault> {
+        self.verifiers.get(node.index()).ok_or(PeerFault::UnknownNode(node))
+    }
+}

@@ -1,0 +1,202 @@
+//! Batch headers, the links between them, and proof that a sender signed two (B7).
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::signed::{Hashable, Hashed, Signable, Signed};
+use crate::crypto::{Digest, Domain};
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::ids::{Height, Incarnation, NodeId, Sequence};
+use crate::types::range::RangePosition;
+
+pub type Header = Hashed<HeaderFields>;
+pub type SignedHeader = Signed<HeaderFields>;
+/// Orders the headers of one sender. An honest sender signs at most one per slot (B1).
+pub(crate) type Slot = (Incarnation, Height);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderFields {
+    pub epoch: u64,
+    pub sender: NodeId,
+    pub incarnation: Incarnation,
+    pub height: Height,
+    /// The digest of the header one height below; zero at height 1.
+    pub parent: Digest,
+    pub first_sequence: Sequence,
+    pub message_count: u32,
+    pub body_bytes: u32,
+    /// The Merkle root of the salted message fingerprints, or the hash of an opening.
+    pub body_digest: Digest,
+    pub range: RangePosition,
+    /// D2: from this batch on, the chain has no unnamed producer that was created earlier.
+    pub producer_expiry_unix_ms: u64,
+    /// For each chain, the height that is delivered before this batch.
+    pub dependencies: Vec<Height>,
+}
+
+impl Hashable for HeaderFields {
+    const DOMAIN: Domain = Domain::HEADER;
+}
+
+impl Signable for HeaderFields {
+    fn signer(&self) -> NodeId {
+        self.sender
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+}
+
+impl HeaderFields {
+    /// The header of an empty batch that extends `parent`, or starts the chain of `sender`.
+    pub fn new_child(
+        committee: &Committee,
+        sender: NodeId,
+        parent: Option<&Header>,
+        dependencies: Vec<Height>,
+    ) -> Self {
+        let parent_tip = Tip::from_header(parent);
+        let mut range = RangePosition::new_child(parent);
+        range.is_last = range.is_closed_by(0, committee.limits());
+        Self {
+            epoch: committee.epoch(),
+            sender,
+            incarnation: parent_tip.incarnation,
+            height: parent_tip.height.next(),
+            parent: parent_tip.digest,
+            first_sequence: get_next_sequence(parent),
+            message_count: 0,
+            body_bytes: 0,
+            body_digest: Digest::default(),
+            range,
+            producer_expiry_unix_ms: get_producer_expiry(parent),
+            dependencies,
+        }
+    }
+
+    /// S5: whether the body is an [`Opening`](crate::Opening).
+    pub fn is_opening(&self) -> bool {
+        self.message_count == 0 && self.body_bytes > 0
+    }
+
+    /// The chain's highest sequence up to this batch, which may be empty.
+    pub fn last_sequence(&self) -> Sequence {
+        Sequence(self.first_sequence.0 - 1 + u64::from(self.message_count))
+    }
+
+    /// The index of `sequence` among this batch's messages.
+    pub fn find_message_index(&self, sequence: Sequence) -> Option<usize> {
+        let index = sequence.0.checked_sub(self.first_sequence.0)?;
+        (index < u64::from(self.message_count)).then_some(index as usize)
+    }
+
+    /// The part of B3 that needs only this header.
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
+        let limits = committee.limits();
+        committee.check_member(self.sender)?;
+        check(self.dependencies.len() == committee.size(), "wrong dependency count")?;
+        check(self.dependencies[self.sender.index()] < self.height, "it depends on itself")?;
+        check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
+        check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
+        let max_body_bytes =
+            if self.is_opening() { committee.max_opening_bytes() } else { limits.max_batch_bytes };
+        check(self.body_bytes as usize <= max_body_bytes, "the body is too large")?;
+        let is_last = self.range.is_closed_by(self.body_bytes, limits);
+        check(self.range.is_last == is_last, "range.is_last contradicts the limits")
+    }
+
+    /// The part of B3 that compares a header with the `parent` whose digest it names.
+    pub(crate) fn validate_link(&self, parent: Option<&Header>) -> Result<(), PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
+        let parent_tip = Tip::from_header(parent);
+        let parent_dependencies = parent.iter().flat_map(|parent| &parent.dependencies);
+        check(self.parent == parent_tip.digest, "it names another parent")?;
+        check(self.height == parent_tip.height.next(), "it skips a height")?;
+        check(self.first_sequence == get_next_sequence(parent), "sequences are not contiguous")?;
+        let range = RangePosition { is_last: false, ..self.range };
+        check(range == RangePosition::new_child(parent), "range does not follow the parent's")?;
+        check(self.incarnation >= parent_tip.incarnation, "incarnation below the parent's")?;
+        let is_new_incarnation = self.incarnation > parent_tip.incarnation;
+        check(is_new_incarnation == self.is_opening(), "an incarnation needs exactly one opening")?;
+        check(
+            self.producer_expiry_unix_ms >= get_producer_expiry(parent),
+            "producer_expiry_unix_ms is below the parent's",
+        )?;
+        check(
+            parent_dependencies.zip(&self.dependencies).all(|(earlier, later)| earlier <= later),
+            "a dependency is below the parent's",
+        )
+    }
+}
+
+fn get_next_sequence(parent: Option<&Header>) -> Sequence {
+    Sequence(parent.map_or(0, |parent| parent.last_sequence().0) + 1)
+}
+
+pub(crate) fn get_producer_expiry(header: Option<&Header>) -> u64 {
+    header.map_or(0, |header| header.producer_expiry_unix_ms)
+}
+
+impl Header {
+    #[inline]
+    pub fn tip(&self) -> Tip {
+        Tip { incarnation: self.incarnation, height: self.height, digest: self.digest() }
+    }
+}
+
+/// Names a batch and, through the parent digests, all its ancestors. The default is the empty
+/// chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tip {
+    pub incarnation: Incarnation,
+    pub height: Height,
+    pub digest: Digest,
+}
+
+impl Tip {
+    pub(crate) fn slot(self) -> Slot {
+        (self.incarnation, self.height)
+    }
+
+    pub(crate) fn from_header(header: Option<&Header>) -> Self {
+        header.map(Header::tip).unwrap_or_default()
+    }
+}
+
+/// B7: two different headers that one sender signed for one incarnation, either at one height
+/// or with the higher one as that incarnation's opening.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Evidence(Box<[SignedHeader; 2]>);
+
+impl Evidence {
+    /// `None` unless the headers conflict. Only [`Self::verify`] checks their signatures.
+    pub fn new(first: &SignedHeader, second: &SignedHeader) -> Option<Self> {
+        is_conflict(first, second).then(|| Self(Box::new([first.clone(), second.clone()])))
+    }
+
+    pub fn sender(&self) -> NodeId {
+        self.0[0].sender
+    }
+
+    pub fn headers(&self) -> &[SignedHeader; 2] {
+        &self.0
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        ensure(is_conflict(&self.0[0], &self.0[1]), PeerFault::Evidence)?;
+        self.0.iter().try_for_each(|header| {
+            header.validate(committee)?;
+            header.verify_signature(committee)
+        })
+    }
+}
+
+fn is_conflict(first: &Header, second: &Header) -> bool {
+    let higher = if first.height > second.height { first } else { second };
+    (first.sender, first.incarnation) == (second.sender, second.incarnation)
+        && first != second
+        && (first.height == second.height || higher.is_opening())
+}

@@ -1,0 +1,162 @@
+//! What a [`Replica`](crate::Replica) and the background maintenance of its store tell each other.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::DurableState;
+use crate::types::ack::ReleaseProof;
+use crate::types::consumer::ConsumerName;
+use crate::types::damage::{BatchId, DamageStatus, Refetched};
+use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::range::{RangeId, VerifiedRange};
+
+/// The input of one maintenance step. Everything that it states is durable. Heights are indexed
+/// by chain.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceRequest {
+    /// The replica's time.
+    pub now: Duration,
+    /// The request describes the state after this record.
+    pub last_index: LogIndex,
+    /// What this node has released.
+    pub released: Vec<Height>,
+    /// G3. It is below `released` after an archive is added. `None` without an archive.
+    pub archived: Option<Vec<Height>>,
+    /// S1: the results for damaged batches of earlier reports.
+    pub refetched: Vec<Refetched>,
+    /// G1: what every node has released, except abandoned ones.
+    pub stable: Vec<Height>,
+    /// G5: what peers attest that every node has released. Empty without a snapshot.
+    pub released_by_all: Vec<Height>,
+    /// G5: by node, what its newest ack has released.
+    pub peer_releases: Vec<Option<ReleaseProof>>,
+    /// G2: what a quorum reports as delivered.
+    pub quorum_delivered: Vec<Height>,
+    /// G2: downloads of [`MaintenanceReport::missing_ranges`].
+    pub restored_ranges: Vec<Arc<VerifiedRange>>,
+    /// D4: the heights above which digests are needed.
+    pub horizon: Vec<Height>,
+    /// B1: this node's lowest uncertified batch, which possibly no peer has.
+    pub uncertified_batch: Option<LogIndex>,
+    /// The records up to `last_index` that later records may refer to.
+    pub pinned: Vec<LogIndex>,
+    /// The state after `last_index`, if the last report asked for it. Maintenance encodes it, which
+    /// takes 100 ms for a million producers.
+    pub checkpoint: Option<DurableState>,
+}
+
+/// The result of one maintenance step.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceReport {
+    /// Whether the next step is due at once.
+    pub has_more_work: bool,
+    pub is_checkpoint_due: bool,
+    /// S1: the batches to fetch again next.
+    pub damaged: Vec<BatchId>,
+    pub damage: DamageStatus,
+    pub archive: Option<ArchiveStatus>,
+    pub disk: DiskUsage,
+    /// The records up to this index are about to be deleted, or copied if they are pinned.
+    pub retired_index: LogIndex,
+    /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
+    pub missing_ranges: Vec<RangeId>,
+    pub is_missing_shards: bool,
+    /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
+    /// `snapshot_floor` for every peer that is not abandoned.
+    pub peer_releases: Vec<PeerRelease>,
+    /// G1: the highest stable heights of any request.
+    pub stable: Vec<Height>,
+    /// G5: the earliest position that the store can attest.
+    pub snapshot_floor: Option<Vec<Height>>,
+    /// D4: by chain, the space of the needed digests whose batches are deleted.
+    pub digest_bytes: Vec<u64>,
+    /// G4: space is short, and maintenance cannot free any until these heights are stable.
+    pub awaited: Option<Vec<Height>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// The configured budget, or what the file system has room for if that is less.
+    pub budget_bytes: u64,
+    /// The size of all files.
+    pub used_bytes: u64,
+    /// The budget without the space that maintenance reserves for itself.
+    pub capacity_bytes: u64,
+    /// The part of the capacity that holds no data. It includes preallocated space.
+    pub free_bytes: u64,
+}
+
+/// G3
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveStatus {
+    /// The log's deliveries up to these heights are verified in the archive.
+    pub heights: Vec<Height>,
+    pub chunk_count: u64,
+    /// Whether this node is the one that may rely on the archive instead of its shards. `None`
+    /// until the archive has answered.
+    pub is_owner: Option<bool>,
+    /// Why the last step failed, if it did.
+    pub error: Option<String>,
+}
+
+/// G4: who keeps a node from deleting data.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Node(NodeId),
+    /// One of this node's named consumers.
+    Consumer(ConsumerName),
+    /// This node's archive.
+    Archive,
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Consumer(name) => write!(formatter, "consumer {name}"),
+            Self::Archive => formatter.write_str("the archive"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RetentionStatus {
+    pub disk: DiskUsage,
+    /// Who has not released the oldest data. Empty while the disk has room.
+    pub holders: Vec<Holder>,
+    pub abandoned_nodes: Vec<NodeId>,
+    /// G2: the node counts as a lost disk until it has rebuilt its shards.
+    pub is_missing_shards: bool,
+    pub damage: DamageStatus,
+    pub archive: Option<ArchiveStatus>,
+}
+
+/// Whether `heights` is at least `required` on every chain. A missing entry is height 0.
+pub fn covers_heights(heights: &[Height], required: &[Height]) -> bool {
+    (required.iter().enumerate())
+        .all(|(chain, &height)| height <= heights.get(chain).copied().unwrap_or_default())
+}
+
+/// What an operator can do about a full disk.
+pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
+    if holders.is_empty() {
+        return "raise the budget or free space on the file system".to_owned();
+    }
+    let holders: Vec<_> = holders.iter().map(Holder::to_string).collect();
+    format!(
+        "the data is retained for {}; let each catch up, raise the budget or run `rivenhall \
+         retention abandon`",
+        holders.join(", ")
+    )
+}
+
+/// G5: the most that a node is known to have released.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerRelease {
+    pub heights: Vec<Height>,
+    /// A signed release that covers the stable part of `heights`.
+    pub proof: Option<ReleaseProof>,
+}

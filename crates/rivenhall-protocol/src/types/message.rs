@@ -1,0 +1,146 @@
+//! One instruction, its encoding inside a batch body and its fingerprint.
+//!
+//! The encoding has fixed-width lengths, so a message has exactly one. With varints, a lying
+//! sender could give equal messages different fingerprints.
+
+use std::borrow::Cow;
+
+use bytes::{Buf, BufMut};
+
+use crate::crypto::simd_hash;
+use crate::crypto::{Digest, Domain};
+use crate::types::committee::Committee;
+use crate::types::error::InvalidInput;
+use crate::types::names::{MAX_NAME_BYTES, Requirement, validate_producer_name};
+use crate::types::subject::validate_subject;
+
+/// The most `requires` entries in one message.
+pub const MAX_REQUIREMENTS: usize = 64;
+
+/// Fits a signed 64-bit integer in Java and SQL, and leaves room to add counts without overflow.
+pub const MAX_PRODUCER_SEQUENCE: u64 = i64::MAX as u64;
+
+/// The most bytes that a message's encoding adds to its payload.
+pub(crate) const MAX_METADATA_BYTES: usize =
+    (1 + MAX_REQUIREMENTS) * (2 * (1 + MAX_NAME_BYTES) + 8) + 1 + 4;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message<'a> {
+    pub producer: &'a str,
+    pub producer_sequence: u64,
+    pub subject: &'a str,
+    pub requires: Cow<'a, [Requirement]>,
+    pub payload: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    pub fn validate(&self, committee: &Committee) -> Result<(), InvalidInput> {
+        validate_producer_name(self.producer)?;
+        validate_subject(self.subject)?;
+        if !(1..=MAX_PRODUCER_SEQUENCE).contains(&self.producer_sequence) {
+            let rule = format!("expected 1 to {MAX_PRODUCER_SEQUENCE}");
+            return Err(InvalidInput::new("producer sequence", self.producer_sequence, rule));
+        }
+        let max_payload_bytes = committee.limits().max_payload_bytes;
+        if self.payload.len() > max_payload_bytes {
+            let rule = format!("the payload is too large; the limit is {max_payload_bytes} bytes");
+            return Err(InvalidInput::new("payload size", self.payload.len(), rule));
+        }
+        if self.requires.len() > MAX_REQUIREMENTS {
+            let rule = format!("the limit is {MAX_REQUIREMENTS} entries");
+            return Err(InvalidInput::new("requires count", self.requires.len(), rule));
+        }
+        self.requires.iter().try_for_each(|requirement| requirement.validate(committee))
+    }
+
+    /// The hash that identifies a valid message of `firm`, whichever node sends it.
+    pub fn compute_fingerprint(&self, firm: &str) -> Digest {
+        self.compute_detached_fingerprint(firm, hash_payload(self.payload))
+    }
+
+    /// The fingerprint that this message would have with another payload.
+    pub(crate) fn compute_detached_fingerprint(&self, firm: &str, payload: Digest) -> Digest {
+        let mut metadata = Vec::new();
+        self.encode_metadata(&mut metadata);
+        hash_fingerprint(firm, &metadata, payload)
+    }
+
+    /// Appends the encoding of a valid message.
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        self.encode_metadata(output);
+        output.put_u32_le(self.payload.len() as u32);
+        output.put_slice(self.payload);
+    }
+
+    fn encode_metadata(&self, output: &mut Vec<u8>) {
+        put_text(output, self.producer);
+        output.put_u64_le(self.producer_sequence);
+        put_text(output, self.subject);
+        output.put_u8(self.requires.len() as u8);
+        for requirement in self.requires.iter() {
+            put_text(output, &requirement.firm);
+            put_text(output, requirement.producer.as_str());
+            output.put_u64_le(requirement.producer_sequence);
+        }
+    }
+
+    /// Decodes the first message of `input` and advances past it. It is not yet validated.
+    pub(crate) fn decode(input: &mut &'a [u8]) -> Option<Self> {
+        let producer = take_text(input)?;
+        let producer_sequence = input.try_get_u64_le().ok()?;
+        let subject = take_text(input)?;
+        let mut requires = Vec::new();
+        for _ in 0..input.try_get_u8().ok()? {
+            requires.push(Requirement {
+                firm: take_text(input)?.into(),
+                producer: take_text(input)?.parse().ok()?,
+                producer_sequence: input.try_get_u64_le().ok()?,
+            });
+        }
+        let payload_bytes = input.try_get_u32_le().ok()? as usize;
+        let payload = input.split_off(..payload_bytes)?;
+        Some(Self { producer, producer_sequence, subject, requires: requires.into(), payload })
+    }
+}
+
+/// Collects encoded messages, because many payloads hash several times faster together.
+pub(crate) struct FingerprintBatch<'a> {
+    metadata: Vec<&'a [u8]>,
+    payloads: Vec<&'a [u8]>,
+}
+
+impl<'a> FingerprintBatch<'a> {
+    pub(crate) fn with_capacity(count: usize) -> Self {
+        Self { metadata: Vec::with_capacity(count), payloads: Vec::with_capacity(count) }
+    }
+
+    pub(crate) fn push(&mut self, encoding: &'a [u8], payload_bytes: usize) {
+        let (prefix, payload) = encoding.split_at(encoding.len() - payload_bytes);
+        self.metadata.push(&prefix[..prefix.len() - size_of::<u32>()]);
+        self.payloads.push(payload);
+    }
+
+    pub(crate) fn compute_fingerprints(self, firm: &str) -> impl Iterator<Item = Digest> {
+        let messages = self.metadata.into_iter().zip(simd_hash::hash_inputs(&self.payloads));
+        messages.map(|(metadata, payload)| hash_fingerprint(firm, metadata, payload))
+    }
+}
+
+/// Plain BLAKE3, so that an auditor can compare it with the output of `b3sum`.
+pub(crate) fn hash_payload(payload: &[u8]) -> Digest {
+    Digest(blake3::hash(payload).into())
+}
+
+fn hash_fingerprint(firm: &str, metadata: &[u8], payload: Digest) -> Digest {
+    Domain::FINGERPRINT.hash_parts(&[&[firm.len() as u8], firm.as_bytes(), metadata, &payload.0])
+}
+
+fn put_text(output: &mut Vec<u8>, text: &str) {
+    output.put_u8(text.len() as u8);
+    output.put_slice(text.as_bytes());
+}
+
+fn take_text<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
+    let size_bytes = usize::from(input.try_get_u8().ok()?);
+    str::from_utf8(input.split_off(..size_bytes)?).ok()
+}

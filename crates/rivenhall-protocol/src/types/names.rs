@@ -1,0 +1,215 @@
+//! The syntax of firm names, producer names and requirements.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Domain;
+use crate::types::committee::Committee;
+use crate::types::error::InvalidInput;
+use crate::wire::codec::byte_string;
+
+/// Applies to firm names, producer names and subjects, whose encoding has a one-byte length.
+pub const MAX_NAME_BYTES: usize = 255;
+
+const UNNAMED_PREFIX: char = '~';
+const OWNER_SEPARATOR: char = '@';
+
+pub(crate) fn validate_text(parameter: &'static str, text: &str) -> Result<(), InvalidInput> {
+    if text.is_empty() || text.len() > MAX_NAME_BYTES {
+        let rule = format!("it has {} bytes; expected 1 to {MAX_NAME_BYTES}", text.len());
+        return Err(InvalidInput::new(parameter, text, rule));
+    }
+    if text.chars().any(|character| character.is_whitespace() || character.is_control()) {
+        let rule = "whitespace and control characters are not allowed";
+        return Err(InvalidInput::new(parameter, text, rule));
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_name(parameter: &'static str, name: &str) -> Result<(), InvalidInput> {
+    validate_text(parameter, name)?;
+    if name.contains('/') {
+        return Err(InvalidInput::new(parameter, name, "the character '/' is not allowed"));
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_producer_name(name: &str) -> Result<(), InvalidInput> {
+    validate_name("producer name", name)?;
+    if !is_named_producer(name) && parse_creation_time(name).is_none() {
+        let rule = "the prefix '~' is reserved for unnamed producers";
+        return Err(InvalidInput::new("producer name", name, rule));
+    }
+    Ok(())
+}
+
+pub(crate) fn is_named_producer(name: &str) -> bool {
+    !name.starts_with(UNNAMED_PREFIX)
+}
+
+fn parse_creation_time(name: &str) -> Option<u64> {
+    name.strip_prefix(UNNAMED_PREFIX)?.split_once('-')?.0.parse().ok()
+}
+
+/// A producer's name, unique in its firm. Clones are cheap.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct ProducerName(Arc<str>);
+
+impl ProducerName {
+    /// The name of a producer that has none of its own. It carries its creation time, so that
+    /// nodes can let it expire (D1).
+    pub fn new_unnamed(created_unix_ms: u64, random: [u8; 16]) -> Self {
+        Self(format!("{UNNAMED_PREFIX}{created_unix_ms}-{}", hex::encode(random)).into())
+    }
+
+    /// Appends the client that may use this unnamed producer.
+    pub fn with_owner(self, client_name: &str) -> Self {
+        Self(format!("{self}{OWNER_SEPARATOR}{client_name}").into())
+    }
+
+    /// `None` for a named producer.
+    pub fn get_owner(&self) -> Option<&str> {
+        Some(self.0.strip_prefix(UNNAMED_PREFIX)?.split_once(OWNER_SEPARATOR)?.1)
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn is_named(&self) -> bool {
+        is_named_producer(&self.0)
+    }
+
+    /// `None` for a named producer.
+    pub fn created_unix_ms(&self) -> Option<u64> {
+        parse_creation_time(&self.0)
+    }
+
+    pub fn to_key(&self) -> ProducerKey {
+        ProducerKey::new(&self.0)
+    }
+}
+
+/// Stands for a producer's name in the state, at a fixed size and without an allocation. Keys sort
+/// by creation time, and those of named producers last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProducerKey {
+    /// The creation time in Unix milliseconds, or `u64::MAX` for a named producer.
+    #[serde(with = "successor")]
+    created_unix_ms: u64,
+    /// A collision would let a lying firm evade D5. Finding one takes 2^96 hashes.
+    #[serde(with = "byte_string")]
+    pub hash: [u8; 24],
+}
+
+impl ProducerKey {
+    pub(crate) fn new(name: &str) -> Self {
+        let digest = Domain::PRODUCER.hash(name.as_bytes());
+        Self {
+            created_unix_ms: parse_creation_time(name).unwrap_or(u64::MAX),
+            hash: std::array::from_fn(|index| digest.0[index]),
+        }
+    }
+
+    /// The lowest key of a producer that was created at `created_unix_ms`.
+    pub(crate) fn new_lowest(created_unix_ms: u64) -> Self {
+        Self { created_unix_ms, hash: [0; 24] }
+    }
+
+    pub(crate) fn created_unix_ms(&self) -> u64 {
+        self.created_unix_ms
+    }
+}
+
+/// Serde adapter that adds 1, so that `u64::MAX` takes one byte and not ten.
+mod successor {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(value.wrapping_add(1))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        Ok(u64::deserialize(deserializer)?.wrapping_sub(1))
+    }
+}
+
+impl FromStr for ProducerName {
+    type Err = InvalidInput;
+
+    fn from_str(name: &str) -> Result<Self, InvalidInput> {
+        validate_producer_name(name)?;
+        Ok(Self(name.into()))
+    }
+}
+
+impl TryFrom<String> for ProducerName {
+    type Error = InvalidInput;
+
+    fn try_from(name: String) -> Result<Self, InvalidInput> {
+        name.parse()
+    }
+}
+
+impl Borrow<str> for ProducerName {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for ProducerName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// D5: a number that a named producer must have reached, written `FIRM/PRODUCER/N`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Requirement {
+    pub firm: String,
+    pub producer: ProducerName,
+    pub producer_sequence: u64,
+}
+
+impl Requirement {
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), InvalidInput> {
+        let rule = if committee.get_firm_nodes(&self.firm).is_empty() {
+            "the committee has no such firm"
+        } else if !self.producer.is_named() {
+            "only a named producer can be required"
+        } else if self.producer_sequence == 0 {
+            "producer sequences start at 1"
+        } else {
+            return Ok(());
+        };
+        Err(InvalidInput::new("requires entry", self, rule))
+    }
+}
+
+impl fmt::Display for Requirement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}/{}", self.firm, self.producer, self.producer_sequence)
+    }
+}
+
+impl FromStr for Requirement {
+    type Err = InvalidInput;
+
+    fn from_str(text: &str) -> Result<Self, InvalidInput> {
+        let parts: Vec<_> = text.splitn(3, '/').collect();
+        if let [firm, producer, number] = parts[..]
+            && let Ok(producer_sequence @ 1..) = number.parse()
+        {
+            validate_name("firm name", firm)?;
+            return Ok(Self { firm: firm.into(), producer: producer.parse()?, producer_sequence });
+        }
+        let rule = "expected FIRM/PRODUCER/N with N of at least 1, such as firm-0/payments/3";
+        Err(InvalidInput::new("requires entry", text, rule))
+    }
+}

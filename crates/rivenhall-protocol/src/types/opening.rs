@@ -1,0 +1,70 @@
+//! The body of an incarnation's first batch (S5): the proof that the batch extends everything
+//! that earlier incarnations can have had certified.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{Domain, SigningKey};
+use crate::types::ack::AckProof;
+use crate::types::batch::Batch;
+use crate::types::certificate::verify_quorum;
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::header::{HeaderFields, SignedHeader, Slot, Tip};
+use crate::types::ids::{Height, Incarnation};
+use crate::types::incarnation::SignedAnnouncement;
+use crate::wire::codec;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub announcement: SignedAnnouncement,
+    pub parent_incarnation: Incarnation,
+    /// The sender's chain in acks of q nodes that name the announced incarnation.
+    pub acks: Vec<AckProof>,
+}
+
+impl Opening {
+    /// Fills in the incarnation and the `fields` that describe the body, and signs.
+    pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
+        let body = codec::encode(self);
+        fields.incarnation = self.announcement.incarnation;
+        fields.body_bytes = body.len() as u32;
+        fields.body_digest = Domain::OPENING.hash(&body);
+        fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());
+        Batch { header: SignedHeader::new(fields, committee, key), body: body.into() }
+    }
+
+    /// No earlier incarnation can get a batch above this slot certified.
+    pub(crate) fn get_parent_slot(&self, header: &HeaderFields) -> Slot {
+        (self.parent_incarnation, Height(header.height.0 - 1))
+    }
+
+    /// S5: what a node covers before it acks this opening. The parent is included because of its
+    /// incarnation: with a false one, the opening would not displace other branches (B4).
+    pub(crate) fn list_tips(&self, header: &HeaderFields) -> impl Iterator<Item = Tip> {
+        let (incarnation, height) = self.get_parent_slot(header);
+        let parent = Tip { incarnation, height, digest: header.parent };
+        self.acks.iter().map(|ack| ack.tip).chain([parent])
+    }
+
+    /// The part of S5 that needs no state. The header of `batch` is valid.
+    pub(crate) fn decode(batch: &Batch, committee: &Committee) -> Result<Self, PeerFault> {
+        let check = |condition, rule| ensure(condition, PeerFault::Opening(rule));
+        let (header, sender) = (&batch.header, batch.header.sender);
+        check(Domain::OPENING.hash(&batch.body) == header.body_digest, "wrong body_digest")?;
+        let opening: Self = codec::decode(&batch.body)?;
+        let announced = (opening.announcement.node, opening.announcement.incarnation);
+        check(announced == (sender, header.incarnation), "another incarnation is announced")?;
+        for AckProof { statement, tip, .. } in &opening.acks {
+            let incarnation = statement.knowledge.get_incarnation(sender);
+            check(incarnation == header.incarnation, "an ack names another incarnation")?;
+            check(
+                statement.knowledge.is_reported(sender),
+                "an ack lists the chain as forked or unreported",
+            )?;
+            check(tip.slot() <= opening.get_parent_slot(header), "a tip is above the parent")?;
+        }
+        opening.announcement.verify_signature(committee)?;
+        verify_quorum(&opening.acks, sender, committee)?;
+        Ok(opening)
+    }
+}

@@ -1,0 +1,203 @@
+//! What a [`Replica`](crate::Replica) asks its driver to do.
+
+use std::time::Duration;
+
+use crate::crypto::Digest;
+use crate::types::consumer::CommitId;
+use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
+use crate::types::maintenance::{Holder, MaintenanceRequest, RetentionStatus, describe_remedy};
+use crate::types::names::{ProducerName, Requirement};
+use crate::types::query::Query;
+use crate::types::range::RangeRequest;
+use crate::types::warning::{LimitUsage, Warning};
+use crate::wire::{Fetch, PeerMessage};
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Send(NodeId, Outgoing),
+    /// To every connected peer.
+    Broadcast(Outgoing),
+    /// One step of the store's maintenance. The next follows only after `handle_maintenance`.
+    Maintain(Box<MaintenanceRequest>),
+    Session(SessionId, SessionEvent),
+    /// The driver passes the answer to [`Replica::handle_answer`](crate::Replica::handle_answer).
+    Query(Query),
+    /// A consumer's commit is durable.
+    Committed(CommitId),
+}
+
+/// Payloads are named by their position in the log and loaded when the socket is ready, so a
+/// slow peer holds none in memory (R4). Forwarded batches do not wait for the log, so they are
+/// messages, and the driver must bound their bytes. It may drop any of these.
+#[derive(Clone, Debug)]
+pub enum Outgoing {
+    Message(PeerMessage),
+    Batch(LogIndex),
+    Response(FetchResponse),
+    /// The one [`RangeResponse`](crate::RangeResponse) to this request.
+    Range(RangeRequest),
+}
+
+/// The answer to `request`, which storage turns into messages.
+///
+/// - [`FetchKind::Batches`](crate::FetchKind): the delivered batches
+///   `request.first..=last_delivered` that it does not exclude, then the `undelivered` ones,
+///   stopping once their bodies reach [`Self::MAX_BYTES`].
+/// - [`FetchKind::Certificate`](crate::FetchKind): one certificate with the headers of that
+///   delivered range, continued by the proof of `last_delivered`.
+///
+/// The delivered range may be empty. [`PeerMessage::FetchDone`] always follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchResponse {
+    pub request: Fetch,
+    pub last_delivered: Height,
+    pub undelivered: Vec<LogIndex>,
+}
+
+impl FetchResponse {
+    /// At a 10 ms round trip to a near peer, this lets one chain catch up at 400 MB/s.
+    pub const MAX_BYTES: usize = 4 << 20;
+}
+
+/// One publish stream: one producer, consecutive numbers. The driver chooses the IDs and never
+/// reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+/// One application. All of its sessions together get one share of the node's window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionEvent {
+    /// The receipts of the session's next messages, in order.
+    Certified(Vec<Receipt>),
+    /// The session's next numbers are already delivered. It pauses until the driver has compared
+    /// them with the log, and calls `resume_session` if all are equal or else `close_session`.
+    Compare(Comparison),
+    /// At most one per session. Receipts of earlier messages may still follow.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub id: MessageId,
+    pub producer_sequence: u64,
+    pub fingerprint: Digest,
+    /// Whether an earlier attempt had already published the message.
+    pub duplicate: bool,
+}
+
+/// D1: the fingerprints of a retry, from `first_number` on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    pub producer: ProducerName,
+    pub first_number: u64,
+    pub fingerprints: Vec<Digest>,
+    /// The producer's next free number, which a conflict names.
+    pub next_number: u64,
+}
+
+/// This session's messages from `first_number` on will never be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub first_number: u64,
+    /// The number that this node would accept next from the producer.
+    pub next_number: u64,
+    pub reason: RefusalReason,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefusalReason {
+    #[error(
+        "the node is overloaded: this client's share of the publish queue is full or not draining"
+    )]
+    Overloaded,
+    #[error("no quorum: {reachable_count} nodes are reachable, and {quorum} are needed")]
+    NoQuorum { reachable_count: usize, quorum: usize },
+    #[error("the node's storage.disk_budget or file system is full: {}", describe_remedy(holders))]
+    DiskFull { holders: Vec<Holder> },
+    #[error("timed out waiting for message {0}, which `after` names and is not delivered")]
+    MissingMessage(MessageId),
+    #[error("timed out waiting for {0}, which `requires` names and is not delivered")]
+    MissingRequirement(Requirement),
+    #[error("{0}")]
+    LimitReached(LimitUsage),
+    #[error("the producer sequence leaves a gap after the producer's last message")]
+    SequenceGap,
+    #[error("producer {producer} has already used producer sequence {number} for other content")]
+    SequenceConflict { producer: ProducerName, number: u64 },
+    #[error(
+        "a message of producer {producer} with producer sequence {number} was delivered, but it is \
+         deleted and so too old to compare with this one"
+    )]
+    TooOldToCompare { producer: ProducerName, number: u64 },
+    #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
+    ProducerExpired { expiry_unix_ms: u64 },
+    #[error("{0}")]
+    Recovering(Phase),
+    #[error(
+        "the node's key has signed two histories, so no peer acks its messages; use another node"
+    )]
+    Equivocated,
+}
+
+/// How far a node has come since its start (S2 to S5). It delivers in every phase but the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Phase {
+    #[error(
+        "the node is checking its disk: {response_count} of {required_count} peers have responded"
+    )]
+    Checking { response_count: usize, required_count: usize },
+    #[error(
+        "the node is recovering from a lost, old or damaged disk: it has caught up with \
+         {covered_count} of {required_count} peers"
+    )]
+    Recovering { covered_count: usize, required_count: usize },
+    /// The node acks, and does not publish yet.
+    #[error("the node is finishing its recovery: {chain_count} chains have batches to deliver")]
+    Settling { chain_count: usize },
+    #[error("the node is active")]
+    Active,
+    #[error(
+        "the node has halted, because its key has signed something that its log lacks; make sure \
+         that no other copy of it runs, then start it again and it will recover"
+    )]
+    Halted,
+}
+
+/// A snapshot for operators. It may include deliveries that are not yet durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub node: NodeId,
+    pub phase: Phase,
+    /// Connected peers and this node.
+    pub reachable_count: usize,
+    pub has_quorum: bool,
+    pub is_disk_full: bool,
+    pub retention: RetentionStatus,
+    /// Bytes of accepted publishes that are not yet in a batch.
+    pub queued_bytes: usize,
+    pub warnings: Vec<Warning>,
+    /// Indexed by node.
+    pub members: Vec<MemberStatus>,
+}
+
+/// One member's connection and chain, as this node sees them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    pub node: NodeId,
+    pub is_connected: bool,
+    pub round_trip: Option<Duration>,
+    pub incarnation: Incarnation,
+    pub stored_height: Height,
+    pub acked_height: Height,
+    pub delivered_height: Height,
+    pub delivered_sequence: Sequence,
+    /// B7
+    pub has_equivocated: bool,
+    /// Messages from this peer that were rejected since this node started.
+    pub fault_count: u64,
+    /// D3: delivered messages of this chain whose producer and number another content had used.
+    pub conflict_count: u64,
+}

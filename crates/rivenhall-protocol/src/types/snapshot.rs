@@ -1,0 +1,217 @@
+//! Snapshots: what a node needs of the history up to a position to continue from there (G5).
+//!
+//! Each chain's part depends on its firm's heights alone, so a position need not be causally
+//! closed, and the higher parts of two snapshots form a snapshot again.
+
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::copies::{CopySearch, find_overlaps};
+use crate::state::producers::{Horizon, Producers};
+use crate::state::record::{Delivery, DuplicateRun, Record};
+use crate::types::committee::Committee;
+use crate::types::header::SignedHeader;
+use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::types::outline::History;
+use crate::types::position::compute_union;
+
+/// The outlines of its needed digests (D4) belong to a snapshot, but are stored apart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub headers: SnapshotHeaders,
+    /// Indexed by chain.
+    pub(crate) producers: Vec<Producers>,
+}
+
+/// The last header of each chain that has one, indexed by chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotHeaders(pub(crate) Vec<Option<SignedHeader>>);
+
+/// One chain moves to its part of a snapshot, without the batches in between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Skip {
+    /// Stands for the skipped batches in the log's index. It refers to no record.
+    pub delivery: Delivery,
+    pub(crate) header: SignedHeader,
+    pub(crate) producers: Producers,
+}
+
+impl Snapshot {
+    /// The snapshot before the first batch.
+    pub fn new(committee: &Committee) -> Self {
+        let size = committee.size();
+        Self {
+            headers: SnapshotHeaders(vec![None; size]),
+            producers: vec![Producers::default(); size],
+        }
+    }
+
+    /// Moves each chain that is below `position` up to it.
+    pub fn advance_to<H: History>(
+        &self,
+        position: &[Height],
+        committee: &Committee,
+        history: &H,
+    ) -> Result<Self, H::Error> {
+        let headers = self.headers.advance_to(position, history)?;
+        let mut producers = self.producers.clone();
+        history.visit_runs(&self.headers.get_position(), position, |chain, height, runs| {
+            producers[chain.index()].insert_batch(committee, height, runs);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(Self { headers, producers }.apply_horizons(committee))
+    }
+
+    /// Takes each chain's part from the snapshot in which it is higher.
+    pub fn merge(mut self, other: &Self, committee: &Committee) -> Self {
+        let heights = self.headers.get_position().into_iter().zip(other.headers.get_position());
+        for (index, _) in heights.enumerate().filter(|(_, (own, other))| own < other) {
+            self.headers.0[index].clone_from(&other.headers.0[index]);
+            self.producers[index].clone_from(&other.producers[index]);
+        }
+        self.apply_horizons(committee)
+    }
+
+    /// The deliveries that move a node from `delivered` to this snapshot. Its `history` has the
+    /// outlines above `horizon`, and those of this snapshot.
+    pub fn plan_skips<H: History>(
+        &self,
+        horizon: &[Height],
+        delivered: &[Height],
+        committee: &Committee,
+        history: &H,
+    ) -> Result<Vec<Delivery>, H::Error> {
+        let headers = self.headers.iter();
+        let get_last_id = |header: &SignedHeader| MessageId {
+            sender: header.sender,
+            sequence: header.last_sequence(),
+        };
+        let cursor: Vec<_> = headers.clone().map(get_last_id).collect();
+        let plan_skip = |header: &SignedHeader| {
+            Ok(Delivery {
+                first_sequence: Sequence(header.last_sequence().0 + 1),
+                message_count: 0,
+                duplicates: self.find_skipped_copies(
+                    header.sender,
+                    horizon,
+                    delivered,
+                    committee,
+                    history,
+                )?,
+                snapshot_cursor: Some(cursor.clone()),
+                ..Delivery::new(header, LogIndex(0), LogIndex(0))
+            })
+        };
+        headers.filter(|it| it.height > delivered[it.sender.index()]).map(plan_skip).collect()
+    }
+
+    /// The records that move a node from `delivered` to this snapshot, if `skips` plans all of them.
+    pub fn create_skip_records(
+        &self,
+        skips: &[Delivery],
+        delivered: &[Height],
+    ) -> Option<Vec<Record>> {
+        let create_record = |header: &SignedHeader| {
+            let delivery =
+                skips.iter().find(|it| (it.chain, it.height) == (header.sender, header.height))?;
+            let producers = self.producers[header.sender.index()].clone();
+            Some(Record::Skip(Box::new(Skip {
+                delivery: delivery.clone(),
+                header: header.clone(),
+                producers,
+            })))
+        };
+        let headers = self.headers.iter();
+        headers.filter(|it| it.height > delivered[it.sender.index()]).map(create_record).collect()
+    }
+
+    /// D3: links the skipped messages of `chain` to their copies that the node has already
+    /// delivered beyond this snapshot. Every cursor that it serves will cover the skipped ones.
+    fn find_skipped_copies<H: History>(
+        &self,
+        chain: NodeId,
+        horizon: &[Height],
+        delivered: &[Height],
+        committee: &Committee,
+        history: &H,
+    ) -> Result<Vec<DuplicateRun>, H::Error> {
+        let position = self.headers.get_position();
+        let first_skipped = compute_union(delivered, &self.headers.get_horizon(committee));
+        let first_kept = compute_union(&position, horizon);
+        let mut duplicates = Vec::new();
+        for sender in committee.list_siblings(chain) {
+            history.visit_chain(sender, &first_kept, delivered, |height, runs| {
+                let overlaps =
+                    Vec::from_iter(find_overlaps(runs, chain, &self.producers[chain.index()]));
+                if !overlaps.is_empty() {
+                    let search = CopySearch {
+                        batch: LogIndex(0),
+                        outline: history.load_outline(sender, height)?,
+                        overlaps,
+                        after: first_skipped.clone(),
+                        until: position.clone(),
+                    };
+                    let reverse_link = |run: DuplicateRun| DuplicateRun {
+                        first_sequence: run.original.sequence,
+                        original: MessageId { sender, sequence: run.first_sequence },
+                        count: run.count,
+                    };
+                    duplicates.extend(
+                        search.find_copies(history)?.duplicates.into_iter().map(reverse_link),
+                    );
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        Ok(duplicates)
+    }
+
+    fn apply_horizons(mut self, committee: &Committee) -> Self {
+        for (producers, horizon) in
+            self.producers.iter_mut().zip(self.headers.list_horizons(committee))
+        {
+            producers.apply_horizon(horizon);
+        }
+        self
+    }
+}
+
+impl SnapshotHeaders {
+    pub fn get_height(&self, chain: NodeId) -> Height {
+        self.0[chain.index()].as_ref().map_or(Height(0), |header| header.height)
+    }
+
+    pub fn get_position(&self) -> Vec<Height> {
+        (0..self.0.len() as u16).map(|chain| self.get_height(NodeId(chain))).collect()
+    }
+
+    /// D4: the heights above which digests are needed.
+    pub fn get_horizon(&self, committee: &Committee) -> Vec<Height> {
+        self.list_horizons(committee).map(|horizon| horizon.height).collect()
+    }
+
+    /// Moves each chain that is below `position` up to it.
+    pub fn advance_to<H: History>(
+        &self,
+        position: &[Height],
+        history: &H,
+    ) -> Result<Self, H::Error> {
+        let mut headers = self.clone();
+        for (&height, chain) in position.iter().zip((0..).map(NodeId)) {
+            if height > self.get_height(chain) {
+                headers.0[chain.index()] = Some(history.load_signed_header(chain, height)?);
+            }
+        }
+        Ok(headers)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &SignedHeader> + Clone {
+        self.0.iter().flatten()
+    }
+
+    fn list_horizons(&self, committee: &Committee) -> impl Iterator<Item = Horizon> {
+        let get_header = |node: NodeId| self.0[node.index()].as_deref();
+        committee.node_ids().map(move |chain| Horizon::new(committee, chain, get_header))
+    }
+}

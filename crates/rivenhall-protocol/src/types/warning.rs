@@ -1,0 +1,73 @@
+//! Conditions that need an operator.
+
+use std::fmt;
+
+use crate::types::ids::NodeId;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    #[error(
+        "the peers have deleted messages that this node lacks, and too few attest a snapshot that \
+         it may skip to; start stopped peers and consumers, or restart this node with \
+         `rivenhall node run --rejoin` to skip messages that it has not released"
+    )]
+    RejoinNeeded,
+    #[error(
+        "this node lacks its shards of messages that an absent node may need, and counts as a lost \
+         disk until it has rebuilt them or that node has caught up; do not replace another disk"
+    )]
+    MissingShards,
+    #[error(
+        "node {0} sends no batch, so duplicate digests of its firm accumulate without their \
+         messages; start it, if necessary with an empty disk"
+    )]
+    DigestsHeld(NodeId),
+    #[error(
+        "this node's recovery is unfinished on the chain of node {0}, for which it still counts as \
+         a lost disk; do not replace another disk until that node has recovered"
+    )]
+    UnreportedChain(NodeId),
+    #[error("{0}")]
+    Limit(LimitUsage),
+}
+
+/// D4: what every node keeps for one chain, against its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitUsage {
+    pub chain: NodeId,
+    pub kind: LimitKind,
+    pub count: u64,
+    pub limit: u64,
+    /// The node of the same firm whose next batch would lower `count`.
+    pub holder: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LimitKind {
+    NeededDigests,
+    /// A part of the sender's own disk budget, which its peers do not enforce.
+    DigestBytes,
+    Producers,
+}
+
+impl fmt::Display for LimitUsage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { chain, kind, count, limit, holder } = self;
+        let unit = match kind {
+            LimitKind::NeededDigests => "duplicate digests (limits.max_needed_digests)",
+            LimitKind::DigestBytes => "bytes of duplicate digests (part of storage.disk_budget)",
+            LimitKind::Producers => "producers (limits.max_producers)",
+        };
+        write!(formatter, "node {chain} uses {count} of its {limit} {unit}; ")?;
+        match holder {
+            Some(node) => write!(
+                formatter,
+                "node {node} of its firm is behind: start it, if necessary with an empty disk"
+            ),
+            None => write!(
+                formatter,
+                "the count falls as messages are delivered and unnamed producers expire"
+            ),
+        }
+    }
+}

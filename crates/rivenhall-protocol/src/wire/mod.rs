@@ -1,0 +1,266 @@
+//! Messages between peers. A frame is a postcard-encoded [`Frame`], followed by the body if it
+//! is a batch, and by the encoding if it is a range.
+
+pub(crate) mod codec;
+pub(crate) mod feed;
+pub(crate) mod recovery_message;
+pub(crate) mod snapshot_message;
+pub(crate) mod tip_dictionary;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use self::codec::Encoded;
+use self::feed::RelayRequest;
+use self::recovery_message::RecoveryMessage;
+use self::snapshot_message::SnapshotMessage;
+use crate::crypto::verifier::SignatureBatch;
+use crate::types::ack::{Ack, VerifiedAck};
+use crate::types::batch::{Batch, VerifiedBatch};
+use crate::types::certificate::{Certificate, VerifiedCertificate};
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::header::{Evidence, SignedHeader};
+use crate::types::ids::{Height, NodeId};
+use crate::types::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shard};
+
+/// Peers compare this in their handshake. It rises with every change to a frame's encoding.
+pub const WIRE_VERSION: u32 = 3;
+
+/// A message that has passed every check that needs no state.
+#[derive(Clone, Debug)]
+pub enum PeerMessage {
+    Batch(Arc<VerifiedBatch>),
+    Ack(Arc<VerifiedAck>),
+    Certificate(Arc<VerifiedCertificate>),
+    Evidence(Evidence),
+    Snapshot(Arc<SnapshotMessage>),
+    Fetch(Fetch),
+    /// Ends the response to a request, even an empty one.
+    FetchDone(Fetch),
+    Recovery(RecoveryMessage),
+    RangeRequest(RangeRequest),
+    RangeResponse(RangeResponse),
+    RelayRequest(RelayRequest),
+}
+
+/// A message as a transport receives it.
+pub enum UnverifiedMessage {
+    Frame(Bytes),
+    /// From a [`TipDictionary`](crate::TipDictionary).
+    Ack(Ack),
+}
+
+/// A request for a range of one chain. The response may hold any prefix of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub kind: FetchKind,
+    pub chain: NodeId,
+    pub first: Height,
+    pub last: Height,
+    /// The batches in that range that the requester holds already.
+    pub excluded: HeightMask,
+}
+
+/// One bit for each of as many consecutive heights as a default window has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightMask([u64; 4]);
+
+impl HeightMask {
+    pub(crate) const LENGTH: usize = 8 * size_of::<Self>();
+
+    /// Panics unless `offset` is below 256.
+    pub fn insert(&mut self, offset: usize) {
+        self.0[offset / 64] |= 1 << (offset % 64);
+    }
+
+    pub(crate) fn contains(&self, offset: usize) -> bool {
+        self.0.get(offset / 64).is_some_and(|word| word >> (offset % 64) & 1 == 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FetchKind {
+    /// R1
+    Batches,
+    /// R2
+    Certificate,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame<'a> {
+    Ack(Cow<'a, Ack>),
+    Batch(Cow<'a, SignedHeader>),
+    Certificate(Cow<'a, Certificate>),
+    Evidence(Cow<'a, Evidence>),
+    Snapshot(Cow<'a, SnapshotMessage>),
+    Fetch(Fetch),
+    FetchDone(Fetch),
+    Recovery(RecoveryMessage),
+    RangeRequest(RangeRequest),
+    RangeAbsent(RangeId),
+    Range(Cow<'a, RangeProof>),
+    Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
+    RelayRequest(RelayRequest),
+}
+
+impl Frame<'_> {
+    fn encode(&self) -> Encoded {
+        Encoded { metadata: codec::encode(self).into(), payload: Bytes::new() }
+    }
+}
+
+pub fn encode_ack(ack: &Ack) -> Encoded {
+    Frame::Ack(Cow::Borrowed(ack)).encode()
+}
+
+pub fn encode_batch(header: &SignedHeader, body: &Bytes) -> Encoded {
+    Encoded { payload: body.clone(), ..Frame::Batch(Cow::Borrowed(header)).encode() }
+}
+
+pub fn encode_certificate(certificate: &Certificate) -> Encoded {
+    Frame::Certificate(Cow::Borrowed(certificate)).encode()
+}
+
+pub fn encode_range(range: &Range) -> Encoded {
+    Encoded {
+        payload: range.encoding.clone(),
+        ..Frame::Range(Cow::Borrowed(&range.proof)).encode()
+    }
+}
+
+pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
+    Frame::Shard(Cow::Borrowed(shard), proof.map(Cow::Borrowed)).encode()
+}
+
+impl PeerMessage {
+    pub fn encode(&self) -> Encoded {
+        match self {
+            Self::Batch(batch) => encode_batch(batch.signed_header(), batch.body()),
+            Self::Ack(ack) => encode_ack(ack),
+            Self::Certificate(certificate) => encode_certificate(certificate),
+            Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
+            Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
+            Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
+            Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
+            Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
+            Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
+            Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
+            Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
+            Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
+            Self::RangeResponse(RangeResponse::Shard(shard, proof)) => {
+                encode_shard(shard, proof.as_deref().map(|proof| &**proof))
+            }
+        }
+    }
+
+    /// Decodes `frame`, and does all hashing and signature verification for it.
+    pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
+        Ok(Self::decode_bundle([UnverifiedMessage::Frame(frame)], committee)?.remove(0))
+    }
+
+    /// Decodes messages that arrived together, and verifies the signatures of their acks and batches
+    /// in one operation. One invalid message rejects all.
+    pub fn decode_bundle(
+        bundle: impl IntoIterator<Item = UnverifiedMessage>,
+        committee: &Committee,
+    ) -> Result<Vec<Self>, PeerFault> {
+        let mut signatures = SignatureBatch::new(committee);
+        let decode = |message| match message {
+            UnverifiedMessage::Frame(frame) => {
+                Self::decode_frame(frame, committee, &mut signatures)
+            }
+            UnverifiedMessage::Ack(ack) => Self::check_ack(ack, committee, &mut signatures),
+        };
+        let messages = bundle.into_iter().map(decode).collect();
+        // A forged header is reported as such, not as a mismatch with its body.
+        signatures.verify().and(messages)
+    }
+
+    /// The message is valid only once `signatures` is verified.
+    fn check_ack(
+        ack: Ack,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> Result<Self, PeerFault> {
+        ack.verify_content(committee)?;
+        signatures.push(&ack.statement)?;
+        Ok(Self::Ack(Arc::new(VerifiedAck(ack))))
+    }
+
+    /// The message is valid only once `signatures` is verified.
+    fn decode_frame(
+        frame: Bytes,
+        committee: &Committee,
+        signatures: &mut SignatureBatch,
+    ) -> Result<Self, PeerFault> {
+        let (decoded, body) = postcard::take_from_bytes(&frame)?;
+        let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_) | Frame::Range(_));
+        ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
+        Ok(match decoded {
+            Frame::Ack(ack) => Self::check_ack(ack.into_owned(), committee, signatures)?,
+            Frame::Batch(header) => {
+                let batch = Batch { header: header.into_owned(), body: frame.slice_ref(body) };
+                signatures.push(&batch.header)?;
+                Self::Batch(Arc::new(batch.verify_content(committee)?))
+            }
+            Frame::Certificate(certificate) => {
+                Self::Certificate(Arc::new(certificate.into_owned().verify(committee)?))
+            }
+            Frame::Evidence(evidence) => {
+                evidence.verify(committee)?;
+                Self::Evidence(evidence.into_owned())
+            }
+            Frame::Snapshot(message) => {
+                message.validate(committee)?;
+                Self::Snapshot(Arc::new(message.into_owned()))
+            }
+            Frame::RelayRequest(request) => {
+                request.validate(committee)?;
+                Self::RelayRequest(request)
+            }
+            Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
+            Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),
+            Frame::Recovery(message) => {
+                message.verify(committee)?;
+                Self::Recovery(message)
+            }
+            Frame::RangeRequest(request) => Self::RangeRequest(request),
+            Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
+            Frame::Range(proof) => {
+                let range =
+                    proof.into_owned().verify(committee)?.verify_encoding(body, committee)?;
+                Self::RangeResponse(RangeResponse::Whole(Arc::new(range)))
+            }
+            Frame::Shard(shard, proof) => {
+                let proof = proof.map(Cow::into_owned);
+                Self::RangeResponse(shard.into_owned().verify(proof, committee)?)
+            }
+        })
+    }
+}
+
+impl Fetch {
+    /// Requests every height from `first` to `last`.
+    pub fn new(kind: FetchKind, chain: NodeId, first: Height, last: Height) -> Self {
+        Self { kind, chain, first, last, excluded: HeightMask::default() }
+    }
+
+    pub(crate) fn list_heights(self) -> impl Iterator<Item = Height> {
+        (self.first.0..=self.last.0).map(Height).filter(move |&height| !self.is_excluded(height))
+    }
+
+    /// `height` must be in the requested range. A certificate cannot omit a header.
+    pub fn is_excluded(&self, height: Height) -> bool {
+        self.kind == FetchKind::Batches && self.excluded.contains(height.count_above(self.first))
+    }
+
+    fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
+        committee.check_member(self.chain)?;
+        ensure((Height(1)..=self.last).contains(&self.first), PeerFault::Fetch)?;
+        Ok(self)
+    }
+}

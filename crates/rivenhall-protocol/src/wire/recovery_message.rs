@@ -1,0 +1,60 @@
+//! The peer messages of the start-up check (S2) and of announcements (S3).
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::signed::Signed;
+use crate::types::ack::{AckStatement, ReleaseProof};
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::header::{Evidence, SignedHeader};
+use crate::types::incarnation::SignedAnnouncement;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryMessage {
+    Announcement(SignedAnnouncement),
+    /// Asks for the peer's [`Statements`]. A node answers in every phase.
+    Request {
+        nonce: u128,
+    },
+    Response {
+        nonce: u128,
+        statements: Arc<Statements>,
+    },
+    /// G1: from a node that recovers, and so signs no ack.
+    Release(Arc<ReleaseProof>),
+}
+
+/// The newest statements that a node holds from the requester, and the proofs of its
+/// [`Knowledge`](crate::Knowledge).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statements {
+    pub ack: Option<Signed<AckStatement>>,
+    pub header: Option<SignedHeader>,
+    pub announcements: Vec<SignedAnnouncement>,
+    pub evidence: Vec<Evidence>,
+}
+
+impl RecoveryMessage {
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        match self {
+            Self::Announcement(announcement) => announcement.verify_signature(committee),
+            Self::Request { .. } => Ok(()),
+            Self::Response { statements, .. } => statements.verify(committee),
+            Self::Release(proof) => proof.verify(committee),
+        }
+    }
+}
+
+impl Statements {
+    fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let Self { ack, header, announcements, evidence } = self;
+        let is_bounded = announcements.len().max(evidence.len()) <= committee.size();
+        ensure(is_bounded, postcard::Error::DeserializeBadEncoding)?;
+        ack.iter().try_for_each(|ack| ack.verify_signature(committee))?;
+        header.iter().try_for_each(|header| header.verify_signature(committee))?;
+        announcements.iter().try_for_each(|it| it.verify_signature(committee))?;
+        evidence.iter().try_for_each(|evidence| evidence.verify(committee))
+    }
+}
