@@ -52,3 +52,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
 | [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
+| [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |

@@ -181,4 +181,6 @@ class Plan:
                 text = re.sub(r'(peer|grpc) = "127\.0\.0\.1', r'\1 = "0.0.0.0', text)
             if self.has_small_disks and node not in self.liars:
                 text = text.replace("consumers = []", f'consumers = ["{CONSUMER}"]')
+            else:
+                text = text.replace("unread_messages = false", "unread_messages = true")
             path.write_text(text)

@@ -24,7 +24,8 @@ START_TIMEOUT_SECONDS = 120
 class LocalCluster:
     """The layout of `rivenhall dev` in a new `directory`. A `with` block runs its nodes.
 
-    `binary` is the `rivenhall` program. Every node declares the named consumers in `consumers`.
+    `binary` is the `rivenhall` program. Every node declares the named consumers in `consumers`,
+    or else has the consumer `default`.
     """
 
     def __init__(

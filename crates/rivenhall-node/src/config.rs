@@ -33,9 +33,14 @@ pub struct NodeConfig {
     pub clients: PathBuf,
     /// The file with the node's Ed25519 seed, as 64 hexadecimal digits.
     pub signing_key: PathBuf,
-    /// The node keeps every message until all of these have committed it.
+    /// See [`Self::list_consumers`].
     #[serde(default)]
     pub consumers: BTreeSet<ConsumerName>,
+    /// Lets a node without consumers delete messages that no application has read, so that it never
+    /// fills a disk. It is off because those messages and their certificates are lost; turn it on
+    /// only if no application depends on this node (`journal/default-retention.md`).
+    #[serde(default)]
+    pub discard_unread_messages: bool,
     pub listen: ListenAddresses,
     pub tls: TlsFiles,
     #[serde(default)]
@@ -219,7 +224,20 @@ impl NodeConfig {
         Ok(save_toml(path, self)?)
     }
 
+    /// The node keeps every message until all of these have committed it. If nothing else would keep
+    /// an unread message, that is the consumer `default`.
+    pub fn list_consumers(&self) -> BTreeSet<ConsumerName> {
+        if self.consumers.is_empty() && self.archive.is_none() && !self.discard_unread_messages {
+            return [ConsumerName::default()].into();
+        }
+        self.consumers.clone()
+    }
+
     pub(crate) fn validate(&self) -> Result<(), InvalidInput> {
+        if self.discard_unread_messages && !self.consumers.is_empty() {
+            let rule = "the node keeps every message for its `consumers`; remove one of the two";
+            return Err(InvalidInput::new("discard_unread_messages", true, rule));
+        }
         if self.consumers.len() > MAX_CONSUMERS {
             let rule = format!("the limit is {MAX_CONSUMERS}");
             return Err(InvalidInput::new("count of consumers", self.consumers.len(), rule));

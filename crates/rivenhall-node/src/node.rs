@@ -108,7 +108,7 @@ impl Node {
             start_transport(transport, ports.peer.clone(), store.clone(), &supervisor);
         let mut settings = protocol.to_settings(regions.clone());
         settings.has_archive = start_config.archive.is_some();
-        settings.consumers.clone_from(&start_config.consumers);
+        settings.consumers = start_config.list_consumers();
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
         let maintainer = Maintainer::new(&store)?;
         replica.handle_maintenance(Duration::ZERO, maintainer.create_initial_report()?);

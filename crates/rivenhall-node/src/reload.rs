@@ -53,8 +53,10 @@ impl Reloader {
                 port.set_socket(socket);
             }
         }
+        // An archive keeps no message before the restart that starts it.
+        let config = NodeConfig { archive: self.start_config.archive.clone(), ..config };
         // A node that is stopping reads the configuration at its next start.
-        let _ = self.engine.declare_consumers(config.consumers).await;
+        let _ = self.engine.declare_consumers(config.list_consumers()).await;
         Ok(ignored_keys)
     }
 

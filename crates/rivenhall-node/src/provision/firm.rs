@@ -285,6 +285,7 @@ pub(super) fn create_node_config(
         clients: firm_directory.join(CLIENTS_FILE),
         signing_key: "signing.key".into(),
         consumers: Default::default(),
+        discard_unread_messages: false,
         listen: plan.listen,
         tls: get_credential_paths("node"),
         storage,

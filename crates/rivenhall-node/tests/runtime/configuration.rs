@@ -23,7 +23,12 @@ fn load_edited_config(cluster: &Cluster, old: &str, new: &str) -> Result<NodeCon
 #[test]
 fn invalid_setting_is_named_with_its_file_and_value() {
     let cluster = generate_four_firms();
-    let cases: [(&str, &str, &[&str]); 12] = [
+    let cases: [(&str, &str, &[&str]); _] = [
+        (
+            "[]\ndiscard_unread_messages = false",
+            "['ledger']\ndiscard_unread_messages = true",
+            &["discard_unread_messages", "`consumers`"],
+        ),
         ("node_id = 3", "", &["missing field `node_id`"]),
         ("node_id = 3", "node_id = 3\ncolor = 1", &["unknown field `color`"]),
         ("[listen]", "[listen]\nadmin = 1", &["unknown field `admin`"]),

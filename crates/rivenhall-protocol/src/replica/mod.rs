@@ -102,6 +102,10 @@ impl Replica {
             timeout: None,
             state,
         };
+        // A new holder is added before an old one is removed, so that nothing is released in between.
+        if has_archive {
+            replica.declare_archive(true);
+        }
         replica.declare_consumers(consumers);
         replica.declare_archive(has_archive);
         replica

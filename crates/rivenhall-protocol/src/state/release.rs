@@ -54,7 +54,8 @@ pub(super) struct Release {
     consumers: BTreeMap<ConsumerName, ConsumerState>,
     /// `None` without an archive.
     archived: Option<Vec<Height>>,
-    /// In delivery order. Every consumer has passed the first, and the last is the present.
+    /// In delivery order. Every consumer that is not new has passed the first, and the last is the
+    /// present.
     frontiers: VecDeque<Frontier>,
     heights: Vec<Height>,
 }
@@ -134,8 +135,12 @@ impl Release {
 
     /// Unions and intersections of causally closed sets are causally closed.
     fn advance_heights(&mut self) {
-        while self.frontiers.len() > 1 && self.find_slowest_consumer().is_none() {
+        while self.is_second_frontier_passed() {
             self.frontiers.pop_front();
+        }
+        // A new consumer takes over what only the archive has held so far.
+        if self.find_consumer_before(0).is_some() {
+            return;
         }
         let consumed = &self.frontiers[0].heights;
         let archived = self.archived.as_ref().unwrap_or(consumed);
@@ -145,9 +150,13 @@ impl Release {
         }
     }
 
-    /// A consumer that holds retention and has not passed the second frontier.
-    fn find_slowest_consumer(&self) -> Option<&ConsumerName> {
-        let next = &self.frontiers.get(1)?.cursor;
+    fn is_second_frontier_passed(&self) -> bool {
+        self.frontiers.len() > 1 && self.find_consumer_before(1).is_none()
+    }
+
+    /// A consumer that holds retention and has not passed the frontier at `index`.
+    fn find_consumer_before(&self, index: usize) -> Option<&ConsumerName> {
+        let next = &self.frontiers.get(index)?.cursor;
         let is_behind = |consumer: &ConsumerState| {
             consumer.abandoned_at.is_none() && !consumer.cursor.includes(next)
         };
@@ -171,15 +180,16 @@ impl DurableState {
 
     /// `None` if everything that is delivered is released.
     pub fn find_release_blocker(&self) -> Option<ReleaseBlocker> {
-        if self.release.heights != self.release.frontiers[0].heights {
-            return Some(ReleaseBlocker::Archive);
+        let is_first_released = self.release.heights == self.release.frontiers[0].heights;
+        match self.release.find_consumer_before(is_first_released.into()) {
+            Some(name) => Some(ReleaseBlocker::Consumer(name.clone())),
+            None => (!is_first_released).then_some(ReleaseBlocker::Archive),
         }
-        self.release.find_slowest_consumer().cloned().map(ReleaseBlocker::Consumer)
     }
 
     /// G5: whether every consumer has passed a snapshot that is not yet released.
     pub(crate) fn is_release_due(&self) -> bool {
-        self.release.frontiers.len() > 1 && self.release.find_slowest_consumer().is_none()
+        self.release.is_second_frontier_passed()
     }
 
     pub(crate) fn archived_heights(&self) -> Option<&[Height]> {

@@ -17,6 +17,13 @@ pub const MAX_CONSUMERS: usize = 256;
 #[serde(try_from = "String", into = "String")]
 pub struct ConsumerName(String);
 
+/// The consumer of a node that declares none.
+impl Default for ConsumerName {
+    fn default() -> Self {
+        Self("default".to_owned())
+    }
+}
+
 impl FromStr for ConsumerName {
     type Err = InvalidInput;
 

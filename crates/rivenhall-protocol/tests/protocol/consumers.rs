@@ -147,3 +147,23 @@ fn g3_released_passes_neither_the_archive_nor_a_consumer() {
         assert_eq!(read_released(&mut node), [0, 2, 0, 0]);
     }
 }
+
+#[test]
+fn nothing_is_released_when_a_consumer_and_an_archive_replace_each_other() {
+    let fixture = Fixture::new();
+    let archiving = Settings { has_archive: true, ..Settings::default() };
+    let consuming = Settings { consumers: [ConsumerName::default()].into(), ..Settings::default() };
+    for (old, new, expected) in [
+        (&archiving, &consuming, ReleaseBlocker::Consumer(ConsumerName::default())),
+        (&consuming, &archiving, ReleaseBlocker::Archive),
+    ] {
+        let mut node = Node::with_settings(&fixture, 0, old.clone());
+        node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
+        node.settings = new.clone();
+        let [_, restarted @ ..] = node.list_restart_variants();
+        for mut node in restarted {
+            assert_eq!(read_released(&mut node), [0, 0, 0, 0]);
+            assert_eq!(find_blocker(&node).as_ref(), Some(&expected));
+        }
+    }
+}

@@ -24,6 +24,7 @@ async fn generate_workspace(table: &str) -> Workspace {
         workspace
             .write_file(&name, workspace.read_file(&name).replace("20GiB", "16MiB") + &archive);
     }
+    (1..NODE_COUNT).for_each(|node| workspace.enable_discarding(node));
     workspace
 }
 

@@ -83,6 +83,13 @@ impl Workspace {
         );
     }
 
+    /// Lets `node` delete messages that no consumer has committed.
+    pub(crate) fn enable_discarding(&self, node: usize) {
+        let name = format!("node-{node}/node.toml");
+        let [old, new] = [false, true].map(|value| format!("discard_unread_messages = {value}"));
+        self.write_file(&name, self.read_file(&name).replace(&old, &new));
+    }
+
     pub(crate) fn create_cursor_token(&self, ids: &[&str]) -> String {
         let path = self.get_path("committee.toml");
         let (_, committee) = CommitteeFile::load_with_committee(&path).unwrap();

@@ -8,6 +8,46 @@ use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, get_column, wa
 const PROFILE: &str = "--profile node-0/client.toml";
 
 #[tokio::test]
+async fn node_that_declares_no_consumer_keeps_every_message_until_it_is_committed() {
+    let workspace = Workspace::generate_with_small_ranges();
+    // Node 0 has a generated file, and node 1 one without the optional keys.
+    for node in 0..2 {
+        let name = format!("node-{node}/node.toml");
+        let config = workspace.read_file(&name).replace("20GiB", "32MiB").replace("7days", "0s");
+        let is_optional = |line: &str| line.starts_with("consumers") || line.starts_with("discard");
+        let lines = config.lines().filter(|line| node == 0 || !is_optional(line));
+        workspace.write_file(&name, Vec::from_iter(lines).join("\n"));
+    }
+    let config = workspace.read_file("node-2/node.toml").replace("20GiB", "32MiB");
+    workspace.write_file("node-2/node.toml", config.replace("7days", "0s"));
+    workspace.enable_discarding(2);
+    workspace.enable_discarding(3);
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(30));
+    cluster.publish("node-3", "--lines input", "").await.expect_success();
+
+    let has_certificate = async |node: usize| {
+        let command = format!("certificate get --profile node-{node}/client.toml 3:1");
+        cluster.run(&command).await.status == Some(0)
+    };
+    wait_until(async || {
+        let list = cluster.run("consumer list --json --profile firm-0/client.toml").await;
+        get_column(&list.expect_json_lines(), "lag_message_count") == [30, 30]
+    })
+    .await;
+    for node in 0..2 {
+        assert_eq!(cluster.read_messages(node, "", 30).await.len(), 30);
+        assert!(has_certificate(node).await);
+    }
+
+    let subscribe = "subscribe --profile firm-0/client.toml --consumer default --count 30";
+    assert_eq!(cluster.run(subscribe).await.expect_json_lines().len(), 30);
+    for node in 0..3 {
+        wait_until(async || !has_certificate(node).await).await;
+    }
+}
+
+#[tokio::test]
 async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
     let workspace = Workspace::generate_with_small_ranges();
     let config = workspace.read_file("node-0/node.toml").replace("20GiB", "16MiB");
@@ -15,6 +55,7 @@ async fn full_node_names_its_consumer_and_resumes_once_that_is_abandoned() {
         "node-0/node.toml",
         config.replace("consumers = []", "consumers = [\"ledger\"]"),
     );
+    (1..4).for_each(|node| workspace.enable_discarding(node));
     let cluster = Cluster::start_in(workspace).await;
     let line = "x".repeat(200_000) + "\n";
     cluster.write_file("input", line.repeat(160));

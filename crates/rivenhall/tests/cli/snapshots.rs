@@ -13,6 +13,9 @@ async fn start_small_cluster(consumers: &[&str]) -> Cluster {
     for name in (0..NODE_COUNT).map(|node| format!("node-{node}/node.toml")) {
         workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "16MiB"));
     }
+    for node in (0..NODE_COUNT).filter(|&node| node != 1 || consumers.is_empty()) {
+        workspace.enable_discarding(node);
+    }
     Cluster::start_in(workspace).await
 }
 

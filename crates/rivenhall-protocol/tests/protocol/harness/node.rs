@@ -37,7 +37,7 @@ pub(crate) struct Node {
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
     pub(crate) maintenance_request: Option<MaintenanceRequest>,
-    settings: Settings,
+    pub(crate) settings: Settings,
     fixture: Fixture,
 }
 

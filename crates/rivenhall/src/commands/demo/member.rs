@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rivenhall_api::decode_cursor;
-use rivenhall_client::{Client, SubscribeOptions, Subscriber};
+use rivenhall_client::{Client, Consumer, SubscribeOptions, Subscriber};
 use rivenhall_node::provision::ClusterLayout;
-use rivenhall_protocol::NodeId;
+use rivenhall_protocol::{ConsumerName, NodeId};
 use tokio::time::timeout;
 
 use super::instruction::DeliveredInstruction;
@@ -21,6 +21,7 @@ pub(super) struct Member {
     pub(super) client: Client,
     pub(super) ledger: Ledger,
     subscriber: Subscriber,
+    consumer: Consumer,
 }
 
 impl Member {
@@ -28,8 +29,9 @@ impl Member {
         let client = Client::connect(layout.node_profile_path(node)).await?;
         // The member of the crashed node waits for the restart.
         let options = SubscribeOptions { timeout: Duration::MAX, ..SubscribeOptions::default() };
+        let consumer = client.open_consumer(ConsumerName::default(), options.timeout).await?;
         let subscriber = client.subscribe(options)?;
-        Ok(Self { node, client, ledger: Ledger::default(), subscriber })
+        Ok(Self { node, client, ledger: Ledger::default(), subscriber, consumer })
     }
 
     /// Applies instructions until the ledger has as many as the workload.
@@ -61,6 +63,7 @@ impl Member {
                 .and_then(|delivered| self.ledger.apply_instruction(delivered))
                 .with_context(|| format!("message {} at node {}", message.id(), self.node))?;
         }
-        Ok(())
+        // The node keeps every instruction until this commit.
+        Ok(self.consumer.commit(self.subscriber.cursor())?)
     }
 }
