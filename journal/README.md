@@ -14,6 +14,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
+| [archive-environment](archive-environment.md) | The environment may only complete what the file chose |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
 | [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |

@@ -15,6 +15,8 @@ use rivenhall_protocol::InvalidInput;
 use rivenhall_storage::ArchiveOptions;
 use serde::{Deserialize, Serialize};
 
+use super::environment::{ProviderKey, select_options};
+
 /// Enough for a throttled request. The uploader and the clients repeat a failed operation.
 const MAX_RETRIES: usize = 2;
 
@@ -51,15 +53,17 @@ impl ArchiveConfig {
         let reject_url = || InvalidInput::new("archive.url", &self.url, URL_RULE);
         let url = self.url.parse().map_err(|_| reject_url())?;
         let (scheme, prefix) = ObjectStoreScheme::parse(&url).map_err(|_| reject_url())?;
+        // As in `https://BUCKET.s3.amazonaws.com` and `az://CONTAINER@HOST`.
+        let has_server_in_url = url.scheme() == "https" || !url.username().is_empty();
 
         // The builders have the same methods but no common trait, and `parse_url_opts` would
         // ignore an unknown key.
         macro_rules! build_cloud_store {
             ($builder:ty) => {{
                 let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
-                let mut builder = <$builder>::from_env().with_url(&self.url).with_retry(retry);
-                for (key, value) in &self.options {
-                    builder = builder.with_config(parse_key(key)?, value);
+                let mut builder = <$builder>::new().with_url(&self.url).with_retry(retry);
+                for (key, value) in self.collect_options(has_server_in_url)? {
+                    builder = builder.with_config(key, value);
                 }
                 let store = builder.build();
                 Box::new(
@@ -81,6 +85,21 @@ impl ArchiveConfig {
             _ => return Err(reject_url()),
         };
         Ok(Box::new(PrefixStore::new(store, prefix)))
+    }
+
+    /// The configured options, and those of the environment that leave them in effect.
+    fn collect_options<K: ProviderKey>(
+        &self,
+        has_server_in_url: bool,
+    ) -> Result<Vec<(K, String)>, InvalidInput> {
+        let options = (self.options.iter())
+            .map(|(key, value)| Ok((parse_key(key)?, value.clone())))
+            .collect::<Result<Vec<(K, String)>, _>>()?;
+        let mut configured_keys = Vec::from_iter(options.iter().map(|(key, _)| *key));
+        configured_keys.extend(has_server_in_url.then_some(K::ENDPOINT));
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        Ok([select_options(variables, &configured_keys), options].concat())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backend;
 mod config;
+mod environment;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -6,12 +6,14 @@ use std::process::Stdio;
 
 use rivenhall_node::provision::reserve_ports;
 use rustix::process::Signal;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
-use crate::process::{FAILED, get_column, wait_until};
+use crate::process::{
+    BINARY_PATH, FAILED, assert_contains, get_column, run_with_timeout, wait_until,
+};
 
 const MESSAGE_COUNT: usize = 120;
 
@@ -28,12 +30,11 @@ async fn generate_workspace(table: &str) -> Workspace {
     workspace
 }
 
-/// The endpoint key is the one that takes precedence over any in the environment.
 fn format_s3_table(port: u16) -> String {
     format!(
         r#"url = "s3://history/firm-0"
         [archive.options]
-        aws_endpoint_url_s3 = "http://127.0.0.1:{port}"
+        endpoint = "http://127.0.0.1:{port}"
         allow_http = "true"
         region = "us-east-1"
         access_key_id = "test"
@@ -149,4 +150,78 @@ async fn invalid_url_or_unknown_option_is_named() {
         let workspace = generate_workspace(&table).await;
         workspace.spawn_node(0).wait_for_exit().await.expect_failure(FAILED, &[expected]);
     }
+}
+
+/// Returns the head of the first request that a node sends to the server that `format_table` names.
+/// `OTHER_SERVER` in `variables` stands for a second server, which must get no connection.
+async fn capture_request(format_table: fn(u16) -> String, variables: &[(&str, &str)]) -> String {
+    let configured_server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let other_server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let other_url = format!("http://{}", other_server.local_addr().unwrap());
+    let table = format_table(configured_server.local_addr().unwrap().port());
+    let workspace = generate_workspace(&table).await;
+    let _node = Command::new(BINARY_PATH)
+        .args(["node", "run", "--config"])
+        .arg(workspace.get_path("node-0/node.toml"))
+        .env_clear()
+        .envs(variables.iter().map(|(name, text)| (name, text.replace("OTHER_SERVER", &other_url))))
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let (socket, _) = tokio::select! {
+        accepted = run_with_timeout(configured_server.accept()) => accepted.unwrap(),
+        _ = other_server.accept() => panic!("the node connected to the server in {variables:?}"),
+    };
+    let (mut reader, mut head) = (BufReader::new(socket), String::new());
+    while run_with_timeout(reader.read_line(&mut head)).await.unwrap() > "\r\n".len() {}
+    head
+}
+
+#[tokio::test]
+async fn environment_overrides_no_s3_option() {
+    let variables = [
+        ("AWS_ENDPOINT_URL_S3", "OTHER_SERVER"),
+        ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true"),
+        ("AWS_SESSION_TOKEN", "other-token"),
+        ("AWS_USER_AGENT", "supplied-agent"),
+    ];
+    let head = capture_request(format_s3_table, &variables).await;
+    assert_contains(&head, &[" /history", "Credential=test/", "supplied-agent"]);
+    assert!(!head.contains("other-token"), "{head}");
+}
+
+#[tokio::test]
+async fn environment_overrides_no_google_option() {
+    let format_table = |port| {
+        format!(
+            r#"url = "gs://history/firm-0"
+            [archive.options]
+            base_url = "http://127.0.0.1:{port}"
+            allow_http = "true"
+            bearer_token = "test""#
+        )
+    };
+    let variables = [("GOOGLE_BASE_URL", "OTHER_SERVER"), ("GOOGLE_SKIP_SIGNATURE", "true")];
+    assert_contains(&capture_request(format_table, &variables).await, &["Bearer test"]);
+}
+
+#[tokio::test]
+async fn environment_overrides_no_azure_option() {
+    let format_table = |port| {
+        format!(
+            r#"url = "az://history/firm-0"
+            [archive.options]
+            endpoint = "http://127.0.0.1:{port}"
+            allow_http = "true"
+            account_name = "test"
+            access_key = "dGVzdA==""#
+        )
+    };
+    let variables = [
+        ("AZURE_STORAGE_USE_EMULATOR", "true"),
+        ("AZURITE_BLOB_STORAGE_URL", "OTHER_SERVER"),
+        ("AZURE_STORAGE_TOKEN", "other-token"),
+    ];
+    assert_contains(&capture_request(format_table, &variables).await, &["SharedKey test:"]);
 }
