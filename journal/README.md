@@ -16,6 +16,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [archive-environment](archive-environment.md) | The environment may only complete what the file chose |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
+| [peer-handshakes](peer-handshakes.md) | One firm's authorities per handshake; the busiest source loses its connection |
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
 | [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |

@@ -12,6 +12,9 @@ use crate::address::{InvalidAddress, validate_address};
 use crate::file::{FileError, load_toml, save_toml};
 use crate::tls::parse_certificates;
 
+/// A rotation needs two. Each can cost a signature check in every handshake with that firm.
+const MAX_AUTHORITY_COUNT: usize = 8;
+
 /// The contents of `committee.toml`. The committee digest covers the limits and each node's firm
 /// and key. Addresses, regions and certificates can change without it (B6).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +74,11 @@ pub enum CommitteeFileError {
     FirmWithoutNodes(String),
     #[error("ca_certificate of firm {firm:?} is not an X.509 certificate in PEM format: {reason}")]
     InvalidAuthority { firm: String, reason: String },
+    #[error(
+        "ca_certificate of firm {firm:?} cannot have {count} certificates; the limit is \
+         {MAX_AUTHORITY_COUNT}, so remove the previous authorities (`rivenhall tls retire-ca`)"
+    )]
+    TooManyAuthorities { firm: String, count: usize },
     #[error(
         "firms {first:?} and {second:?} have the same key in ca_certificate, so each could \
          publish as the other; give each firm its own certificate authority"
@@ -183,8 +191,13 @@ impl FirmEntry {
         let create_error =
             |reason| CommitteeFileError::InvalidAuthority { firm: self.name.clone(), reason };
         let certificates = parse_certificates(&self.normalize_certificate());
+        let certificates = certificates.map_err(|error| create_error(error.to_string()))?;
+        if certificates.len() > MAX_AUTHORITY_COUNT {
+            let (firm, count) = (self.name.clone(), certificates.len());
+            return Err(CommitteeFileError::TooManyAuthorities { firm, count });
+        }
         let mut store = RootCertStore::empty();
-        for certificate in certificates.map_err(|error| create_error(error.to_string()))? {
+        for certificate in certificates {
             store.add(certificate).map_err(|_| create_error("malformed DER".to_owned()))?;
         }
         Ok(store)

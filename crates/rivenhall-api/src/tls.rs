@@ -47,9 +47,22 @@ pub fn get_client_tls_name(client_name: &str) -> String {
 
 /// Returns the client that `certificate` names, if any. It does not verify the certificate.
 pub fn find_client_name(certificate: &CertificateDer<'_>) -> Option<String> {
+    find_dns_name(certificate, |name| name.strip_suffix(CLIENT_NAME_SUFFIX).map(str::to_owned))
+}
+
+/// Returns the first node that `certificate` names, if any. It does not verify the certificate.
+pub fn find_node_id(certificate: &CertificateDer<'_>) -> Option<NodeId> {
+    find_dns_name(certificate, |name| {
+        name.strip_prefix("node-")?.strip_suffix(".rivenhall")?.parse().ok().map(NodeId)
+    })
+}
+
+fn find_dns_name<T>(
+    certificate: &CertificateDer<'_>,
+    parse_name: impl Fn(&str) -> Option<T>,
+) -> Option<T> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let mut names = certificate.valid_dns_names().map(str::to_ascii_lowercase);
-    names.find_map(|name| name.strip_suffix(CLIENT_NAME_SUFFIX).map(str::to_owned))
+    certificate.valid_dns_names().find_map(|name| parse_name(&name.to_ascii_lowercase()))
 }
 
 /// Reads a PEM file with a certificate and, after it, any intermediate certificates.

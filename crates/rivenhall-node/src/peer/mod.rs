@@ -15,6 +15,7 @@ mod reader;
 mod send_queue;
 mod socket;
 mod tls;
+mod verifier;
 mod writer;
 
 use std::sync::Arc;

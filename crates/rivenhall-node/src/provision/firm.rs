@@ -223,6 +223,8 @@ impl FirmDirectory {
     fn add_authority(&self, mut member: MemberFile) -> Result<()> {
         let authority = FirmAuthority::generate(&member.firm.name)?;
         member.firm.ca_certificate += &authority.export_certificate();
+        // Fails above the limit on authorities, at which no firm could assemble the member file.
+        member.firm.parse_root_store()?;
         // In this order, a crash never leaves a key that the member file does not trust.
         self.save_member(&member)?;
         write_file(&self.get_authority_paths().key, &authority.export_key(), PRIVATE_MODE)

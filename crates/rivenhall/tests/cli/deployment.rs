@@ -264,3 +264,20 @@ async fn bash_completes_commands_and_options() {
         echo "${COMPREPLY[@]}""#;
     assert_eq!(run_script(&Workspace::new(), script).await, "--publish\n");
 }
+
+#[tokio::test]
+async fn firm_has_at_most_eight_authorities() {
+    let workspace = generate_firms().await;
+    let assemble = format!("{ASSEMBLE_COMMAND} f3/member.toml --output committee.toml");
+    for _ in 1..8 {
+        workspace.run("tls rotate-ca --dir f3").await.expect_success();
+    }
+    let expected = [r#""f3" cannot have 9 certificates"#];
+    workspace.run("tls rotate-ca --dir f3").await.expect_failure(FAILED, &expected);
+    workspace.run(&assemble).await.expect_success();
+
+    let certificate = workspace.read_file("f0/node-0/node.crt") + "-----BEGIN";
+    let member = workspace.read_file("f3/member.toml").replacen("-----BEGIN", &certificate, 1);
+    workspace.write_file("f3/member.toml", member);
+    workspace.run(&assemble).await.expect_failure(FAILED, &expected);
+}
