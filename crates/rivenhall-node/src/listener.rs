@@ -1,7 +1,8 @@
 //! Listening sockets, and an accept loop that bounds unauthenticated connections.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,7 +92,7 @@ fn bind_socket(parameter: &'static str, address: SocketAddr) -> Result<TcpListen
     listener.map_err(|error| NodeError::Listen { parameter, address, error })
 }
 
-/// Runs `handle_connection` in a task per connection. At `max_task_count` the oldest task is
+/// Runs `handle_connection` in a task per connection. At `max_task_count` another task is
 /// aborted; refusing the newest would let idle connections lock everybody else out.
 pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: Listener,
@@ -99,21 +100,63 @@ pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     supervisor: Supervisor,
     handle_connection: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
-    let mut tasks = VecDeque::<AbortOnDropHandle<()>>::new();
+    let mut tasks = Vec::<(IpAddr, AbortOnDropHandle<()>)>::new();
     loop {
         match listener.accept().await {
             Ok((socket, remote_address)) => {
-                tasks.retain(|task| !task.is_finished());
-                if tasks.len() == max_task_count {
-                    tasks.pop_front();
+                tasks.retain(|(_, task)| !task.is_finished());
+                let task = supervisor.spawn_child(handle_connection(socket, remote_address));
+                tasks.push((get_source(remote_address.ip()), task));
+                if tasks.len() > max_task_count {
+                    let sources = Vec::from_iter(tasks.iter().map(|&(source, _)| source));
+                    let (_, task) = tasks.remove(select_evicted_index(&sources));
+                    task.abort();
+                    // Its descriptor is closed before the next one is opened.
+                    let _ = task.await;
                 }
-                tasks.push_back(supervisor.spawn_child(handle_connection(socket, remote_address)));
             }
             Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
+        }
+    }
+}
+
+/// One IPv6 host can use every address of its /64 prefix.
+fn get_source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & (u128::MAX << 64)).into(),
+        address => address,
+    }
+}
+
+/// Selects the oldest connection of the source that has the most, so that a host which floods the
+/// port evicts only its own. `sources` is ordered from the oldest.
+fn select_evicted_index(sources: &[IpAddr]) -> usize {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    for &source in sources {
+        *counts.entry(source).or_default() += 1;
+    }
+    let index = (0..sources.len()).min_by_key(|&index| Reverse(counts[&sources[index]]));
+    index.expect("a port above its limit has a connection")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_connection_of_the_busiest_source_is_evicted() {
+        for (addresses, expected_index) in [
+            (["192.0.2.1", "192.0.2.2", "192.0.2.3"], 0),
+            (["192.0.2.1", "192.0.2.2", "192.0.2.2"], 1),
+            (["::ffff:192.0.2.1", "::ffff:192.0.2.2", "192.0.2.2"], 1),
+            (["2001:db8:0:1::1", "2001:db8::1", "2001:db8::2"], 1),
+        ] {
+            let sources = addresses.map(|address| get_source(address.parse().unwrap()));
+            assert_eq!(select_evicted_index(&sources), expected_index, "{addresses:?}");
         }
     }
 }

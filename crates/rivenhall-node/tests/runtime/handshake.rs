@@ -11,7 +11,7 @@ use rivenhall_node::testing::Cluster;
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::cluster::generate_four_firms;
 use crate::mock_peer::{MockPeer, TESTED_NODE, get_tested_address, wait_until_closed};
@@ -84,11 +84,15 @@ async fn dialer_admits_only_compatible_members() {
     cluster.stop_node(TESTED_NODE).await;
 }
 
-#[tokio::test]
-async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
-    // Both ends of every socket are in this process, whose soft limit may be 1,024.
+/// Both ends of every socket are in this process, whose soft limit may be 1,024.
+fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+#[tokio::test]
+async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
+    raise_open_file_limit();
     let mut cluster = generate_four_firms();
     cluster.start_node(TESTED_NODE).await;
     let address = get_tested_address(&cluster);
@@ -102,5 +106,23 @@ async fn idle_and_plaintext_connections_are_closed_and_block_no_member() {
     for mut socket in sockets {
         wait_until_closed(&mut socket).await;
     }
+    cluster.stop_node(TESTED_NODE).await;
+}
+
+#[tokio::test]
+async fn connections_of_one_host_abort_no_pending_handshake_of_another() {
+    raise_open_file_limit();
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
+    let (address, member) = (get_tested_address(&cluster), MockPeer::new(&cluster, 0));
+    let member_socket = TcpStream::connect(address).await.unwrap();
+    let mut sockets = Vec::new();
+    for _ in 0..270 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        sockets.push(socket.connect(address).await.unwrap());
+    }
+    wait_until_closed(&mut sockets[0]).await;
+    member.finish_dial(&cluster, member_socket).await.unwrap();
     cluster.stop_node(TESTED_NODE).await;
 }

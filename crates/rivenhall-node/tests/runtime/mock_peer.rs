@@ -40,12 +40,20 @@ impl MockPeer {
 
     /// Fails unless the tested node answers the hello and then a ping.
     pub(crate) async fn dial_node(&self, cluster: &Cluster) -> io::Result<MockConnection> {
+        self.finish_dial(cluster, TcpStream::connect(get_tested_address(cluster)).await?).await
+    }
+
+    /// Like [`Self::dial_node`], on a socket that is already connected.
+    pub(crate) async fn finish_dial(
+        &self,
+        cluster: &Cluster,
+        socket: TcpStream,
+    ) -> io::Result<MockConnection> {
         let firm = cluster.committee_file.get_firm(NodeId(TESTED_NODE)).unwrap();
         let chain = load_certificate_chain(&self.tls.certificate).unwrap();
         let config = create_config_builder(ClientConfig::builder_with_provider)
             .with_root_certificates(firm.parse_root_store().unwrap())
             .with_client_auth_cert(chain, load_private_key(&self.tls.key).unwrap());
-        let socket = TcpStream::connect(get_tested_address(cluster)).await?;
         let connector = TlsConnector::from(Arc::new(config.unwrap()));
         let stream = connector.connect(get_node_server_name(NodeId(TESTED_NODE)), socket).await?;
         self.exchange_hellos(stream.into()).await
