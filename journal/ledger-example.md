@@ -35,3 +35,16 @@ The guide first told operators to copy their own instructions back to the outbox
 orders would have required an outdated limit, and nothing said when the consumer had caught up. `ledger restore` does both, and
 asks every node of the firm for its highest acked number. The delivered number would miss an instruction in flight. Having the
 consumer maintain the outbox needs no command, but races with new instructions while it catches up; it was not built.
+
+## Database encodings
+
+Another firm's subject `ledger.€` stopped the consumer of a LATIN1 database permanently. Payloads were `bytea` and parsed as ASCII,
+but subjects, producer names and `requires` are Unicode in `text` columns. `PGCLIENTENCODING=LATIN1` did the same to a UTF8 database.
+
+| Option | Assessment |
+|---|---|
+| Skip a message that the database rejects | Firms with different encodings would apply different orders. |
+| Escape the names, or store them as `bytea` | Keys would differ from those in existing tables and in `requires`, and every query would decode them. |
+| **Set the client encoding, and refuse a database that cannot store Unicode** | Chosen. `ledger init` fails, before any message exists. |
+
+No other field can fail: names have at most 255 bytes and no control characters, so a key has no NUL and fits an index entry.

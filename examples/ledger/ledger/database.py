@@ -13,6 +13,9 @@ T = TypeVar("T")
 Connection = psycopg.Connection[tuple[Any, ...]]
 
 RETRY_DELAY_SECONDS = 0.2
+# Any firm can put any Unicode character in a subject or a producer name. SQL_ASCII stores the
+# client's bytes unchanged.
+SUPPORTED_ENCODINGS = ("UTF8", "SQL_ASCII")
 
 
 class LedgerError(Exception):
@@ -20,7 +23,16 @@ class LedgerError(Exception):
 
 
 def connect_database(conninfo: str) -> Connection:
-    connection = psycopg.connect(conninfo, autocommit=True, connect_timeout=10)
+    connection = psycopg.connect(
+        conninfo, autocommit=True, connect_timeout=10, client_encoding="UTF8"
+    )
+    if (encoding := connection.info.parameter_status("server_encoding")) not in SUPPORTED_ENCODINGS:
+        connection.close()
+        raise LedgerError(
+            f"the database has the encoding {encoding}, which cannot store every message; create "
+            "one with `createdb --encoding=UTF8 --locale=C --template=template0`, and copy any "
+            "existing tables with `pg_dump`"
+        )
     # A paused process must not keep its row locks from the instance that replaces it.
     connection.execute("SET idle_in_transaction_session_timeout = '10s'")
     # A commit that a crash undoes could reuse a published number, or lose released messages.

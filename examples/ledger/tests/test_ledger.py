@@ -154,6 +154,42 @@ def test_invalid_instructions_are_recorded_without_effect(firm: Firm, tmp_path: 
     assert firm.run_command("positions") == "firm-0 -7\nfirm-1 7"
 
 
+def switch_database(firm: Firm, encoding: str) -> None:
+    with firm.connect_database() as connection:
+        connection.execute(f"CREATE DATABASE other ENCODING {encoding} TEMPLATE template0")
+    firm.server.conninfo += " dbname=other"
+
+
+def test_database_that_cannot_store_every_message_is_refused(firm: Firm) -> None:
+    switch_database(firm, "LATIN1")
+    for command in ("init", "consume"):
+        output = firm.run_command(command, f"--profile={firm.profile}", expected_status=1)
+        assert "encoding LATIN1" in output
+
+
+@pytest.mark.parametrize("encoding", ["UTF8", "SQL_ASCII"])
+def test_no_subject_or_producer_name_stops_the_consumer(
+    firm: Firm, encoding: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    switch_database(firm, encoding)
+    monkeypatch.setenv("PGCLIENTENCODING", "LATIN1")
+    firm.run_command("init", f"--profile={firm.profile}")
+    publications: list[Publication] = []
+    for name in ["€", "\U0010ffff" * 62, "\ufeff\uffff", "'\"\\{,}%s"]:
+        publications += [
+            (name, "ledger.limit", b"fx 9", []),
+            (name, "ledger.order", b"fx firm-1 1", [f"firm-0/{name}/1"]),
+            (name, f"ledger.{name}", bytes(range(256)) * 4096, []),
+        ]
+    publish_messages(firm.profile, publications)
+
+    firm.start_service("consume")
+    firm.wait_for_condition(f"count(*) = {len(publications)} FROM instructions")
+    subjects = {subject for (subject,) in firm.query_rows("SELECT subject FROM instructions")}
+    assert subjects == {subject for _, subject, *_ in publications}
+    assert firm.run_command("positions") == "firm-0 -4\nfirm-1 4"
+
+
 def test_conflicting_contents_give_equal_tables_in_every_order(firm: Firm, tmp_path: Path) -> None:
     limit, order = ["firm-0/risk/1"], ["firm-0/payments/1"]
     first_contents: list[Publication] = [
