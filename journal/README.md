@@ -48,6 +48,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |
 | [certificate-renewal](certificate-renewal.md) | The ceremony, reloading at SIGHUP and graceful shutdown |
+| [host-faults](host-faults.md) | Waits, socket options, descriptors and standard error |
 | [python-client](python-client.md) | Python polls the Rust futures |
 | [ledger-example](ledger-example.md) | References through `requires`, and every content applies |
 | [api-manual](api-manual.md) | What a Java client needed from the manual |

@@ -1,7 +1,8 @@
 //! A node as the main job of a process: resource limits, and the events that stop it.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -57,12 +58,18 @@ pub fn register_stop_signals() -> Result<impl Future<Output = ()>> {
 
 async fn reload_at_signals(node: &Node, config_path: &Path, mut signals: Signal) {
     while signals.recv().await.is_some() {
-        match async { node.reload_config(NodeConfig::load(config_path)?).await }.await {
+        match reload_file(node, config_path.to_owned()).await {
             Ok(keys) if keys.is_empty() => tracing::info!("reloaded the configuration"),
             Ok(keys) => tracing::warn!(?keys, "reloaded the configuration; these need a restart"),
             Err(error) => tracing::error!("keeping the previous configuration: {error}"),
         }
     }
+}
+
+async fn reload_file(node: &Node, config_path: PathBuf) -> Result<BTreeSet<String>> {
+    // A stalled file system must not block the thread that handles SIGTERM.
+    let config = tokio::task::spawn_blocking(|| NodeConfig::load(config_path));
+    node.reload_config(config.await.map_err(|_| NodeError::Panicked("reload"))??).await
 }
 
 /// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.

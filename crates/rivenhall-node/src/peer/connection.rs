@@ -56,7 +56,7 @@ pub(super) async fn run_connection(
         joined = reader => joined,
         joined = writer => joined,
         result = send_heartbeats(&connection) => Ok(result),
-        result = bbr_restarts => Ok(result.map_err(Into::into)),
+        never = bbr_restarts => match never {},
     };
     match joined {
         Ok(Err(error)) => error,

@@ -8,9 +8,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rivenhall_api::race_addresses;
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 
 use super::TransportConfig;
 use super::error::ConnectionError;
@@ -37,10 +38,16 @@ pub(super) async fn dial_peer(
     config: &TransportConfig,
     peer: NodeId,
 ) -> Result<AuthenticatedStream, ConnectionError> {
+    let trust = config.trust.get_current();
+    // The resolver has its own timeouts, and asks its second name server only after 5 s.
+    let addresses = lookup_host(&trust.peer_addresses[peer.index()]).await?.collect();
     run_with_timeout(async {
-        let trust = config.trust.get_current();
-        let socket = config.socket_options.connect(&trust.peer_addresses[peer.index()]).await?;
-        let mut stream = trust.peer_tls.connect(peer, socket).await?;
+        let peer_tls = &trust.peer_tls;
+        let connect = |address| async move {
+            peer_tls.connect(peer, config.socket_options.connect(address).await?).await
+        };
+        // Only one connection sends a hello, since each would replace the previous at the acceptor.
+        let mut stream = race_addresses(addresses, HANDSHAKE_TIMEOUT, connect).await?;
         write_hello(&mut stream, config).await?;
         let hello = read_hello(&mut stream).await?;
         check_compatibility(&hello, config)?;

@@ -4,14 +4,16 @@
 //! packets on some kernels, whatever replaces it.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Once;
 use std::time::Duration;
 
 use rivenhall_protocol::InvalidInput;
 use rustix::net::sockopt::set_tcp_congestion;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
 use crate::config::NetworkConfig;
 use crate::listener::create_socket;
@@ -26,6 +28,7 @@ const RECEIVE_WINDOW_BYTES: libc::c_int = 4 << 20;
 pub(crate) struct SocketOptions {
     /// `None` leaves the system's default.
     congestion_control: Option<String>,
+    failure_warning: Once,
 }
 
 impl SocketOptions {
@@ -37,55 +40,60 @@ impl SocketOptions {
         open_receive_window(listener);
         let name = config.congestion_control.as_deref().unwrap_or(BBR);
         let Err(error) = set_tcp_congestion(listener, name) else {
-            return Ok(Self { congestion_control: Some(name.to_owned()) });
+            return Ok(Self {
+                congestion_control: Some(name.to_owned()),
+                failure_warning: Once::new(),
+            });
         };
         let cause = format!("{error}; see `sysctl net.ipv4.tcp_allowed_congestion_control`");
         if config.congestion_control.is_some() {
             return Err(InvalidInput::new("network.congestion_control", name, cause));
         }
         tracing::warn!("cannot select {name}, so long links with loss will be slow: {cause}");
-        Ok(Self { congestion_control: None })
+        Ok(Self { congestion_control: None, failure_warning: Once::new() })
     }
 
     /// Every 10 s, BBR cuts its window to 4 packets for over 200 ms to drain the path's queue. A
     /// stream below the path's capacity has built none, and only stalls. A restart resets that timer
     /// and keeps the window (`journal/congestion-control.md`).
-    pub(super) fn restart_bbr_periodically(
-        &self,
+    pub(super) fn restart_bbr_periodically<'a>(
+        &'a self,
         socket: &TcpStream,
-    ) -> impl Future<Output = io::Result<Infallible>> + use<> {
+    ) -> impl Future<Output = Infallible> + use<'a> {
         let has_bbr = self.congestion_control.as_deref() == Some(BBR);
-        let socket = has_bbr.then(|| socket.as_fd().try_clone_to_owned());
+        let socket = has_bbr.then(|| self.log_failure(socket.as_fd().try_clone_to_owned()));
         async move {
-            let Some(socket) = socket.transpose()? else { return std::future::pending().await };
+            let Some(socket) = socket.flatten() else { return std::future::pending().await };
             loop {
                 // Selecting the current algorithm has no effect, and every kernel allows Reno.
-                set_tcp_congestion(&socket, "reno")?;
-                set_tcp_congestion(&socket, BBR)?;
+                self.log_failure(set_tcp_congestion(&socket, "reno"));
+                self.log_failure(set_tcp_congestion(&socket, BBR));
                 tokio::time::sleep(BBR_RESTART_INTERVAL).await;
             }
         }
     }
 
-    /// Tries each address of `host_and_port` in turn.
-    pub(super) async fn connect(&self, host_and_port: &str) -> io::Result<TcpStream> {
-        let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in lookup_host(host_and_port).await? {
-            result = self.connect_address(address).await;
-            if result.is_ok() {
-                break;
-            }
-        }
-        result
-    }
-
-    async fn connect_address(&self, address: SocketAddr) -> io::Result<TcpStream> {
+    pub(super) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = create_socket(address)?;
         open_receive_window(&socket);
         if let Some(name) = &self.congestion_control {
-            set_tcp_congestion(&socket, name)?;
+            self.log_failure(set_tcp_congestion(&socket, name));
         }
         socket.connect(address).await
+    }
+
+    /// The congestion control affects only speed, so a failure to set it closes no connection.
+    fn log_failure<T>(&self, result: Result<T, impl Display>) -> Option<T> {
+        if let Err(error) = &result {
+            self.failure_warning.call_once(|| {
+                tracing::warn!(
+                    %error,
+                    "cannot set the congestion control of a peer connection, so it may be slow; \
+                     check `ip route` for `congctl lock`"
+                );
+            });
+        }
+        result.ok()
     }
 }
 
@@ -106,7 +114,14 @@ fn open_receive_window(socket: &impl AsRawFd) {
                 length,
             )
         };
-        assert_eq!(status, 0, "every TCP socket accepts SO_RCVLOWAT");
+        // Without the first call the window only grows later. Without the second, reads would block.
+        if status != 0 {
+            assert_eq!(
+                value, RECEIVE_WINDOW_BYTES,
+                "a socket that raised SO_RCVLOWAT can lower it"
+            );
+            return;
+        }
     }
 }
 
@@ -126,7 +141,7 @@ mod tests {
         assert_eq!(create_options("none").err().unwrap().parameter, "network.congestion_control");
         // Every kernel allows Reno.
         let options = create_options("reno").unwrap();
-        let dialed = options.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let dialed = options.connect(listener.local_addr().unwrap()).await.unwrap();
         for socket in [dialed, listener.accept().await.unwrap().0] {
             assert_eq!(tcp_congestion(&socket).unwrap(), "reno");
             assert!(socket_recv_buffer_size(&socket).unwrap() >= 1 << 20);

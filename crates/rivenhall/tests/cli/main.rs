@@ -11,6 +11,7 @@ mod demo;
 mod deployment;
 mod dev;
 mod evidence;
+mod host;
 mod monitoring;
 mod node;
 mod process;

@@ -1,0 +1,60 @@
+//! A node whose host restricts or stalls it: socket options, files, descriptors and standard error.
+
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
+use tokio::net::unix::pipe;
+use tokio::process::Command;
+
+use crate::cluster::Workspace;
+use crate::process::{BINARY_PATH, wait_until};
+use crate::sync_failure::run_with_failing_rules;
+
+/// Runs node 0 after the shell command `setup`.
+fn create_node_command(workspace: &Workspace, setup: &str) -> Command {
+    let mut command = Command::new("sh");
+    let script = format!(r#"{setup} && exec "$0" node run --config node-0/node.toml"#);
+    command.args(["-c", &script, BINARY_PATH]).current_dir(workspace.get_path(""));
+    command.env_remove("RUST_LOG").stderr(Stdio::piped()).kill_on_drop(true);
+    command
+}
+
+#[tokio::test]
+async fn peer_connections_continue_when_the_congestion_control_cannot_be_restarted() {
+    let workspace = Workspace::generate().await;
+    let _peers = [1, 2].map(|node| workspace.spawn_node(node));
+    // The level, name and value length in `setsockopt`. Selecting BBR still succeeds.
+    let arguments = [(1, libc::IPPROTO_TCP), (2, libc::TCP_CONGESTION), (4, "reno".len() as i32)];
+    let conditions = arguments.map(|(index, value)| {
+        SeccompCondition::new(index, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64)
+            .unwrap()
+    });
+    let rules = [(libc::SYS_setsockopt, vec![SeccompRule::new(conditions.into()).unwrap()])];
+    let runtime = tokio::runtime::Handle::current();
+    let _node = run_with_failing_rules(rules.into(), || {
+        let _guard = runtime.enter();
+        create_node_command(&workspace, "true").spawn().unwrap()
+    });
+    workspace.publish("node-0", "", "order").await.expect_success();
+}
+
+#[tokio::test]
+async fn sigterm_stops_a_node_whose_reload_waits_for_a_file() {
+    let workspace = Workspace::generate().await;
+    let mut node = workspace.spawn_node(0);
+    workspace.wait_for_status(0, "node", 0).await;
+    let path = workspace.get_path("node-0/node.toml");
+    std::fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().await.unwrap().success());
+    node.send_signal(Signal::HUP);
+    // Opening succeeds once the node has opened the other end.
+    let mut writer = None;
+    wait_until(async || {
+        writer = pipe::OpenOptions::new().open_sender(&path).ok();
+        writer.is_some()
+    })
+    .await;
+    node.send_signal(Signal::TERM);
+    node.wait_for_exit().await.expect_success();
+}

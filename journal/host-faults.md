@@ -1,0 +1,21 @@
+# Faults of the node's host
+
+## Waits
+
+Every wait of the node was reviewed against one rule: an unresponsive target must not use up an attempt that has alternatives.
+
+| Wait | Finding | Decision |
+|---|---|---|
+| Dialing a host with several addresses | They were tried in turn within one 5 s timeout, so a silent first address failed every dial. | Staggered attempts of TCP and TLS. Only the winner sends a hello, so no attempt replaces another at the acceptor. Dividing the timeout instead would leave each of 5 addresses 1 s, which is one handshake between distant regions. |
+| Resolving a peer's name | It was inside that timeout. glibc also waits 5 s before it asks the second name server, and each abandoned lookup kept a thread of the pool that reads the log. | The resolver's own timeouts apply, so a peer has at most one lookup. Found by reading, and not tested. |
+| Reading `node.toml` at SIGHUP | It blocked the thread that handles SIGTERM. | On the blocking pool. |
+| One of the 64 dial permits | First in, first out, and never contended at 64 nodes. | Unchanged. |
+| A peer's socket, or a log read for it | Each connection has its own tasks and heartbeat, and a fetch times out and asks another peer. | Unchanged. |
+| Accepted handshakes | One task each, [evicted by source](peer-handshakes.md). | Unchanged. |
+| A sync of the log, also at shutdown | It has no alternative. | Unchanged. The service manager's SIGKILL is safe. |
+
+## Socket options
+
+A failed `setsockopt` in the periodic restart of BBR closed the connection. A route with `congctl lock` refuses every such call
+on an established socket, so no node became ready. Congestion control affects only speed. After the start, which still rejects an
+unavailable configured name, a failure is now only logged.
