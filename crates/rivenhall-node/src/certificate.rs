@@ -1,13 +1,16 @@
-//! The fields of a TLS certificate that rustls does not expose: its serial number and its expiry.
+//! The fields of a TLS certificate that rustls does not expose: its serial number, expiry and usage.
 
 use std::fmt;
 use std::time::SystemTime;
 
+use rivenhall_api::tls::create_crypto_provider;
 use rivenhall_protocol::InvalidInput;
-use rustls::pki_types::CertificateDer;
-use rustls::{CertificateError, Error};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::{CertificateError, Error, RootCertStore};
 use serde::{Deserialize, Serialize};
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::KeyUsage;
 use x509_cert::{Certificate, TbsCertificate};
 
 /// Lower-case hexadecimal digits without leading zeros.
@@ -52,6 +55,28 @@ pub(crate) fn get_expiry_time(chain: &[CertificateDer]) -> Result<SystemTime, Er
     let certificates = chain.iter().map(parse_certificate).collect::<Result<Vec<_>, _>>()?;
     let times = certificates.iter().map(|fields| fields.validity.not_after.to_system_time());
     times.min().ok_or(Error::NoCertificatesPresented)
+}
+
+/// Checks that the peers and clients that dial a node accept `chain` from it.
+pub(crate) fn verify_server_usage(
+    chain: &[CertificateDer],
+    roots: &RootCertStore,
+) -> Result<(), Error> {
+    let (end_entity, intermediates) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
+    verify_server_cert_signed_by_trust_anchor(
+        &end_entity.try_into()?,
+        roots,
+        intermediates,
+        UnixTime::now(),
+        create_crypto_provider().signature_verification_algorithms.all,
+    )?;
+    // rustls ignores this extension, but RFC 8446 requires the bit and other clients enforce it.
+    match parse_certificate(end_entity)?.get::<KeyUsage>() {
+        Ok(Some((_, usage))) if !usage.digital_signature() => {
+            Err(CertificateError::InvalidPurpose.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn parse_certificate(certificate: &CertificateDer) -> Result<TbsCertificate, Error> {

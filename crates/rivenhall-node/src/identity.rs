@@ -9,7 +9,7 @@ use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_private
 use rivenhall_api::{CommitteeFile, load_toml, read_text};
 use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
 
-use crate::certificate::get_expiry_time;
+use crate::certificate::{get_expiry_time, verify_server_usage};
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
 use crate::grpc::ClientTls;
@@ -58,18 +58,21 @@ impl Identity {
             .collect::<Result<_>>()?;
         let peer_tls = PeerTls::new(committee.clone(), firm_roots, chain.clone(), key.clone_key())
             .map_err(create_key_error)?;
-        let verified = peer_tls.verify_node(node, &chain);
+        let own_roots = own_firm.parse_root_store()?;
+        let verified = (peer_tls.verify_node(node, &chain))
+            .and_then(|()| verify_server_usage(&chain, &own_roots));
         let expires_at = verified.and_then(|()| get_expiry_time(&chain)).map_err(|error| {
             let reason = format!(
-                "expected a certificate for {} from the CA of firm {:?}: {error}",
+                "expected a certificate for {} from the CA of firm {:?} that permits serverAuth, \
+                 clientAuth and digitalSignature: {error}",
                 get_node_tls_name(node),
                 own_firm.name
             );
             NodeError::from_credential("tls.certificate", &config.tls.certificate, reason)
         })?;
         let clients = load_toml(&config.clients)?;
-        let client_tls = ClientTls::new(own_firm.parse_root_store()?, clients, chain.clone(), key)
-            .map_err(create_key_error)?;
+        let client_tls =
+            ClientTls::new(own_roots, clients, chain.clone(), key).map_err(create_key_error)?;
         warn_if_exposed(&config.signing_key);
         warn_if_exposed(&config.tls.key);
 

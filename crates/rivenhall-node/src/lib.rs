@@ -10,6 +10,7 @@
 
 mod archive;
 mod certificate;
+mod check;
 mod config;
 mod engine;
 mod error;
@@ -34,6 +35,7 @@ mod trust;
 
 pub use archive::ArchiveConfig;
 pub use certificate::SerialNumber;
+pub use check::check_node;
 pub use config::{
     ListenAddresses, NetworkConfig, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles,
     parse_duration,
@@ -41,6 +43,6 @@ pub use config::{
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};
 pub use identity::load_signing_key;
-pub use node::{Node, check_node, init_node};
+pub use node::{Node, init_node};
 pub use peer::PeerInterceptor;
 pub use permissions::{ClientEntry, ClientName, ClientsFile, NamePattern};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rivenhall_protocol::{Committee, NodeId, RefusalReason, Replica};
 use rivenhall_storage::{Maintainer, OsFileSystem, format_store, open_store, prepare_store};
@@ -30,18 +30,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 pub fn init_node(config: &NodeConfig) -> Result<()> {
     let identity = Identity::load(config)?;
     format_data_directory(&config.storage.data_directory, &identity.committee, config.node_id)
-}
-
-/// Validates the files that `config` names, and returns the expiry of the node's TLS certificate.
-pub fn check_node(config: &NodeConfig) -> Result<SystemTime> {
-    let identity = Identity::load(config)?;
-    config.storage.to_options(&identity.committee)?;
-    if config.network.congestion_control.is_some()
-        && let Ok(socket) = tokio::net::TcpSocket::new_v4()
-    {
-        SocketOptions::new(&config.network, &socket)?;
-    }
-    Ok(identity.trust.expires_at)
 }
 
 pub(crate) fn format_data_directory(

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rivenhall_protocol::{Digest, InvalidInput};
 use serde_json::Value;
 
+use crate::check::check_config;
 use crate::config::NodeConfig;
 use crate::engine::EngineHandle;
 use crate::error::{NodeError, Result};
@@ -67,7 +68,7 @@ impl Reloader {
             let rule = format!("this process runs node {node}");
             return Err(InvalidInput::new("node_id", config.node_id, rule).into());
         }
-        let identity = tokio::task::spawn_blocking(move || Identity::load(&config));
+        let identity = tokio::task::spawn_blocking(move || check_config(&config));
         let identity = identity.await.map_err(|_| NodeError::Panicked("reload"))??;
         let (actual, expected) = (identity.committee.digest(), self.committee_digest);
         if actual != expected {

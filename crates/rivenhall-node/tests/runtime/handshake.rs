@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::KeyUsagePurpose::{DigitalSignature, KeyEncipherment};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 use rivenhall_api::Profile;
 use rivenhall_api::tls::get_node_tls_name;
-use rivenhall_node::TlsFiles;
-use rivenhall_node::testing::Cluster;
+use rivenhall_node::testing::{Cluster, assert_contains};
+use rivenhall_node::{Node, TlsFiles, check_node};
 use rivenhall_protocol::{Digest, NodeId, WIRE_VERSION};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
@@ -18,15 +20,19 @@ use crate::mock_peer::{MockPeer, TESTED_NODE, get_tested_address, wait_until_clo
 
 /// Issues a certificate with the name of `node` from the CA of `firm`.
 fn issue_certificate(cluster: &Cluster, firm: &str, node: u16, expiry_year: i32) -> TlsFiles {
+    let mut params = CertificateParams::new([get_node_tls_name(NodeId(node))]).unwrap();
+    params.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+    sign_certificate(cluster, firm, &params)
+}
+
+fn sign_certificate(cluster: &Cluster, firm: &str, params: &CertificateParams) -> TlsFiles {
     let directory = cluster.layout.firm_directory(firm);
     let ca_key = KeyPair::from_pem(&fs::read_to_string(directory.join("ca.key")).unwrap()).unwrap();
     let mut ca_params = CertificateParams::default();
     ca_params.distinguished_name.push(DnType::CommonName, format!("Rivenhall CA of {firm}"));
-    let mut params = CertificateParams::new([get_node_tls_name(NodeId(node))]).unwrap();
-    params.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
     let key = KeyPair::generate().unwrap();
     let certificate = params.signed_by(&key, &Issuer::new(ca_params, ca_key)).unwrap();
-    let path = directory.join(format!("issued-{expiry_year}.pem"));
+    let path = directory.join(format!("issued-{}.pem", params.not_after.year()));
     fs::write(&path, certificate.pem() + &key.serialize_pem()).unwrap();
     TlsFiles { certificate: path.clone(), key: path }
 }
@@ -125,4 +131,28 @@ async fn connections_of_one_host_abort_no_pending_handshake_of_another() {
     wait_until_closed(&mut sockets[0]).await;
     member.finish_dial(&cluster, member_socket).await.unwrap();
     cluster.stop_node(TESTED_NODE).await;
+}
+
+#[tokio::test]
+async fn certificate_that_lacks_a_usage_is_rejected_at_check_start_and_reload() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    for (usage, extended_usages) in [
+        (DigitalSignature, vec![ClientAuth]),
+        (DigitalSignature, vec![ServerAuth]),
+        (KeyEncipherment, vec![ServerAuth, ClientAuth]),
+    ] {
+        let mut params = CertificateParams::new([get_node_tls_name(NodeId(0))]).unwrap();
+        (params.key_usages, params.extended_key_usages) = (vec![usage], extended_usages);
+        let mut config = cluster.load_config(0);
+        config.tls = sign_certificate(&cluster, "firm-0", &params);
+        for error in [
+            check_node(&config).err(),
+            cluster.get_node(0).reload_config(config.clone()).await.err(),
+            Node::start(config).await.err(),
+        ] {
+            assert_contains(error.unwrap(), "permits serverAuth, clientAuth and digitalSignature");
+        }
+        cluster.connect_client(0).await;
+    }
 }

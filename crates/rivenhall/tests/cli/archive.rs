@@ -148,7 +148,10 @@ async fn invalid_url_or_unknown_option_is_named() {
         ),
     ] {
         let workspace = generate_workspace(&table).await;
-        workspace.spawn_node(0).wait_for_exit().await.expect_failure(FAILED, &[expected]);
+        for command in ["check", "run"] {
+            let result = workspace.run(&format!("node {command} --config node-0/node.toml")).await;
+            result.expect_failure(FAILED, &[expected]);
+        }
     }
 }
 
