@@ -209,6 +209,9 @@ impl FirmDirectory {
         write_toml(&self.clients_path(), &clients, PRIVATE_MODE)?;
         create_private_directory(directory)?;
         write_credentials(&get_credential_paths(directory.join("client")), &credentials)?;
+        // For clients in other languages, which do not read the committee file.
+        let authority_path = get_credential_paths(directory.join(AUTHORITY_STEM)).certificate;
+        write_file(&authority_path, &self.load_member()?.firm.ca_certificate, PUBLIC_MODE)?;
         let profile_path = directory.join("client.toml");
         if !profile_path.exists() {
             write_toml(&profile_path, &profile, PRIVATE_MODE)?;

@@ -281,3 +281,13 @@ async fn firm_has_at_most_eight_authorities() {
     workspace.write_file("f3/member.toml", member);
     workspace.run(&assemble).await.expect_failure(FAILED, &expected);
 }
+
+#[tokio::test]
+async fn client_directory_has_the_firms_current_authorities() {
+    let workspace = generate_firms().await;
+    for command in ["issue", "renew"] {
+        workspace.run(&format!("client {command} --dir f0 app")).await.expect_success();
+        assert_eq!(workspace.read_file("f0/client-app/ca.crt"), workspace.read_file("f0/ca.crt"));
+        workspace.run("tls rotate-ca --dir f0").await.expect_success();
+    }
+}
