@@ -19,3 +19,13 @@ Every wait of the node was reviewed against one rule: an unresponsive target mus
 A failed `setsockopt` in the periodic restart of BBR closed the connection. A route with `congctl lock` refuses every such call
 on an established socket, so no node became ready. Congestion control affects only speed. After the start, which still rejects an
 unavailable configured name, a failure is now only logged.
+
+## Standard error
+
+Log lines were written on the runtime's workers, so a full pipe stopped the node and its handling of SIGTERM.
+
+| Option | Assessment |
+|---|---|
+| `O_NONBLOCK` | The flag is shared with the parent and the terminal, a partial write cuts a line, and a file on a stalled disk still blocks. |
+| A non-blocking writer for `tracing` only | The final error and a panic message would still block, and a failed node would never exit. |
+| **One bounded queue for all three, and a writer thread** | Chosen, for `node run` only. Other commands block, as in any pipeline. |

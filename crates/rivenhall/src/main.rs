@@ -6,6 +6,7 @@ mod exit_status;
 mod input;
 mod local_cluster;
 mod output;
+mod standard_error;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -15,6 +16,7 @@ use clap::{Parser, ValueEnum};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::commands::Command;
+use crate::standard_error::StandardError;
 
 /// glibc returns large buffers to the kernel, which zeroes them again (`journal/allocator.md`).
 #[global_allocator]
@@ -44,10 +46,12 @@ enum LogFormat {
 fn main() -> ExitCode {
     let Cli { command, log_format } = Cli::parse();
     init_logging(command.get_default_log_level(), log_format);
-    match run_command(command) {
+    let exit_code = match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
-    }
+    };
+    standard_error::flush_queue();
+    exit_code
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -67,7 +71,7 @@ fn init_logging(default_level: LevelFilter, format: LogFormat) {
     let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
+        .with_writer(|| StandardError)
         .with_ansi(io::stderr().is_terminal())
         // Reporting a failed write would panic once standard error is closed.
         .log_internal_errors(false);

@@ -88,7 +88,7 @@ pub(crate) fn print_line(line: impl Display) -> Result<()> {
 
 /// Writes to standard error. A failure to do so cannot be reported anywhere.
 pub(crate) fn print_diagnostic(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = crate::standard_error::StandardError.write_all(format!("{line}\n").as_bytes());
 }
 
 /// Warns of each node that has failed, and fails if all have.

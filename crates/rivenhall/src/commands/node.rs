@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Subcommand;
 use rivenhall_node::{Node, NodeConfig, check_node, init_node, run_until_stopped};
 
 use crate::output::print_line;
+use crate::standard_error::start_queue;
 
 /// Initialize, check or run one node
 #[derive(Subcommand)]
@@ -49,6 +50,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
         Command::Init { config } => init_data_directory(&config),
         Command::Check { config } => check_files(&config),
         Command::Run { config: config_path, restored, rejoin, stop_on_stdin_close } => {
+            start_queue().context("cannot start the thread that writes to standard error")?;
             let mut config = NodeConfig::load(&config_path)?;
             config.storage.is_restored = restored;
             config.protocol.is_rejoining = rejoin;

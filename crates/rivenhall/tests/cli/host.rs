@@ -8,7 +8,7 @@ use tokio::net::unix::pipe;
 use tokio::process::Command;
 
 use crate::cluster::Workspace;
-use crate::process::{BINARY_PATH, wait_until};
+use crate::process::{BINARY_PATH, FAILED, run_with_timeout, send_signal, wait_until};
 use crate::sync_failure::run_with_failing_rules;
 
 /// Runs node 0 after the shell command `setup`.
@@ -57,4 +57,30 @@ async fn sigterm_stops_a_node_whose_reload_waits_for_a_file() {
     .await;
     node.send_signal(Signal::TERM);
     node.wait_for_exit().await.expect_success();
+}
+
+/// Returns the write end, on which every write blocks, and the read end.
+async fn create_full_pipe() -> (Stdio, pipe::Receiver) {
+    let (sender, receiver) = pipe::pipe().unwrap();
+    sender.writable().await.unwrap();
+    while sender.try_write(&[b'\n'; 4096]).is_ok() {}
+    (sender.into_blocking_fd().unwrap().into(), receiver)
+}
+
+#[tokio::test]
+async fn node_serves_and_exits_while_nobody_reads_its_standard_error() {
+    let workspace = Workspace::generate().await;
+    let _peers = [1, 2].map(|node| workspace.spawn_node(node));
+    let spawn_node = async || {
+        let (stderr, receiver) = create_full_pipe().await;
+        let mut command = create_node_command(&workspace, "export RUST_LOG=debug");
+        (command.stderr(stderr).spawn().unwrap(), receiver)
+    };
+    let (mut node, _receiver) = spawn_node().await;
+    workspace.publish("node-0", "", "order").await.expect_success();
+
+    let (mut duplicate, _receiver) = spawn_node().await;
+    assert_eq!(run_with_timeout(duplicate.wait()).await.unwrap().code(), Some(FAILED));
+    send_signal(node.id().unwrap(), Signal::TERM);
+    assert!(run_with_timeout(node.wait()).await.unwrap().success());
 }
