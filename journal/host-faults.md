@@ -29,3 +29,16 @@ Log lines were written on the runtime's workers, so a full pipe stopped the node
 | `O_NONBLOCK` | The flag is shared with the parent and the terminal, a partial write cuts a line, and a file on a stalled disk still blocks. |
 | A non-blocking writer for `tracing` only | The final error and a panic message would still block, and a failed node would never exit. |
 | **One bounded queue for all three, and a writer thread** | Chosen, for `node run` only. Other commands block, as in any pipeline. |
+
+## Descriptors
+
+Under a hard limit of 1,024, idle clients took every descriptor, and the node exited when it next opened a segment.
+
+| Option | Assessment |
+|---|---|
+| Retry an open after `EMFILE` | Idle clients never return their descriptors, so the node would stall instead. |
+| Refuse to start below the 6,144 that 64 nodes need for every limit | A development cluster would not start under a common limit. |
+| **Derive the limits of all three ports from the open-file limit** | Chosen. At 1,024 and 64 nodes: 286 clients, 192 for peers, and 416 for storage and the runtime. |
+
+A read opens its file on the blocking pool, so its 512 threads bound storage's descriptors. Under a limit of about 2,700 the reserve is
+below that bound, and relies on the response quota and on the smaller number of clients to limit concurrent reads.

@@ -72,7 +72,7 @@ async fn reload_file(node: &Node, config_path: PathBuf) -> Result<BTreeSet<Strin
     node.reload_config(config.await.map_err(|_| NodeError::Panicked("reload"))??).await
 }
 
-/// Under the usual soft limit of 1,024, client connections would leave no descriptor for the log.
+/// The usual soft limit of 1,024 allows only about 300 client connections.
 fn raise_open_file_limit() {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {

@@ -12,6 +12,7 @@ mod archive;
 mod certificate;
 mod check;
 mod config;
+mod connection_limits;
 mod engine;
 mod error;
 mod foreground;

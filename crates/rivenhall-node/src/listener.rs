@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::ListenAddresses;
+use crate::connection_limits::ConnectionLimits;
 use crate::error::{NodeError, Result};
 use crate::supervisor::Supervisor;
 
@@ -33,11 +34,11 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    pub(crate) fn bind(addresses: ListenAddresses) -> Result<Self> {
+    pub(crate) fn bind(addresses: ListenAddresses, limits: ConnectionLimits) -> Result<Self> {
         Ok(Self {
-            peer: Listener::bind("listen.peer", addresses.peer)?,
-            grpc: Listener::bind("listen.grpc", addresses.grpc)?,
-            http: Listener::bind("listen.http", addresses.http)?,
+            peer: Listener::bind("listen.peer", addresses.peer, limits)?,
+            grpc: Listener::bind("listen.grpc", addresses.grpc, limits)?,
+            http: Listener::bind("listen.http", addresses.http, limits)?,
         })
     }
 }
@@ -45,14 +46,19 @@ impl Ports {
 /// A listening socket that can be replaced or closed. Accepted connections are not affected.
 #[derive(Clone)]
 pub(crate) struct Listener {
+    pub(crate) limits: ConnectionLimits,
     parameter: &'static str,
     socket: watch::Sender<Option<Arc<TcpListener>>>,
 }
 
 impl Listener {
-    pub(crate) fn bind(parameter: &'static str, address: SocketAddr) -> Result<Self> {
+    pub(crate) fn bind(
+        parameter: &'static str,
+        address: SocketAddr,
+        limits: ConnectionLimits,
+    ) -> Result<Self> {
         let socket = Arc::new(bind_socket(parameter, address)?);
-        Ok(Self { parameter, socket: watch::Sender::new(Some(socket)) })
+        Ok(Self { limits, parameter, socket: watch::Sender::new(Some(socket)) })
     }
 
     pub(crate) fn get_socket(&self) -> Option<Arc<TcpListener>> {

@@ -11,6 +11,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::archive::start_archiver;
 use crate::config::{ListenAddresses, NodeConfig};
+use crate::connection_limits::ConnectionLimits;
 use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
 use crate::grpc;
@@ -76,7 +77,7 @@ impl Node {
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
         let Identity { committee, regions, signing_key, trust } = identity;
         let (committee_digest, trust) = (committee.digest(), SharedTrust::new(trust));
-        let ports = Ports::bind(listen)?;
+        let ports = Ports::bind(listen, ConnectionLimits::from_process_limit(committee.size())?)?;
         let peer_socket = ports.peer.get_socket().expect("it has just been bound");
 
         let supervisor = Supervisor::default();

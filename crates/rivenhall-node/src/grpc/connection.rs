@@ -37,16 +37,9 @@ use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
 use crate::trust::{SharedTrust, Trust};
 
-/// Counts authenticated clients only, so that anonymous sockets cannot use it up.
-pub(super) const MAX_CONNECTIONS: usize = 4096;
-
 /// A connection keeps a buffer as large as its largest frame, so only this many at a time may
 /// exceed HTTP/2's default of 16 KiB, with which a client makes a system call per 8 messages.
 const MAX_LARGE_FRAME_CONNECTIONS: usize = 64;
-
-/// Sockets that are in their handshake or are being rejected. Anybody can open those, so they get
-/// only a quarter of the default limit of 1,024 file descriptors.
-const MAX_HANDSHAKES: usize = 256;
 
 /// Twice the clients' connect timeout.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -116,7 +109,8 @@ impl ConnectionServer {
 
     pub(super) async fn accept_clients(self: Arc<Self>, listener: Listener) {
         let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
-        accept_connections(listener, MAX_HANDSHAKES, self.supervisor.clone(), handle_socket).await;
+        let max_count = listener.limits.handshake_count;
+        accept_connections(listener, max_count, self.supervisor.clone(), handle_socket).await;
     }
 
     /// An admitted client continues in a new task, which does not count as a handshake.
@@ -290,6 +284,7 @@ mod tests {
 
     use super::*;
     use crate::NodeConfig;
+    use crate::connection_limits::ConnectionLimits;
     use crate::identity::Identity;
     use crate::provision::{ClusterPlan, generate_cluster};
 
@@ -300,7 +295,9 @@ mod tests {
         let layout = generate_cluster(&plan, directory.path()).unwrap();
         let config = NodeConfig::load(layout.node_config_path(node)).unwrap();
         let trust = SharedTrust::new(Identity::load(&config).unwrap().trust);
-        let listener = Listener::bind("listen.grpc", "127.0.0.1:0".parse().unwrap()).unwrap();
+        let limits = ConnectionLimits { client_count: 1, handshake_count: 256, http_count: 0 };
+        let listener =
+            Listener::bind("listen.grpc", "127.0.0.1:0".parse().unwrap(), limits).unwrap();
         let address = listener.get_socket().unwrap().local_addr().unwrap().to_string();
         let endpoint = NodeEndpoint { node, address };
         let supervisor = Supervisor::default();
@@ -316,7 +313,7 @@ mod tests {
             (client.get_status(GetStatusRequest {}).await.unwrap_err(), client)
         };
 
-        let sockets = (0..=MAX_HANDSHAKES).map(|_| TcpStream::connect(&endpoint.address));
+        let sockets = (0..=limits.handshake_count).map(|_| TcpStream::connect(&endpoint.address));
         let _anonymous_sockets = future::try_join_all(sockets).await.unwrap();
         let (status, admitted_client) = connect_and_call().await;
         assert_eq!(status.code(), Code::Unimplemented);

@@ -30,7 +30,7 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
-use self::connection::{ConnectionServer, MAX_CONNECTIONS};
+use self::connection::ConnectionServer;
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
@@ -59,8 +59,9 @@ pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor:
     let routes = create_routes(service.clone()).add_service(health).prepare();
     let router = Arc::new(Router { service, routes });
     let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
+    let max_connections = listener.limits.client_count;
     let server =
-        ConnectionServer::new(trust, handler, supervisor, MAX_CONNECTIONS, max_request_bytes);
+        ConnectionServer::new(trust, handler, supervisor, max_connections, max_request_bytes);
     server.accept_clients(listener).await;
 }
 

@@ -20,9 +20,6 @@ use crate::listener::{Listener, accept_connections};
 use crate::monitor::{Monitor, Point, Sample};
 use crate::supervisor::Supervisor;
 
-/// Far more than probes need, and a small part of the default limit of 1,024 file descriptors.
-const MAX_CONNECTION_COUNT: usize = 64;
-
 /// The dashboard loads nothing from elsewhere, and no name in it can run as a script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -53,8 +50,9 @@ pub(crate) async fn serve_http(listener: Listener, monitor: Arc<Monitor>, superv
             router.route(path, get(move || async move { create_response(content_type, content) }));
     }
     let router = router.with_state(monitor);
+    let max_connection_count = listener.limits.http_count;
     // `axum::serve` has no connection limit, and its connections outlive a stopped node.
-    accept_connections(listener, MAX_CONNECTION_COUNT, supervisor, |socket, _| {
+    accept_connections(listener, max_connection_count, supervisor, |socket, _| {
         let service = TowerToHyperService::new(router.clone());
         http1::Builder::new().serve_connection(TokioIo::new(socket), service).map(drop)
     })

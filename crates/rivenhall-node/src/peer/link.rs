@@ -25,10 +25,6 @@ const MAX_DIAL_DELAY: Duration = Duration::from_millis(400);
 /// Longer than a restart, and than the spread of start times in one cluster.
 const UNREACHABLE_WARNING_DELAY: Duration = Duration::from_secs(30);
 
-/// Pending handshakes allowed beyond one per member. Strangers must open this many connections
-/// within one handshake's duration to abort a member's.
-const EXTRA_HANDSHAKE_COUNT: usize = 256;
-
 /// After a renewal the links reconnect this far apart, so that the node keeps its quorum. Otherwise
 /// all peers would close their connections together, when the previous certificate expires.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,7 +42,7 @@ pub(super) fn start_links(transport: Arc<Transport>, listener: Listener) {
             supervisor.spawn_service("peer link", link.run_outbound());
         }
     }
-    let max_handshake_count = inbound_links.len() + EXTRA_HANDSHAKE_COUNT;
+    let max_handshake_count = inbound_links.len() + listener.limits.handshake_count;
     let acceptor = Arc::new(Acceptor { transport, inbound_links, log_limiter: Mutex::default() });
     let handle_socket = move |socket, address| acceptor.clone().handle_socket(socket, address);
     let accept_loop =

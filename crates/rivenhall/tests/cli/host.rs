@@ -1,14 +1,21 @@
 //! A node whose host restricts or stalls it: socket options, files, descriptors and standard error.
 
+use std::net::Ipv4Addr;
 use std::process::Stdio;
 
+use rivenhall_api::Connector;
+use rivenhall_api::proto::GetStatusRequest;
+use rivenhall_node::NodeConfig;
 use rustix::process::Signal;
 use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
+use tokio::net::TcpStream;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 
 use crate::cluster::Workspace;
-use crate::process::{BINARY_PATH, FAILED, run_with_timeout, send_signal, wait_until};
+use crate::process::{
+    BINARY_PATH, FAILED, assert_contains, run_with_timeout, send_signal, wait_until,
+};
 use crate::sync_failure::run_with_failing_rules;
 
 /// Runs node 0 after the shell command `setup`.
@@ -83,4 +90,37 @@ async fn node_serves_and_exits_while_nobody_reads_its_standard_error() {
     assert_eq!(run_with_timeout(duplicate.wait()).await.unwrap().code(), Some(FAILED));
     send_signal(node.id().unwrap(), Signal::TERM);
     assert!(run_with_timeout(node.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
+async fn connections_above_the_open_file_limit_leave_descriptors_for_storage_and_peers() {
+    const OPEN_FILE_LIMIT: usize = 160;
+    let workspace = Workspace::generate_with_small_ranges();
+    let mut config = NodeConfig::load(workspace.get_path("node-0/node.toml")).unwrap();
+    // A segment then has 2 MiB.
+    config.storage.disk_budget = bytesize::ByteSize::mib(64);
+    config.save(workspace.get_path("node-0/node.toml")).unwrap();
+    let setup = format!("ulimit -n {OPEN_FILE_LIMIT}");
+    let _node = create_node_command(&workspace, &setup).spawn().unwrap();
+    let [_peer, stopped_peer] = [1, 2].map(|node| workspace.spawn_node(node));
+    let mut publisher = workspace.spawn_publisher("node-0", "--lines");
+    publisher.write_input("first\n").await;
+    publisher.read_line().await;
+
+    let connector = Connector::load(workspace.get_path("node-0/client.toml")).unwrap();
+    let (mut clients, mut sockets, mut refusal) = (Vec::new(), Vec::new(), None);
+    for _ in 0..OPEN_FILE_LIMIT {
+        let mut client = connector.connect(&connector.endpoints()[0]).await.unwrap();
+        refusal = client.get_status(GetStatusRequest {}).await.err();
+        clients.push(client);
+        for port in workspace.base_port()..workspace.base_port() + 3 {
+            sockets.push(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap());
+        }
+    }
+    assert_contains(refusal.unwrap().message(), &["limit of 52 client connections"]);
+
+    drop(stopped_peer);
+    let _new_peer = workspace.spawn_node(3);
+    let input = ("x".repeat(500_000) + "\n").repeat(10);
+    assert_eq!(publisher.finish_with_input(input).await.expect_json_lines().len(), 10);
 }
