@@ -31,3 +31,14 @@ a duplicate, and every node delivered 109,800 messages.
 
 A trace of a node through start, name resolution, 40,000 messages, two reloads and shutdown had 68 distinct system calls. The unit's
 filter allows all of them, and no mapping was both writable and executable. `systemd-analyze security` rates the unit 1.6 of 10.
+
+## Expiry of client certificates
+
+A client's certificate expired without any warning, because `clients.toml` has only serial numbers.
+
+| Source of the expiry | Assessment |
+|---|---|
+| A new field in `clients.toml` | Existing files and those of a firm's own PKI lack it, and it cannot show that an application still uses the old files. |
+| Open connections | A job that runs once a day would never raise an alert. |
+| Every certificate seen | The warning would outlast a renewal, until the old certificate is revoked. |
+| **Open connections, and each client's newest** | Chosen. A restarted node knows nothing of a client until it connects. |

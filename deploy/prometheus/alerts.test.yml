@@ -230,6 +230,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'rivenhall_client_tls_expiry_timestamp_seconds{client="ledger"}'
+        values: 700000x9 600000x20
+    alert_rule_test:
+      - { alertname: RivenhallClientCertificateExpiring, eval_time: 9m }
+      - alertname: RivenhallClientCertificateExpiring
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, client: ledger }
+            exp_annotations:
+              summary: "The TLS certificate of client ledger expires within a week."
+              runbook: docs/runbook.md#expired-certificate
+
+  - interval: 1m
+    input_series:
       - { series: 'rivenhall_receipt_latency_seconds_bucket{le="0.5"}', values: 0+10x9 90x20 }
       - { series: 'rivenhall_receipt_latency_seconds_bucket{le="5.0"}', values: 0+10x9 100+10x20 }
       - { series: 'rivenhall_receipt_latency_seconds_bucket{le="+Inf"}', values: 0+10x9 100+10x20 }

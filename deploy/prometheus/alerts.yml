@@ -136,6 +136,13 @@ groups:
           summary: "The node's TLS certificate expires within a week."
           runbook: docs/runbook.md#expired-certificate
 
+      - alert: RivenhallClientCertificateExpiring
+        expr: rivenhall_client_tls_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The TLS certificate of client {{ $labels.client }} expires within a week."
+          runbook: docs/runbook.md#expired-certificate
+
       - alert: RivenhallSlowReceipts
         expr: histogram_quantile(0.99, rate(rivenhall_receipt_latency_seconds_bucket[5m])) > 1
         for: 5m

@@ -11,6 +11,7 @@
 mod archive;
 mod certificate;
 mod check;
+mod client_certificates;
 mod config;
 mod connection_limits;
 mod engine;

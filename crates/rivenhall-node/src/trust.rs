@@ -8,8 +8,10 @@ use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
 use crate::certificate::get_expiry_time;
+use crate::client_certificates::ClientCertificates;
 use crate::grpc::ClientTls;
 use crate::peer::PeerTls;
+use crate::permissions::ClientName;
 
 /// Timers do not follow a step of the wall clock, which decides about expiry.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -25,19 +27,26 @@ pub(crate) struct Trust {
 }
 
 #[derive(Clone)]
-pub(crate) struct SharedTrust(watch::Sender<Arc<Trust>>);
+pub(crate) struct SharedTrust {
+    current: watch::Sender<Arc<Trust>>,
+    pub(crate) client_certificates: Arc<ClientCertificates>,
+}
 
 impl SharedTrust {
     pub(crate) fn new(trust: Trust) -> Self {
-        Self(watch::Sender::new(trust.into()))
+        Self { current: watch::Sender::new(trust.into()), client_certificates: Arc::default() }
+    }
+
+    pub(crate) fn list_client_expiries(&self) -> Vec<(ClientName, SystemTime)> {
+        self.client_certificates.collect_expiries(&self.get_current().client_tls.clients)
     }
 
     pub(crate) fn get_current(&self) -> Arc<Trust> {
-        self.0.borrow().clone()
+        self.current.borrow().clone()
     }
 
     pub(crate) fn replace(&self, trust: Trust) {
-        self.0.send_replace(trust.into());
+        self.current.send_replace(trust.into());
     }
 
     /// Runs `verify` now, after each reload and when `chain` expires, and returns its first error.
@@ -46,7 +55,7 @@ impl SharedTrust {
         chain: &[CertificateDer<'_>],
         verify: impl Fn(&Trust) -> Result<(), E>,
     ) -> E {
-        let mut reloads = self.0.subscribe();
+        let mut reloads = self.current.subscribe();
         // RFC 5280 includes the second `notAfter` in the validity period.
         let invalid_at = get_expiry_time(chain).ok().map(|time| time + Duration::from_secs(1));
         loop {
@@ -61,6 +70,7 @@ impl SharedTrust {
 
     /// Returns once the node's own certificate differs from that in `previous`.
     pub(crate) async fn wait_for_renewal(&self, previous: &Trust) {
-        let _ = self.0.subscribe().wait_for(|trust| trust.own_chain != previous.own_chain).await;
+        let _ =
+            self.current.subscribe().wait_for(|trust| trust.own_chain != previous.own_chain).await;
     }
 }

@@ -3,13 +3,17 @@
 //! An unsalted hash confirms a guessed payload. A fingerprint, a certificate or a digest therefore
 //! needs the same permission as the messages that it covers.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use rivenhall_api::proto::Method;
 use rivenhall_protocol::{MessageCertificate, ProducerName, SubjectPattern};
 use tonic::{Extensions, Status};
 
+use crate::log_limiter::LogLimiter;
 use crate::permissions::{ClientEntry, ClientName};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,17 +32,38 @@ impl From<PermissionDenied> for Status {
 
 type Result<T = ()> = std::result::Result<T, PermissionDenied>;
 
+/// Has a rate limit per client and permission, so that one client's retries hide no other denial.
+#[derive(Default)]
+pub(super) struct DenialLog(Mutex<BTreeMap<(ClientName, &'static str), LogLimiter>>);
+
+impl DenialLog {
+    fn log_denial(&self, PermissionDenied { client, action, key }: &PermissionDenied) {
+        let admission =
+            self.0.lock().entry((client.clone(), key)).or_default().admit_line(Instant::now());
+        if let Some(suppressed_count) = admission {
+            // `action` contains the client's text, which a string field escapes.
+            tracing::warn!(%client, action, key, suppressed_count, "permission denied");
+        }
+    }
+}
+
 /// The client of one connection. The connection is closed if this changes.
-#[derive(PartialEq, Eq)]
 pub(super) struct Caller {
     pub(super) name: ClientName,
     permissions: ClientEntry,
+    denial_log: Arc<DenialLog>,
+}
+
+impl PartialEq for Caller {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name && self.permissions == other.permissions
+    }
 }
 
 impl Caller {
-    pub(super) fn new(name: ClientName, entry: &ClientEntry) -> Self {
+    pub(super) fn new(name: ClientName, entry: &ClientEntry, denial_log: Arc<DenialLog>) -> Self {
         // The client's other certificates do not concern this connection.
-        Self { name, permissions: ClientEntry { serials: Vec::new(), ..entry.clone() } }
+        Self { name, permissions: ClientEntry { serials: Vec::new(), ..entry.clone() }, denial_log }
     }
 
     pub(super) fn from_extensions(extensions: &Extensions) -> Arc<Self> {
@@ -65,21 +90,18 @@ impl Caller {
         self.permissions.admin
     }
 
-    /// Subscribers see the names of unnamed producers, so such a name states its owner. Any other
-    /// client could use up the producer's numbers, or test guesses of its payloads as retries.
     pub(super) fn check_producer(&self, producer: &ProducerName) -> Result {
-        let is_allowed = producer.get_owner() == Some(self.name.as_str())
-            || self.permissions.producers.iter().any(|pattern| pattern.matches(producer.as_str()));
+        let is_allowed = self.may_use_producer(producer);
         self.require_permission(is_allowed, "producers", format_args!("use producer {producer}"))
     }
 
     pub(super) fn check_consumer(&self, consumer: &str) -> Result {
-        let is_allowed = self.permissions.consumers.iter().any(|pattern| pattern.matches(consumer));
+        let is_allowed = self.may_use_consumer(consumer);
         self.require_permission(is_allowed, "consumers", format_args!("use consumer {consumer}"))
     }
 
     pub(super) fn check_publish(&self, subject: &str) -> Result {
-        let is_allowed = self.permissions.publish.iter().any(|pattern| pattern.matches(subject));
+        let is_allowed = self.may_publish(subject);
         // The subject's length is not validated yet.
         self.require_permission(is_allowed, "publish", format_args!("publish to {subject:.255}"))
     }
@@ -91,12 +113,11 @@ impl Caller {
         requested: Vec<SubjectPattern>,
     ) -> Result<Vec<SubjectPattern>> {
         if requested.is_empty() {
-            return match self.check_subscribe(&SubjectPattern::new_any()) {
-                Err(_) if !self.permissions.subscribe.is_empty() => {
-                    Ok(self.permissions.subscribe.clone())
-                }
-                result => result.map(|()| requested),
-            };
+            let any_subject = SubjectPattern::new_any();
+            if !self.may_subscribe(&any_subject) && !self.permissions.subscribe.is_empty() {
+                return Ok(self.permissions.subscribe.clone());
+            }
+            self.check_subscribe(&any_subject)?;
         }
         requested.iter().try_for_each(|pattern| self.check_subscribe(pattern))?;
         Ok(requested)
@@ -107,8 +128,8 @@ impl Caller {
     pub(super) fn check_certificate(&self, certificate: &MessageCertificate) -> Result {
         let MessageCertificate { id, subject, producer, .. } = certificate;
         let may_read = self.permissions.subscribe.iter().any(|pattern| pattern.matches(subject));
-        let may_publish = self.check_publish(subject).is_ok()
-            && producer.parse().is_ok_and(|producer| self.check_producer(&producer).is_ok());
+        let may_publish = self.may_publish(subject)
+            && producer.parse().is_ok_and(|producer| self.may_use_producer(&producer));
         self.require_permission(
             may_read || may_publish,
             "subscribe",
@@ -117,7 +138,7 @@ impl Caller {
     }
 
     fn check_subscribe(&self, requested: &SubjectPattern) -> Result {
-        let is_allowed = self.permissions.subscribe.iter().any(|pattern| pattern.covers(requested));
+        let is_allowed = self.may_subscribe(requested);
         self.require_permission(
             is_allowed,
             "subscribe",
@@ -125,6 +146,26 @@ impl Caller {
         )
     }
 
+    pub(super) fn may_use_consumer(&self, consumer: &str) -> bool {
+        self.permissions.consumers.iter().any(|pattern| pattern.matches(consumer))
+    }
+
+    /// Subscribers see the names of unnamed producers, so such a name states its owner. Any other
+    /// client could use up the producer's numbers, or test guesses of its payloads as retries.
+    fn may_use_producer(&self, producer: &ProducerName) -> bool {
+        producer.get_owner() == Some(self.name.as_str())
+            || self.permissions.producers.iter().any(|pattern| pattern.matches(producer.as_str()))
+    }
+
+    fn may_publish(&self, subject: &str) -> bool {
+        self.permissions.publish.iter().any(|pattern| pattern.matches(subject))
+    }
+
+    fn may_subscribe(&self, requested: &SubjectPattern) -> bool {
+        self.permissions.subscribe.iter().any(|pattern| pattern.covers(requested))
+    }
+
+    /// Logs a denial, so call it only for a request that then fails.
     fn require_permission(
         &self,
         is_allowed: bool,
@@ -134,6 +175,9 @@ impl Caller {
         if is_allowed {
             return Ok(());
         }
-        Err(PermissionDenied { client: self.name.clone(), action: action.to_string(), key })
+        let denial =
+            PermissionDenied { client: self.name.clone(), action: action.to_string(), key };
+        self.denial_log.log_denial(&denial);
+        Err(denial)
     }
 }

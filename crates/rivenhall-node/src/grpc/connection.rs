@@ -134,6 +134,7 @@ impl ConnectionServer {
         debug!(%address, client = %caller.name, "client connected");
         self.supervisor.clone().spawn_service("gRPC connection", async move {
             let client = &caller.name;
+            let _certificate = self.trust.client_certificates.record_connection(client, &chain);
             tokio::select! {
                 result = self.serve_connection(Box::new(stream), &caller) => {
                     debug!(%address, %client, ?result, "client disconnected");

@@ -34,8 +34,7 @@ pub(super) async fn list_consumers(
         let entry = consumers.remove_entry(&name).ok_or(ConsumerError::Undeclared(name));
         consumers = [entry.map_err(convert_consumer_error)?].into();
     }
-    consumers
-        .retain(|name, _| caller.is_admin() || caller.check_consumer(&name.to_string()).is_ok());
+    consumers.retain(|name, _| caller.is_admin() || caller.may_use_consumer(&name.to_string()));
     let delivered = service.store.get_delivered_cursor();
     let consumers = consumers.into_iter().map(|(name, state)| proto::ConsumerStatus {
         name: name.to_string(),

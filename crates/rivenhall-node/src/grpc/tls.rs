@@ -11,7 +11,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
-use super::authorization::Caller;
+use super::authorization::{Caller, DenialLog};
 use crate::certificate::SerialNumber;
 use crate::permissions::{ClientName, ClientsFile};
 
@@ -34,7 +34,8 @@ pub(super) enum AuthenticationError {
 pub(crate) struct ClientTls {
     pub(super) acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
-    clients: ClientsFile,
+    pub(crate) clients: ClientsFile,
+    denial_log: Arc<DenialLog>,
 }
 
 impl ClientTls {
@@ -56,7 +57,12 @@ impl ClientTls {
         config.alpn_protocols = vec![b"h2".to_vec()];
         // A resumed session does not prove that the client still has its private key.
         config.send_tls13_tickets = 0;
-        Ok(Self { acceptor: Arc::new(config).into(), verifier, clients })
+        Ok(Self {
+            acceptor: Arc::new(config).into(),
+            verifier,
+            clients,
+            denial_log: Arc::default(),
+        })
     }
 
     /// `chain` comes from a completed handshake, which may predate a reload.
@@ -72,7 +78,9 @@ impl ClientTls {
         let name = name.ok_or(AuthenticationError::NotClient)?;
         let serial = SerialNumber::from_certificate(certificate)?;
         match self.clients.get(&name) {
-            Some(entry) if entry.serials.contains(&serial) => Ok(Caller::new(name, entry)),
+            Some(entry) if entry.serials.contains(&serial) => {
+                Ok(Caller::new(name, entry, self.denial_log.clone()))
+            }
             _ => Err(AuthenticationError::Unlisted { name, serial }),
         }
     }

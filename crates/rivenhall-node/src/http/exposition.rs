@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -109,6 +110,12 @@ impl Exposition {
         let lags = (consumers.iter())
             .map(|it| ([("consumer", it.name.clone())], it.lag_message_count as f64));
         encode_family(encoder, "consumer_lag_messages", Gauge, "Uncommitted messages", lags)?;
+        let expiries = self.sample.client_expiries.iter().map(|(client, expires_at)| {
+            let timestamp = expires_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+            ([("client", client.to_string())], timestamp.as_secs_f64())
+        });
+        let help = "When a TLS certificate that the client uses expires";
+        encode_family(encoder, "client_tls_expiry_timestamp_seconds", Gauge, help, expiries)?;
         let refusal_counts = self.metrics.refusal_counts.lock().clone();
         let refusals = refusal_counts.into_iter().map(|(reason, count)| {
             let reason = reason.as_str_name().trim_start_matches("REFUSAL_REASON_");

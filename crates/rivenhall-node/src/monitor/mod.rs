@@ -3,11 +3,12 @@
 //! `/metrics` and the dashboard read the latest sample, so their requests never reach the engine.
 
 mod conditions;
+mod expiry;
 mod history;
 mod status;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use rivenhall_api::StatusReport;
@@ -21,6 +22,7 @@ use self::conditions::{ConditionLog, list_conditions};
 use self::history::History;
 pub(crate) use self::history::Point;
 use crate::engine::{EngineHandle, EngineStopped};
+use crate::permissions::ClientName;
 use crate::trust::SharedTrust;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,6 +49,8 @@ pub(crate) struct Monitor {
 pub(crate) struct Sample {
     pub(crate) status: StatusReport,
     pub(crate) consumers: Vec<ConsumerLag>,
+    #[serde(skip)]
+    pub(crate) client_expiries: Vec<(ClientName, SystemTime)>,
     /// Everything that needs an operator.
     pub(crate) conditions: Vec<String>,
 }
@@ -100,7 +104,9 @@ impl Monitor {
             })
             .collect();
         let conditions = conditions.into_values().collect();
-        self.sample.send_replace(Some(Sample { status, consumers, conditions }.into()));
+        let client_expiries = self.context.trust.list_client_expiries();
+        self.sample
+            .send_replace(Some(Sample { status, consumers, client_expiries, conditions }.into()));
         Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! The response to GetStatus: the engine's current state, with the lags and blockers of the latest
 //! sample.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{Blocker, Holder, LimitKind, MemberStatus, RetentionStatus};
 use rivenhall_storage::StoreReader;
 
+use super::expiry::list_expiry_warnings;
 use super::history::MemberHealth;
 use super::{Monitor, NodeContext};
 use crate::engine::EngineStopped;
@@ -14,8 +15,6 @@ use crate::engine::EngineStopped;
 /// A lag or a blocker is reported from the third sample after its first, which is ten times the
 /// latency between the most distant regions.
 const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
-
-const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
 impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
@@ -40,7 +39,7 @@ impl Monitor {
             committee_size: committee.size() as u32,
             quorum: committee.quorum() as u32,
             quorum_slack: available_count as i32 - committee.quorum() as i32,
-            warnings: warnings.chain(describe_expiry(expires_at)).collect(),
+            warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
             ready: readiness.is_ready(),
             not_ready_reason: if readiness.is_ready() {
                 String::new()
@@ -128,16 +127,6 @@ fn find_lasting_blocker<'a>(
 
 fn round_to_seconds(duration: Duration) -> u64 {
     duration.as_secs_f64().round() as u64
-}
-
-fn describe_expiry(expires_at: SystemTime) -> Option<String> {
-    let verb = match expires_at.duration_since(SystemTime::now()) {
-        Ok(remaining) if remaining > EXPIRY_WARNING_PERIOD => return None,
-        Ok(_) => "expires",
-        Err(_) => "expired",
-    };
-    let time = humantime::format_rfc3339_seconds(expires_at);
-    Some(format!("tls.certificate {verb} at {time}; run `rivenhall tls renew`, and send SIGHUP"))
 }
 
 fn encode_retention(store: &StoreReader, status: &RetentionStatus) -> proto::RetentionStatus {

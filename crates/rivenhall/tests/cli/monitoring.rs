@@ -55,6 +55,51 @@ async fn metrics_count_traffic_escape_names_and_disclose_no_message() {
 }
 
 #[tokio::test]
+async fn expiring_client_certificate_has_a_warning_and_a_metric_until_it_is_replaced() {
+    let workspace = Workspace::generate().await;
+    workspace.run("client issue --dir firm-0 app --validity 2days").await.expect_success();
+    let mut node = workspace.spawn_node(0);
+    let has_warning =
+        |status: &Value| status["warnings"].to_string().contains("client app expires");
+    let status_command = "status --profile firm-0/client-app/client.toml";
+    workspace.wait_until_status(0, |status| !has_warning(status)).await;
+    workspace.run(status_command).await.expect_success();
+    workspace.wait_until_status(0, has_warning).await;
+    wait_for_metric(&workspace, r#"client_tls_expiry_timestamp_seconds{client="app"}"#).await;
+
+    workspace.run("client renew --dir firm-0 app").await.expect_success();
+    node.send_signal(Signal::HUP);
+    node.wait_for_log_line("reloaded").await;
+    workspace.wait_until_status(0, has_warning).await;
+    workspace.run(status_command).await.expect_success();
+    workspace.wait_until_status(0, |status| !has_warning(status)).await;
+}
+
+#[tokio::test]
+async fn denied_requests_are_logged_once_per_client_and_permission() {
+    let workspace = Workspace::generate().await;
+    let issue_command = "client issue --dir firm-0 app --publish orders --subscribe orders";
+    workspace.run(issue_command).await.expect_success();
+    let [mut node, _sibling, _peer] = [0, 2, 3].map(|node| workspace.spawn_node(node));
+    workspace.wait_for_status(0, "ready", true).await;
+    for (command, is_allowed) in [
+        ("publish --subject orders", true),
+        ("subscribe --count 1", true),
+        ("subscribe --subject secret", false),
+        ("publish --subject secret", false),
+        ("publish --subject repeated", false),
+    ] {
+        let result =
+            workspace.run(&format!("{command} --profile firm-0/client-app/client.toml")).await;
+        assert_eq!(result.status == Some(0), is_allowed, "{result:?}");
+    }
+    node.send_signal(Signal::TERM);
+    let log = node.wait_for_exit().await.stderr;
+    assert_contains(&log, &["client=app", "read the subjects secret", "publish to secret"]);
+    assert_eq!(log.matches("permission denied").count(), 2, "{log}");
+}
+
+#[tokio::test]
 async fn faults_have_a_reason_and_every_metric_of_an_alert_exists() {
     let workspace = Workspace::generate().await;
     let _nodes = start_nodes(&workspace, "bad_signatures").await;
