@@ -20,7 +20,10 @@ use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 
-pub(crate) use self::{publisher::PublishCounters, workload::Workload};
+pub(crate) use self::{
+    publisher::PublishCounters,
+    workload::{Workload, list_consumers},
+};
 use self::{
     publisher::{Publisher, PublisherState},
     subscriber::{Subscriber, SubscriberState},
@@ -155,8 +158,7 @@ impl Clients {
         let Workload { scenario, checker_plan, subscribers, .. } = &*self.workload;
         for spec in subscribers.iter().filter(|spec| home_nodes.contains(&spec.nodes[0])) {
             let (index, node) = (spec.index, spec.nodes[0]);
-            // A node's own subscriber checks that node, so it fails over only if it never returns.
-            let profile_path = if spec.nodes.len() > 1 || scenario.stopped_nodes.contains(&node) {
+            let profile_path = if spec.profile_nodes.len() > 1 {
                 layout.firm_profile_path(&checker_plan.node_firms[node])
             } else {
                 layout.node_profile_path(NodeId(node as u16))
@@ -168,8 +170,9 @@ impl Clients {
             let client = connect_client(profile_path).await?;
             let config = NodeConfig::load(layout.node_config_path(NodeId(node as u16)))?;
             let mut consumers = apply_node_settings(scenario, &config)?.consumers;
-            // A roaming subscriber commits for none.
+            // Only the node's own subscriber commits for the consumers of `node_settings`.
             consumers.retain(|_| index == node);
+            consumers.insert(spec.format_consumer_name());
             self.subscribers.push(Subscriber { spec: spec.clone(), client, consumers, state });
         }
         Ok(())

@@ -78,6 +78,19 @@ fn clients_are_spread_over_the_nodes_of_their_firm() {
 }
 
 #[test]
+fn each_node_declares_the_subscribers_that_can_read_from_it() {
+    let workload = create_workload(
+        "load.message_count = 1\nroaming = { subscribers = 1, interval = '1s' }\n\
+         faults = [{ at = '1s', action = 'kill', nodes = [2] }]",
+    );
+    for (node, indexes) in [(1, &[1, 6][..]), (2, &[2]), (3, &[2, 3]), (4, &[4])] {
+        let names = list_consumers(&workload.scenario, node);
+        let expected = indexes.iter().map(|index| format!("subscriber-{index}"));
+        assert!(names.iter().map(ToString::to_string).eq(expected), "node {node}: {names:?}");
+    }
+}
+
+#[test]
 fn delivered_order_is_cancelled_once_with_a_requirement() {
     let workload = Arc::new(create_workload(
         "load.message_count = 1\nload.payloads = [{ size = 100, weight = 3 }, { size = '1KB' }]",

@@ -4,7 +4,7 @@
 use std::{ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rivenhall_protocol::ProducerName;
+use rivenhall_protocol::{ConsumerName, ProducerName};
 
 use super::schedule::Schedule;
 use crate::{
@@ -36,6 +36,14 @@ pub(super) struct SubscriberSpec {
     /// The nodes that it prefers in turn, each for `roaming_interval`.
     pub nodes: Vec<usize>,
     pub roaming_interval: Duration,
+    /// The nodes of its profile. Each of them declares it as a named consumer.
+    pub profile_nodes: Vec<usize>,
+}
+
+impl SubscriberSpec {
+    pub(super) fn format_consumer_name(&self) -> ConsumerName {
+        format!("subscriber-{}", self.index).parse().expect("a valid name")
+    }
 }
 
 impl Workload {
@@ -156,10 +164,26 @@ fn list_firm_sources(scenario: &Scenario) -> Vec<TrafficSource> {
     sources
 }
 
+/// The names of the subscribers that can read from `node`.
+pub(crate) fn list_consumers(scenario: &Scenario, node: usize) -> Vec<ConsumerName> {
+    let mut subscribers = list_subscribers(scenario);
+    subscribers.retain(|spec| spec.profile_nodes.contains(&node));
+    subscribers.iter().map(SubscriberSpec::format_consumer_name).collect()
+}
+
 fn list_subscribers(scenario: &Scenario) -> Vec<SubscriberSpec> {
-    let mut subscribers: Vec<_> = (scenario.iter_honest_nodes())
-        .map(|index| SubscriberSpec { index, nodes: vec![index], roaming_interval: Duration::MAX })
-        .collect();
+    let create_spec = |index| SubscriberSpec {
+        index,
+        nodes: vec![index],
+        roaming_interval: Duration::MAX,
+        // A node's own subscriber checks that node, so it fails over only if it never returns.
+        profile_nodes: if scenario.stopped_nodes.contains(&index) {
+            scenario.list_honest_firm_nodes(scenario.topology.get_firm(index))
+        } else {
+            vec![index]
+        },
+    };
+    let mut subscribers: Vec<_> = scenario.iter_honest_nodes().map(create_spec).collect();
     if let Some(roaming) = &scenario.roaming {
         let roaming_subscribers = (0..scenario.topology.firm_count())
             .map(|firm| scenario.list_honest_firm_nodes(firm))
@@ -168,6 +192,7 @@ fn list_subscribers(scenario: &Scenario) -> Vec<SubscriberSpec> {
             .zip(scenario.topology.node_count..)
             .map(|(nodes, index)| SubscriberSpec {
                 index,
+                profile_nodes: nodes.clone(),
                 nodes,
                 roaming_interval: roaming.interval,
             });

@@ -7,7 +7,7 @@ use rivenhall_api::{CommitteeFile, save_toml};
 use rivenhall_node::{NodeConfig, init_node, process::NodeProcess};
 use rivenhall_protocol::NodeId;
 
-use crate::{deployment::apply_node_settings, host::HostSetup, wan::Wan};
+use crate::{clients::list_consumers, deployment::apply_node_settings, host::HostSetup, wan::Wan};
 
 pub(super) struct NodeCommand {
     pub config: NodeConfig,
@@ -40,7 +40,9 @@ impl NodeCommand {
             committee.save(&config.committee)?;
         }
         let config_path = setup.data_layout.node_config_path(node_id);
-        let text = toml::to_string(&apply_node_settings(scenario, &config)?)?;
+        let mut config = apply_node_settings(scenario, &config)?;
+        config.consumers.extend(list_consumers(scenario, node));
+        let text = toml::to_string(&config)?;
         fs::write(&config_path, text.replace("{directory}", &directory.to_string_lossy()))?;
 
         let mut binary_path = setup.node_binary.clone();
