@@ -13,7 +13,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const SCENARIO: &str = "topology = { nodes = 4, firms = 3 }
-load = { publishers = 6, phases = [{ rate = 200, duration = '8s' }] }
+load.publishers = 6
+load.phases = [{ rate = 200, duration = '8s' }]
 node_settings = [{ storage.disk_budget = '1GiB' }]";
 const HOSTS: &str = "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1";
 /// The nodes need a fraction of a second on an idle machine.
@@ -27,11 +28,12 @@ struct Run {
 }
 
 impl Run {
-    fn start(host_arguments: &str, host_count: usize) -> Self {
+    fn start(host_arguments: &str, host_count: usize, settings: &str) -> Self {
         let (directory, _ports) = (tempfile::tempdir().unwrap(), reserve_ports(32).unwrap());
         // The reservation itself holds every 16th UDP port.
         let base_port = _ports.first_port() + 5;
-        fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+        fs::write(directory.path().join("scenario.toml"), format!("{SCENARIO}\n{settings}"))
+            .unwrap();
         let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_SECONDS;
         let mut run = Self { directory, start_time, hosts: Vec::new(), _ports };
         let prepare = format!(
@@ -93,7 +95,7 @@ impl Drop for Run {
 
 #[test]
 fn killed_host_continues_from_its_record_and_a_missing_record_fails() {
-    let mut run = Run::start(&format!("--hosts {HOSTS}"), 4);
+    let mut run = Run::start(&format!("--hosts {HOSTS}"), 4, "");
     run.restart_hosts(&[0]);
     let report = run.merge_records();
     assert_eq!(report["passed"], true, "{report}");
@@ -108,8 +110,36 @@ fn killed_host_continues_from_its_record_and_a_missing_record_fails() {
 }
 
 #[test]
+fn lost_host_counts_as_a_crashed_node_with_or_without_its_record() {
+    let mut run = Run::start(&format!("--hosts {HOSTS}"), 4, "drain_timeout = '10s'");
+    run.wait_until(3);
+    run.hosts[3].kill().unwrap();
+    let report_with_record = run.merge_records();
+    fs::remove_file(run.directory.path().join("output/3/host-3.record")).unwrap();
+    for report in [report_with_record, run.merge_records()] {
+        assert_eq!(report["passed"], true, "{report}");
+        assert_eq!(report["lost_hosts"], serde_json::json!([3]));
+        assert!(report["completion_max_ms"].is_f64(), "{report}");
+    }
+}
+
+#[test]
+fn flood_and_filtered_subscriptions_are_reported_apart() {
+    let settings = "load.accounts = 5
+        load.extra_clients = { node = 0, phases = [0], publishers = 10, filtered_subscriptions = 2 }
+        load.flood = { node = 3, phases = [0], rate = 100, publishers = 2 }";
+    let report = Run::start(&format!("--hosts {HOSTS}"), 4, settings).merge_records();
+    assert_eq!(report["passed"], true, "{report}");
+    let flood_count = report["flood"]["certified_count"].as_u64().unwrap();
+    assert!((1..=800).contains(&flood_count), "{report}");
+    assert_eq!(report["completed_count"], 1600 + flood_count);
+    assert!(report["latency_sample_count"].as_u64().unwrap() < 1600, "{report}");
+    assert_ne!(report["filtered_delivery"]["sample_count"].as_u64().unwrap(), 0);
+}
+
+#[test]
 fn client_host_completes_every_message_although_all_other_hosts_are_killed() {
-    let mut run = Run::start(&format!("--hosts {HOSTS} --client-host 127.0.0.1"), 5);
+    let mut run = Run::start(&format!("--hosts {HOSTS} --client-host 127.0.0.1"), 5, "");
     run.restart_hosts(&[0, 1, 2, 3]);
     let report = run.merge_records();
     assert_eq!(report["passed"], true, "{report}");

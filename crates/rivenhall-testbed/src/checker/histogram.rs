@@ -11,20 +11,20 @@ const SIGNIFICANT_DIGITS: u8 = 1;
 /// In microseconds. It is serialized as the upper bound and the count of each non-empty bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub(super) struct LatencyHistogram(Histogram<u64>);
+pub struct LatencyHistogram(Histogram<u64>);
 
 impl LatencyHistogram {
-    pub(super) fn record_latency(&mut self, latency_us: u64, count: u64) {
+    pub fn record_latency(&mut self, latency_us: u64, count: u64) {
         // The histogram grows to any value below 2^63.
         self.0.record_n(latency_us.min(1 << 62), count).expect("the latency is in range");
     }
 
-    pub(super) fn merge(mut self, other: &Self) -> Self {
+    pub fn merge(mut self, other: &Self) -> Self {
         self.0 += &other.0;
         self
     }
 
-    pub(super) fn compute_percentiles(&self) -> Percentiles {
+    pub fn compute_percentiles(&self) -> Percentiles {
         let [p50_ms, p99_ms, p9999_ms, max_ms] = [0.5, 0.99, 0.9999, 1.0]
             .map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0);
         Percentiles { sample_count: self.0.len() as usize, p50_ms, p99_ms, p9999_ms, max_ms }

@@ -19,6 +19,8 @@ pub struct LatencyOptions {
     /// The period of each load phase.
     pub phases_us: Vec<Range<u64>>,
     pub outages: Vec<Outage>,
+    /// Their machines were lost for good, so they need not have received every message.
+    pub lost_subscribers: Vec<u32>,
 }
 
 /// Nearest-rank percentiles, all 0 for an empty sample. An infinite value is `null` in JSON.
@@ -58,10 +60,21 @@ pub struct PeriodLatency {
     pub completed_per_second: f64,
 }
 
+/// The time from the intended send to one subscriber, its own outages included.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SubscriberLatency {
+    pub subscriber: u32,
+    pub phases: Vec<Percentiles>,
+    /// By second of send time.
+    pub p99_ms_by_second: Vec<f64>,
+}
+
 pub(super) struct Latency {
     pub overall: PeriodLatency,
     pub phases: Vec<PeriodLatency>,
     pub windows: Vec<PeriodLatency>,
+    pub flood_phases: Vec<PeriodLatency>,
+    pub subscribers: Vec<SubscriberLatency>,
     pub current_times_us: Vec<u64>,
 }
 
@@ -75,17 +88,31 @@ pub(super) fn measure_latency(
     let current_times_us = find_current_times_us(&messages, subscribers, &options.outages);
     // A node that is catching up does not count either.
     let outages = options.outages.iter().zip(&current_times_us);
-    let availability =
-        Availability::new(plan, outages.map(|(&outage, &end_us)| Outage { end_us, ..outage }));
-    let timeline = Timeline::new(plan, &messages, subscribers, &availability);
+    let outages = outages.map(|(&outage, &end_us)| Outage { end_us, ..outage });
+    let availability = Availability::new(plan, outages, &options.lost_subscribers);
+    let [timeline, flood_timeline] = [false, true].map(|is_flooding| {
+        let is_included = |producer| plan.is_of_flooding_firm(producer) == is_flooding;
+        Timeline::new(plan, &messages, subscribers, &availability, is_included)
+    });
 
     let end_us = timeline.measurements.last().map_or(0, |last| last.send_time_us + 1);
     let end_us = end_us.max(timeline.window_maxima_us.len() as u64 * WINDOW_US);
     let windows_us = (0..end_us).step_by(WINDOW_US as usize).map(|start| start..start + WINDOW_US);
     let summarize_period = |period_us| timeline.summarize_period(period_us);
+    let phases_us = options.phases_us.iter().cloned();
+    let summarize_subscriber = |summary: &&SubscriberSummary| {
+        let summarize = |period_us| timeline.summarize_subscriber(summary, period_us);
+        SubscriberLatency {
+            subscriber: summary.subscriber,
+            phases: phases_us.clone().map(summarize).collect(),
+            p99_ms_by_second: windows_us.clone().map(|window| summarize(window).p99_ms).collect(),
+        }
+    };
     Latency {
         overall: summarize_period(0..end_us),
-        phases: options.phases_us.iter().cloned().map(summarize_period).collect(),
+        subscribers: subscribers.iter().map(summarize_subscriber).collect(),
+        phases: phases_us.clone().map(summarize_period).collect(),
+        flood_phases: phases_us.map(|phase| flood_timeline.summarize_period(phase)).collect(),
         windows: windows_us.map(summarize_period).collect(),
         current_times_us,
     }
@@ -141,11 +168,14 @@ impl SampledMessage {
         &self,
         subscribers: &[&SubscriberSummary],
         availability: &Availability,
-    ) -> Measurement {
+    ) -> Measurement<'_> {
         let Sample { send_time_us, outcome, .. } = self.sample;
         let (mut last_running_us, mut last_us) = (None, send_time_us);
         for summary in subscribers {
             let time_us = self.get_receive_time_us(summary);
+            if time_us == NEVER_US && availability.is_lost(summary.subscriber) {
+                continue;
+            }
             last_us = last_us.max(time_us);
             // An outage does not exempt a subscriber from receiving the message.
             if time_us == NEVER_US
@@ -157,6 +187,7 @@ impl SampledMessage {
         let is_surviving =
             |end_us| availability.is_surviving(self.producer, &(send_time_us..end_us));
         Measurement {
+            message: self,
             send_time_us,
             completion_time_us: last_running_us.unwrap_or(last_us),
             receipt_time_us: match outcome {
@@ -168,27 +199,34 @@ impl SampledMessage {
     }
 }
 
-struct Measurement {
+struct Measurement<'a> {
+    message: &'a SampledMessage,
     send_time_us: u64,
     completion_time_us: u64,
     receipt_time_us: u64,
     is_counted: bool,
 }
 
-impl Measurement {
+impl Measurement<'_> {
     /// Completion and receipt latency.
     fn compute_latencies_ms(&self) -> (f64, f64) {
-        let compute_ms = |time_us| match time_us {
+        (
+            self.compute_latency_ms(self.completion_time_us),
+            self.compute_latency_ms(self.receipt_time_us),
+        )
+    }
+
+    fn compute_latency_ms(&self, time_us: u64) -> f64 {
+        match time_us {
             NEVER_US => f64::INFINITY,
             _ => (time_us - self.send_time_us) as f64 / 1e3,
-        };
-        (compute_ms(self.completion_time_us), compute_ms(self.receipt_time_us))
+        }
     }
 }
 
-struct Timeline {
+struct Timeline<'a> {
     /// By ascending send time.
-    measurements: Vec<Measurement>,
+    measurements: Vec<Measurement<'a>>,
     /// Ascending.
     completion_times_us: Vec<u64>,
     /// By window of send time: the highest latency from a surviving sender to a running subscriber.
@@ -196,15 +234,18 @@ struct Timeline {
     sampling_interval: u64,
 }
 
-impl Timeline {
+impl<'a> Timeline<'a> {
+    /// Covers the messages of the producers for which `is_included` holds.
     fn new(
         plan: &Plan,
-        messages: &[SampledMessage],
+        messages: &'a [SampledMessage],
         subscribers: &[&SubscriberSummary],
         availability: &Availability,
+        is_included: impl Fn(u32) -> bool,
     ) -> Self {
         let mut measurements: Vec<_> = messages
             .iter()
+            .filter(|message| is_included(message.producer))
             .map(|message| message.measure_times(subscribers, availability))
             .collect();
         measurements.sort_unstable_by_key(|measurement| measurement.send_time_us);
@@ -214,21 +255,36 @@ impl Timeline {
         Self {
             measurements,
             completion_times_us,
-            window_maxima_us: merge_window_maxima_us(subscribers, availability),
+            window_maxima_us: merge_window_maxima_us(subscribers, availability, is_included),
             sampling_interval: plan.create_sampler().interval,
         }
     }
 
-    fn summarize_period(&self, Range { start, end }: Range<u64>) -> PeriodLatency {
+    fn find_sent_messages(&self, period_us: Range<u64>) -> &[Measurement<'a>] {
         let count_sent =
             |time_us| self.measurements.partition_point(|entry| entry.send_time_us < time_us);
+        &self.measurements[count_sent(period_us.start)..count_sent(period_us.end)]
+    }
+
+    fn summarize_subscriber(
+        &self,
+        summary: &SubscriberSummary,
+        period_us: Range<u64>,
+    ) -> Percentiles {
+        let counted = self.find_sent_messages(period_us).iter().filter(|entry| entry.is_counted);
+        let latencies_ms = counted
+            .map(|entry| entry.compute_latency_ms(entry.message.get_receive_time_us(summary)));
+        Percentiles::from_latencies(latencies_ms.collect())
+    }
+
+    fn summarize_period(&self, Range { start, end }: Range<u64>) -> PeriodLatency {
         let count_completed =
             |time_us| self.completion_times_us.partition_point(|&entry| entry < time_us);
         let estimate_rate = |sample_count: usize| {
             (sample_count as u64 * self.sampling_interval) as f64 * 1e6
                 / (end - start).max(1) as f64
         };
-        let sent = &self.measurements[count_sent(start)..count_sent(end)];
+        let sent = self.find_sent_messages(start..end);
         let counted = sent.iter().filter(|measurement| measurement.is_counted);
         let (completions_ms, receipts_ms) = counted.map(Measurement::compute_latencies_ms).unzip();
         let mut completion = Percentiles::from_latencies(completions_ms);
@@ -250,6 +306,7 @@ impl Timeline {
 fn merge_window_maxima_us(
     subscribers: &[&SubscriberSummary],
     availability: &Availability,
+    is_included: impl Fn(u32) -> bool,
 ) -> Vec<u64> {
     let mut maxima_us = Vec::new();
     for summary in subscribers {
@@ -259,6 +316,7 @@ fn merge_window_maxima_us(
                 let (start_us, latency_us) = (index as u64 * WINDOW_US, latency.to_microseconds());
                 let period_us = start_us..start_us + WINDOW_US + latency_us;
                 if latency_us > maxima_us[index]
+                    && is_included(producer)
                     && availability.is_running(summary.subscriber as usize, &period_us)
                     && availability.is_surviving(producer, &period_us)
                 {

@@ -20,7 +20,8 @@ mod tests;
 mod verdict;
 mod violation;
 
-pub use latency::{LatencyOptions, Percentiles, PeriodLatency};
+pub use histogram::LatencyHistogram;
+pub use latency::{LatencyOptions, Percentiles, PeriodLatency, SubscriberLatency};
 pub use outage::Outage;
 pub use payload::{CausalPast, Instruction, MIN_PAYLOAD_BYTES, Position};
 pub use plan::Plan;

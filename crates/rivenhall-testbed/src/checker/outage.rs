@@ -43,13 +43,22 @@ pub(super) struct Availability<'a> {
     plan: &'a Plan,
     /// By node.
     outages: Vec<Vec<Outage>>,
+    lost_subscribers: &'a [u32],
 }
 
 impl<'a> Availability<'a> {
-    pub(super) fn new(plan: &'a Plan, all_outages: impl Iterator<Item = Outage>) -> Self {
+    pub(super) fn new(
+        plan: &'a Plan,
+        all_outages: impl Iterator<Item = Outage>,
+        lost_subscribers: &'a [u32],
+    ) -> Self {
         let mut outages = vec![Vec::new(); plan.node_firms.len()];
         all_outages.for_each(|outage| outages[outage.node as usize].push(outage));
-        Self { plan, outages }
+        Self { plan, outages, lost_subscribers }
+    }
+
+    pub(super) fn is_lost(&self, subscriber: u32) -> bool {
+        self.lost_subscribers.contains(&subscriber)
     }
 
     /// Whether `node` had no outage during any part of `period_us`. A roaming subscriber has none.

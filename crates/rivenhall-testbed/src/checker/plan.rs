@@ -20,6 +20,8 @@ pub struct Plan {
     pub node_firms: Vec<String>,
     /// These nodes have no subscriber, and their messages come from no recorded producer.
     pub lying_nodes: Vec<usize>,
+    /// The latency of this node's firm is reported apart from that of the others.
+    pub flooding_node: Option<usize>,
     /// The node that each publisher prefers. Producer `i` belongs to publisher `i` modulo their count.
     pub home_nodes: Vec<usize>,
     /// The expected number of producers. It only sizes the summaries.
@@ -39,7 +41,12 @@ impl Plan {
         !self.lying_nodes.contains(&node)
     }
 
-    pub(super) fn get_home_node(&self, producer: u32) -> usize {
+    pub fn is_of_flooding_firm(&self, producer: u32) -> bool {
+        let firms = &self.node_firms;
+        self.flooding_node.is_some_and(|node| firms[node] == firms[self.get_home_node(producer)])
+    }
+
+    pub fn get_home_node(&self, producer: u32) -> usize {
         self.home_nodes[producer as usize % self.home_nodes.len()]
     }
 

@@ -43,11 +43,11 @@ pub(super) struct Sample {
 /// What [`judge_history`](super::judge_history) needs from one producer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PublisherSummary {
-    pub(super) producer: u32,
+    pub producer: u32,
     /// Whether the publisher was killed after this summary, so that it may have sent more messages.
     pub is_incomplete: bool,
-    pub(super) offered_count: u64,
-    pub(super) certified_count: u64,
+    pub offered_count: u64,
+    pub certified_count: u64,
     pub(super) certified_digest: SetDigest,
     /// One digest per offer with an unknown outcome, in offer order.
     pub(super) unknown_digests: Vec<SetDigest>,
@@ -55,6 +55,13 @@ pub struct PublisherSummary {
     pub(super) chains: BTreeMap<u16, ChainDigest>,
     /// In offer order.
     pub(super) samples: Vec<Sample>,
+}
+
+impl PublisherSummary {
+    /// For a producer whose machine was lost together with its record.
+    pub fn new_lost(producer: u32) -> Self {
+        Self { producer, is_incomplete: true, ..Self::default() }
+    }
 }
 
 /// Records one named producer whose sequence starts at 1.

@@ -22,6 +22,15 @@ pub struct Received<'a> {
     pub payload: &'a [u8],
 }
 
+impl Received<'_> {
+    /// `None` if no publisher sent the message.
+    pub fn decode_instruction(&self) -> Option<Instruction> {
+        let &Self { firm, producer_name, subject, payload, .. } = self;
+        let envelope = Envelope { firm, producer_name, subject };
+        Some(decode_payload(&envelope, payload, &mut Vec::new())?.0.instruction)
+    }
+}
+
 /// The decoded content of a received message, for a load generator that reacts to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Observation {

@@ -7,7 +7,9 @@ use serde::Serialize;
 
 use super::chain_digest::{ChainDigest, Fork, SetDigest, compare_digests};
 use super::histogram::LatencyHistogram;
-use super::latency::{Latency, LatencyOptions, Percentiles, PeriodLatency, measure_latency};
+use super::latency::{
+    Latency, LatencyOptions, Percentiles, PeriodLatency, SubscriberLatency, measure_latency,
+};
 use super::plan::Plan;
 use super::publisher::PublisherSummary;
 use super::subscriber::SubscriberSummary;
@@ -41,6 +43,9 @@ pub struct Verdict {
     pub phases: Vec<PeriodLatency>,
     /// One per second.
     pub windows: Vec<PeriodLatency>,
+    /// The flooding firm by phase. Its messages are in no other latency except `delivery`.
+    pub flood_phases: Vec<PeriodLatency>,
+    pub subscribers: Vec<SubscriberLatency>,
     /// For each entry of [`LatencyOptions::outages`], when the node's subscriber had caught up;
     /// `u64::MAX` if it never did.
     pub current_times_us: Vec<u64>,
@@ -65,11 +70,19 @@ pub fn judge_history(
     }
     let indexed = Vec::from_iter(indexed.into_values());
     check_publishers_exist(publishers, subscribers, &mut log);
-    let completed_count =
-        publishers.iter().map(|publisher| check_producer(publisher, &indexed, &mut log)).sum();
+    let completed_count = publishers
+        .iter()
+        .map(|publisher| check_producer(publisher, &indexed, &options.lost_subscribers, &mut log))
+        .sum();
     let partially_compared_block_count = check_chains(plan, publishers, subscribers, &mut log);
-    let Latency { overall, phases, windows, current_times_us } =
-        measure_latency(plan, publishers, &indexed, options);
+    let Latency {
+        overall,
+        phases,
+        windows,
+        flood_phases,
+        subscribers: subscriber_latencies,
+        current_times_us,
+    } = measure_latency(plan, publishers, &indexed, options);
 
     let offered_count = publishers.iter().map(|publisher| publisher.offered_count).sum();
     let certified_count = publishers.iter().map(|publisher| publisher.certified_count).sum();
@@ -93,6 +106,8 @@ pub fn judge_history(
         excluded_sample_count: overall.excluded_sample_count,
         phases,
         windows,
+        flood_phases,
+        subscribers: subscriber_latencies,
         current_times_us,
     }
 }
@@ -120,10 +135,11 @@ fn check_publishers_exist(
 ///
 /// A message requires its predecessor (D5), so a correct subscriber has every certified offer and a prefix of the
 /// unknown ones. Its count therefore determines its digest. Beyond the end of an incomplete summary, subscribers are
-/// compared with each other.
+/// compared with each other. A lost subscriber may have any number of messages, but no more than the others.
 fn check_producer(
     publisher: &PublisherSummary,
     subscribers: &[&SubscriberSummary],
+    lost_subscribers: &[u32],
     log: &mut ViolationLog,
 ) -> u64 {
     let &PublisherSummary { producer, certified_count, certified_digest, .. } = publisher;
@@ -142,6 +158,9 @@ fn check_producer(
         let (count, digest) = received
             .map_or((0, SetDigest::default()), |received| (received.count, received.digest));
         counts.push((count, subscriber));
+        if count < certified_count && lost_subscribers.contains(&subscriber) {
+            continue;
+        }
         let prefix = format_args!(
             "subscriber {subscriber} received {count} messages of producer {producer}"
         );
@@ -158,7 +177,8 @@ fn check_producer(
             ),
         }
     }
-    let (min_count, min_subscriber) = counts.iter().copied().min().unwrap_or_default();
+    let surviving_counts = counts.iter().filter(|entry| !lost_subscribers.contains(&entry.1));
+    let (min_count, min_subscriber) = surviving_counts.copied().min().unwrap_or_default();
     let (max_count, max_subscriber) = counts.iter().copied().max().unwrap_or_default();
     if min_count != max_count {
         let detail = format_args!(

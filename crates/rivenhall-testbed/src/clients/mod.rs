@@ -1,6 +1,7 @@
 //! The clients of one machine: its share of the publishers and subscribers, reduced to a
 //! serializable record. They use only client profiles and know nothing of processes or faults.
 
+mod filtered;
 mod generator;
 mod liar_load;
 mod publisher;
@@ -10,9 +11,16 @@ mod subscriber;
 mod tests;
 mod workload;
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rivenhall_client::Client;
 use rivenhall_node::{NodeConfig, provision::ClusterLayout};
@@ -20,18 +28,25 @@ use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 
+use self::{
+    filtered::FilteredSubscription,
+    publisher::{Publisher, PublisherState},
+    subscriber::{Subscriber, SubscriberState},
+};
 pub(crate) use self::{
     publisher::PublishCounters,
     workload::{Workload, list_consumers},
 };
-use self::{
-    publisher::{Publisher, PublisherState},
-    subscriber::{Subscriber, SubscriberState},
+use crate::{
+    checker::{LatencyHistogram, PublisherSummary},
+    clock::Clock,
+    deployment::apply_node_settings,
 };
-use crate::{checker::PublisherSummary, clock::Clock, deployment::apply_node_settings};
 
 /// The resolution of a run's duration: 0.1% of a 10 s run.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A quarter of the handshakes that a node lets run at once.
+const CONCURRENT_CONNECT_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClientRecord {
@@ -40,18 +55,32 @@ pub(crate) struct ClientRecord {
     start_count: usize,
     pub publishers: Vec<PublisherSummary>,
     pub subscribers: BTreeMap<usize, SubscriberState>,
+    /// Without the flooding firm, which has `flood_counters`.
     pub counters: PublishCounters,
+    pub flood_counters: PublishCounters,
+    pub filtered_latencies: LatencyHistogram,
+}
+
+/// What a machine's clients still lacked when `drain_timeout` expired.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    /// The publishers that lack receipts, or whose last message a subscriber lacks.
+    pub publishers: BTreeSet<u32>,
+    pub subscribers: Vec<usize>,
 }
 
 pub(crate) struct Clients {
     workload: Arc<Workload>,
     /// The publishers of this machine's earlier processes.
     earlier_record: ClientRecord,
-    publisher_states: Vec<Arc<Mutex<PublisherState>>>,
+    /// By publisher.
+    publisher_states: BTreeMap<u32, Arc<Mutex<PublisherState>>>,
     subscriber_states: BTreeMap<usize, Arc<Mutex<SubscriberState>>>,
-    /// Each of these three moves to a task when the load starts.
+    filtered_latencies: Arc<Mutex<LatencyHistogram>>,
+    /// Each of these four moves to a task when the load starts.
     publishers: Vec<Publisher>,
     subscribers: Vec<Subscriber>,
+    filtered_subscriptions: Vec<FilteredSubscription>,
     liar_clients: Vec<Client>,
 }
 
@@ -66,24 +95,18 @@ impl Clients {
     ) -> Result<Self> {
         let mut clients = Self {
             workload: workload.clone(),
+            filtered_latencies: Arc::new(Mutex::new(record.filtered_latencies.clone())),
             earlier_record: record,
-            publisher_states: Vec::new(),
+            publisher_states: BTreeMap::new(),
             subscriber_states: BTreeMap::new(),
             publishers: Vec::new(),
             subscribers: Vec::new(),
+            filtered_subscriptions: Vec::new(),
             liar_clients: Vec::new(),
         };
         clients.connect_subscribers(layout, home_nodes).await?;
-        let first_producer = clients.earlier_record.start_count * workload.publishers.len();
-        clients.earlier_record.start_count += 1;
-        let specs = workload.publishers.iter().zip(first_producer as u32..);
-        for (spec, producer) in specs.filter(|(spec, _)| home_nodes.contains(&spec.home_node)) {
-            let client = connect_client(layout.firm_profile_path(&spec.firm)).await?;
-            let subscriber = clients.subscriber_states[&spec.home_node].clone();
-            let publisher = Publisher::new(workload, producer, client, subscriber)?;
-            clients.publisher_states.push(publisher.state.clone());
-            clients.publishers.push(publisher);
-        }
+        clients.connect_publishers(layout, home_nodes).await?;
+        clients.connect_filtered_subscriptions(layout).await?;
         for &node in home_nodes.iter().filter(|&&node| !workload.scenario.is_honest(node)) {
             let profile_path = layout.node_profile_path(NodeId(node as u16));
             clients.liar_clients.push(connect_client(profile_path).await?);
@@ -95,6 +118,12 @@ impl Clients {
     pub(crate) fn spawn_tasks(&mut self, tasks: &mut JoinSet<Result<()>>, clock: Clock) {
         for subscriber in self.subscribers.drain(..) {
             tasks.spawn(subscriber.read_stream(clock));
+        }
+        for state in self.subscriber_states.values() {
+            tasks.spawn(subscriber::sample_progress(state.clone(), clock));
+        }
+        for subscription in self.filtered_subscriptions.drain(..) {
+            tasks.spawn(subscription.read_during_period(clock));
         }
         for mut publisher in self.publishers.drain(..) {
             if self.earlier_record.start_count > 1 {
@@ -108,46 +137,105 @@ impl Clients {
     }
 
     /// Returns once every publisher here has all its receipts, and every subscriber here has the
-    /// last message of every publisher of the run.
-    pub(crate) async fn wait_until_drained(&self, clock: Clock) -> Result<()> {
+    /// last message of every publisher of the run, or else when `drain_timeout` expires.
+    pub(crate) async fn wait_until_drained(&self, clock: Clock) -> Result<(), Backlog> {
         let scenario = &self.workload.scenario;
-        let expected_count = self.workload.count_active_publishers();
+        let checked_publishers = self.workload.list_checked_publishers();
         clock.wait_until(scenario.load.get_duration()).await;
         loop {
             sleep(DRAIN_POLL_INTERVAL).await;
-            let incomplete_subscribers: Vec<_> = (self.subscriber_states.iter())
-                .filter(|(_, state)| state.lock().finished_publishers.len() < expected_count)
-                .map(|(index, _)| index)
-                .collect();
-            let publishers = self.publisher_states.iter();
-            let unfinished_count =
-                publishers.clone().filter(|state| !state.lock().is_finished).count();
-            if unfinished_count == 0 && incomplete_subscribers.is_empty() {
+            let (mut backlog, mut drain_start) =
+                (Backlog::default(), scenario.get_schedule_duration());
+            for (&index, state) in &self.subscriber_states {
+                let finished_publishers = &state.lock().finished_publishers;
+                if finished_publishers.len() < checked_publishers.len() {
+                    backlog.publishers.extend(checked_publishers.difference(finished_publishers));
+                    backlog.subscribers.push(index);
+                }
+            }
+            for (index, state) in &self.publisher_states {
+                let state = state.lock();
+                drain_start = drain_start.max(state.last_offer_time);
+                backlog
+                    .publishers
+                    .extend(checked_publishers.get(index).filter(|_| !state.is_finished));
+            }
+            if backlog.publishers.is_empty() {
                 return Ok(());
             }
-            let drain_start = (publishers.map(|state| state.lock().last_offer_time))
-                .fold(scenario.get_schedule_duration(), Duration::max);
-            ensure!(
-                clock.now() < drain_start + scenario.drain_timeout,
-                "drain_timeout ({:?}) expired: {unfinished_count} publishers lack receipts, and \
-                 subscribers {incomplete_subscribers:?} lack messages",
-                scenario.drain_timeout,
-            );
+            if clock.now() >= drain_start + scenario.drain_timeout {
+                return Err(backlog);
+            }
         }
     }
 
     /// `is_final` says that the tasks have stopped.
     pub(crate) fn create_record(&self, is_final: bool) -> ClientRecord {
         let mut record = self.earlier_record.clone();
-        for state in self.publisher_states.iter().map(|state| state.lock()) {
+        for (&index, state) in &self.publisher_states {
+            let state = state.lock();
             let mut summary = state.recorder.create_summary();
             summary.is_incomplete = !is_final;
             record.publishers.push(summary);
-            record.counters.merge(&state.get_counters());
+            let is_flooding = self.workload.checker_plan.is_of_flooding_firm(index);
+            let counters =
+                if is_flooding { &mut record.flood_counters } else { &mut record.counters };
+            counters.merge(&state.get_counters());
         }
         let states = self.subscriber_states.iter();
         record.subscribers = states.map(|(&index, state)| (index, state.lock().clone())).collect();
+        record.filtered_latencies = self.filtered_latencies.lock().clone();
         record
+    }
+
+    async fn connect_publishers(
+        &mut self,
+        layout: &ClusterLayout,
+        home_nodes: &[usize],
+    ) -> Result<()> {
+        let Workload { scenario, checker_plan, publishers, .. } = &*self.workload;
+        let first_producer = (self.earlier_record.start_count * publishers.len()) as u32;
+        self.earlier_record.start_count += 1;
+        let specs = (0..).zip(publishers).filter(|(_, spec)| home_nodes.contains(&spec.home_node));
+        let profile_paths = specs.clone().map(|(_, spec)| {
+            if scenario.is_honest(spec.home_node) {
+                layout.firm_profile_path(&spec.firm)
+            } else {
+                layout.node_profile_path(NodeId(spec.home_node as u16))
+            }
+        });
+        for ((index, spec), client) in specs.zip(connect_clients(profile_paths).await?) {
+            // A liar has no subscriber, so its publishers have nothing to react to.
+            let subscriber =
+                self.subscriber_states.get(&spec.home_node).cloned().unwrap_or_else(|| {
+                    Arc::new(Mutex::new(SubscriberState::new(checker_plan, spec.home_node)))
+                });
+            let publisher =
+                Publisher::new(&self.workload, first_producer + index, client, subscriber)?;
+            self.publisher_states.insert(index, publisher.state.clone());
+            self.publishers.push(publisher);
+        }
+        Ok(())
+    }
+
+    async fn connect_filtered_subscriptions(&mut self, layout: &ClusterLayout) -> Result<()> {
+        let load = &self.workload.scenario.load;
+        let Some(extra) = &load.extra_clients else { return Ok(()) };
+        let Some(subscriber) = self.subscriber_states.get(&extra.node) else { return Ok(()) };
+        let profile_path = layout.node_profile_path(NodeId(extra.node as u16));
+        let clients =
+            connect_clients(iter::repeat_n(profile_path, extra.subscription_count as usize))
+                .await?;
+        for (client, account) in clients.into_iter().zip((1..=load.account_count).rev()) {
+            self.filtered_subscriptions.push(FilteredSubscription {
+                client,
+                account,
+                period: load.get_period(&extra.phases),
+                subscriber: subscriber.clone(),
+                latencies: self.filtered_latencies.clone(),
+            });
+        }
+        Ok(())
     }
 
     async fn connect_subscribers(
@@ -177,6 +265,11 @@ impl Clients {
         }
         Ok(())
     }
+}
+
+async fn connect_clients(profile_paths: impl Iterator<Item = PathBuf>) -> Result<Vec<Client>> {
+    let connections = stream::iter(profile_paths.map(connect_client));
+    connections.buffered(CONCURRENT_CONNECT_COUNT).try_collect().await
 }
 
 pub(crate) async fn connect_client(profile_path: PathBuf) -> Result<Client> {

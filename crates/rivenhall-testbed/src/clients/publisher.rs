@@ -15,8 +15,11 @@ use rivenhall_protocol::{NodeId, ProducerName};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Workload, generator::Generator, schedule::Schedule, subscriber::SubscriberState,
-    workload::format_producer_name,
+    Workload,
+    generator::Generator,
+    schedule::Schedule,
+    subscriber::SubscriberState,
+    workload::{PublisherKind, format_producer_name},
 };
 use crate::{
     checker::{self, Instruction, PublisherRecorder},
@@ -26,6 +29,9 @@ use crate::{
 /// Keeps a permanent failure from becoming a busy loop. The client has its own backoff for
 /// temporary ones.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Eight such windows exceed what a node accepts from one client, and leave little backlog after
+/// the flood.
+const FLOOD_WINDOW_BYTES: usize = 8 << 20;
 
 /// What it took to get the messages certified.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,7 +96,7 @@ pub(super) struct Publisher {
     client: Client,
     options: ProducerOptions,
     is_open_loop: bool,
-    is_short_lived: bool,
+    kind: PublisherKind,
     generator: Generator,
     /// In publish order. The producer's window bounds it.
     pending: VecDeque<PendingMessage>,
@@ -107,7 +113,10 @@ impl Publisher {
         let (plan, name) = (&workload.checker_plan, format_producer_name(producer));
         let options = ProducerOptions {
             preferred_node: Some(NodeId(spec.home_node as u16)),
-            window_bytes: load.publisher_window.0 as usize,
+            window_bytes: match spec.kind {
+                PublisherKind::Flood { .. } => FLOOD_WINDOW_BYTES,
+                _ => load.publisher_window.0 as usize,
+            },
             ..ProducerOptions::new_named(name.clone(), 1)
         };
         let state = PublisherState {
@@ -120,11 +129,11 @@ impl Publisher {
         let mut rng = SmallRng::seed_from_u64(spec.seed);
         Ok(Self {
             state: Arc::new(Mutex::new(state)),
-            schedule: Schedule::new(load, &spec.share, SmallRng::from_rng(&mut rng)),
+            schedule: Schedule::new(load, &spec.message_counts, SmallRng::from_rng(&mut rng)),
             client,
             options,
             is_open_loop: load.message_count.is_none(),
-            is_short_lived: spec.is_short_lived,
+            kind: spec.kind,
             generator: Generator::new(workload.clone(), subscriber, rng),
             pending: VecDeque::new(),
         })
@@ -135,8 +144,8 @@ impl Publisher {
         let mut next_time = self.schedule.next();
         loop {
             // Only its receipt orders a message before that of the next short-lived producer.
-            let may_offer =
-                next_time.is_some() && (!self.is_short_lived || self.pending.is_empty());
+            let may_offer = next_time.is_some()
+                && (self.kind != PublisherKind::ShortLived || self.pending.is_empty());
             tokio::select! {
                 biased;
                 Some(outcome) = wait_for_oldest(&mut self.pending) => {
@@ -147,6 +156,9 @@ impl Publisher {
                     // includes the wait for window space (no coordinated omission).
                     let now = clock.now();
                     let send_time = next_time.filter(|_| self.is_open_loop).unwrap_or(now);
+                    if matches!(self.kind, PublisherKind::Flood { end_time } if end_time <= now) {
+                        self.schedule.skip_until(now);
+                    }
                     next_time = self.schedule.next();
                     let (number, message) = self.create_offer(now, send_time, next_time.is_none())?;
                     self.publish_message(number, message).await;
@@ -165,7 +177,8 @@ impl Publisher {
         is_last: bool,
     ) -> Result<(u64, Publication)> {
         let state = &mut *self.state.lock();
-        if self.is_short_lived {
+        let is_short_lived = self.kind == PublisherKind::ShortLived;
+        if is_short_lived {
             let name =
                 ProducerName::new_unnamed(UNIX_EPOCH.elapsed()?.as_millis() as u64, rand::random());
             state.recorder.set_producer_name(name.as_str());
@@ -177,7 +190,7 @@ impl Publisher {
         let instruction = Instruction {
             send_time_us: to_microseconds(send_time),
             is_last,
-            is_short_lived: self.is_short_lived,
+            is_short_lived,
             ..Instruction::default()
         };
         let (number, message) = self.generator.create_message(instruction, &mut state.recorder);

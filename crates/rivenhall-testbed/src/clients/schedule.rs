@@ -20,26 +20,15 @@ struct Segment {
 }
 
 impl Schedule {
-    /// `share` is this publisher's part of the interval from 0 to 1. Rounding its ends, not its
-    /// length, makes the counts of all publishers add up exactly.
-    pub(super) fn new(load: &Load, share: &Range<f64>, rng: SmallRng) -> Self {
-        let create_segment = |period, total_count: u64| {
-            let scale = |fraction: f64| (fraction * total_count as f64).round() as u64;
-            Segment { period, message_count: scale(share.end) - scale(share.start) }
-        };
-        let segments = match load.message_count {
-            Some(count) => [create_segment(Duration::ZERO..Duration::ZERO, count)].into(),
-            None => load
-                .iter_phases()
-                .map(|(start, phase)| {
-                    create_segment(start..start + phase.duration, phase.count_messages())
-                })
-                .collect(),
-        };
-        Self { segments, rng }
+    /// `message_counts` has one entry per phase, or a single one for a load without phases.
+    pub(super) fn new(load: &Load, message_counts: &[u64], rng: SmallRng) -> Self {
+        let periods = load.iter_phases().map(|(start, phase)| start..start + phase.duration);
+        let segments = (periods.chain([Range::default()]).zip(message_counts))
+            .map(|(period, &message_count)| Segment { period, message_count });
+        Self { segments: segments.collect(), rng }
     }
 
-    /// Drops the messages that were due while the machine was down. The last one always remains,
+    /// Drops the messages that were due before `time`. The last one always remains,
     /// because it tells the subscribers that the publisher has finished.
     pub(super) fn skip_until(&mut self, time: Duration) {
         let count: u64 = self.segments.iter().map(|segment| segment.message_count).sum();

@@ -18,6 +18,7 @@ use super::workload::SubscriberSpec;
 use crate::{
     checker::{Observation, Plan, Received, SubscriberRecorder},
     clock::{Clock, to_microseconds},
+    cluster::PROGRESS_INTERVAL,
 };
 
 /// Enough for a burst of cancellations between two reads. Only recent orders are of interest:
@@ -33,6 +34,8 @@ pub(crate) struct SubscriberState {
     /// Those whose last message it has read.
     pub finished_publishers: BTreeSet<u32>,
     pub cursor: Vec<MessageId>,
+    /// Pairs of a time in seconds and the number of messages that `cursor` covered.
+    pub read_counts: Vec<(f64, f64)>,
     /// Oldest first. A publisher removes the order that it cancels.
     #[serde(skip)]
     pub recent_orders: VecDeque<Observation>,
@@ -45,20 +48,13 @@ impl SubscriberState {
             publisher_count: plan.producer_count,
             finished_publishers: BTreeSet::new(),
             cursor: Vec::new(),
+            read_counts: Vec::new(),
             recent_orders: VecDeque::new(),
         }
     }
 
     fn record_message(&mut self, message: &DeliveredMessage, receive_time_us: u64) {
-        let received = Received {
-            sender: message.id().sender.0,
-            sequence: message.id().sequence.0,
-            firm: message.firm(),
-            producer_name: message.producer(),
-            producer_sequence: message.producer_sequence(),
-            subject: message.subject(),
-            payload: message.payload(),
-        };
+        let received = convert_message(message);
         let Some(observation) = self.recorder.record_message(&received, receive_time_us) else {
             return;
         };
@@ -73,6 +69,30 @@ impl SubscriberState {
             }
             self.recent_orders.push_back(observation);
         }
+    }
+}
+
+pub(super) async fn sample_progress(
+    state: Arc<Mutex<SubscriberState>>,
+    clock: Clock,
+) -> Result<()> {
+    loop {
+        clock.wait_until(clock.find_next_tick(PROGRESS_INTERVAL)).await;
+        let mut state = state.lock();
+        let read_count: u64 = state.cursor.iter().map(|id| id.sequence.0).sum();
+        state.read_counts.push((clock.now().as_secs_f64(), read_count as f64));
+    }
+}
+
+pub(super) fn convert_message(message: &DeliveredMessage) -> Received<'_> {
+    Received {
+        sender: message.id().sender.0,
+        sequence: message.id().sequence.0,
+        firm: message.firm(),
+        producer_name: message.producer(),
+        producer_sequence: message.producer_sequence(),
+        subject: message.subject(),
+        payload: message.payload(),
     }
 }
 

@@ -24,7 +24,9 @@ fn create_workload(settings: &str) -> Workload {
 fn list_send_times(workload: &Workload) -> Vec<Vec<Duration>> {
     let load = &workload.scenario.load;
     (workload.publishers.iter())
-        .map(|spec| Schedule::new(load, &spec.share, SmallRng::seed_from_u64(spec.seed)).collect())
+        .map(|spec| {
+            Schedule::new(load, &spec.message_counts, SmallRng::seed_from_u64(spec.seed)).collect()
+        })
         .collect()
 }
 
@@ -120,10 +122,24 @@ fn reference_load_has_a_hot_node_and_a_publisher_on_every_node() {
     let scenario = Scenario::load(&get_scenario_directory().join("reference.toml")).unwrap();
     let (publishers, mut node_shares) = (Workload::new(scenario).publishers, [0.0; 64]);
     for spec in &publishers {
-        node_shares[spec.home_node] += spec.share.end - spec.share.start;
+        node_shares[spec.home_node] += spec.message_counts[1] as f64 / 6e6;
     }
     assert_eq!(publishers.len(), 100);
     assert!(node_shares[0] >= 0.2 && !node_shares.contains(&0.0), "{node_shares:?}");
+}
+
+#[test]
+fn extra_publishers_take_over_traffic_and_a_flood_adds_to_it() {
+    let workload = create_workload(
+        "load.phases = [{ rate = 1000, duration = '1s' }, { rate = 1000, duration = '1s' }]\n\
+         load.extra_clients = { node = 0, phases = [0], publishers = 7 }\n\
+         load.flood = { node = 5, phases = [1], rate = 3001, publishers = 2 }",
+    );
+    let count_messages = |publishers: Range<usize>| {
+        let specs = &workload.publishers[publishers];
+        [0, 1].map(|phase| specs.iter().map(|spec| spec.message_counts[phase]).sum::<u64>())
+    };
+    assert_eq!([0..9, 9..16, 16..18].map(count_messages), [[760, 1000], [240, 0], [0, 3001]]);
 }
 
 #[test]
@@ -142,7 +158,7 @@ fn restarted_publisher_skips_its_backlog_but_not_its_last_message() {
     let workload = create_workload(THREE_PHASES);
     let list_times = |restart_seconds| {
         let mut schedule =
-            Schedule::new(&workload.scenario.load, &(0.0..1.0), SmallRng::seed_from_u64(1));
+            Schedule::new(&workload.scenario.load, &[2002, 0, 3], SmallRng::seed_from_u64(1));
         schedule.skip_until(Duration::from_secs(restart_seconds));
         Vec::from_iter(schedule.map(|time| time.as_secs()))
     };

@@ -1,15 +1,14 @@
 //! All publishers and subscribers of a run. The list depends only on the scenario, so every
 //! machine derives the same one without coordination.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rivenhall_protocol::{ConsumerName, ProducerName};
 
-use super::schedule::Schedule;
 use crate::{
     checker::Plan,
-    scenario::{Scenario, format_firm_name},
+    scenario::{Load, Phase, Scenario, format_firm_name, split_evenly},
 };
 
 pub(crate) struct Workload {
@@ -23,10 +22,20 @@ pub(super) struct PublisherSpec {
     pub firm: String,
     /// The node that it prefers, and whose subscriber it reacts to.
     pub home_node: usize,
-    /// Its part of the load. The shares of all publishers tile the interval from 0 to 1.
-    pub share: Range<f64>,
-    pub is_short_lived: bool,
+    /// One per phase, or a single one for a load without phases.
+    pub message_counts: Vec<u64>,
+    pub kind: PublisherKind,
     pub seed: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PublisherKind {
+    Regular,
+    ShortLived,
+    /// It drops the messages that it could not offer before `end_time`.
+    Flood {
+        end_time: Duration,
+    },
 }
 
 #[derive(Clone)]
@@ -56,10 +65,11 @@ impl Workload {
                 .map(|node| format_firm_name(topology.get_firm(node)))
                 .collect(),
             lying_nodes: liars.nodes.clone(),
+            flooding_node: load.flood.as_ref().map(|flood| flood.node),
             home_nodes: publishers.iter().map(|spec| spec.home_node).collect(),
             producer_count: publishers.len() as u32,
             subscriber_count: (subscribers.len() + liars.nodes.len()) as u32,
-            message_count: load.count_messages(),
+            message_count: publishers.iter().flat_map(|spec| &spec.message_counts).sum(),
             duration_seconds: load.get_duration().as_secs(),
             max_blocks_per_subscriber: None,
         };
@@ -71,12 +81,23 @@ impl Workload {
         &self.publishers[producer as usize % self.publishers.len()]
     }
 
-    /// Those with at least one message.
-    pub(super) fn count_active_publishers(&self) -> usize {
-        let find_first_time = |spec: &PublisherSpec| {
-            Schedule::new(&self.scenario.load, &spec.share, SmallRng::seed_from_u64(0)).next()
+    /// Those of honest nodes with at least one message.
+    pub(crate) fn list_checked_publishers(&self) -> BTreeSet<u32> {
+        let is_checked = |spec: &PublisherSpec| {
+            self.scenario.is_honest(spec.home_node)
+                && spec.message_counts.iter().any(|&count| count > 0)
         };
-        self.publishers.iter().filter_map(find_first_time).count()
+        (0..).zip(&self.publishers).filter(|(_, spec)| is_checked(spec)).map(|it| it.0).collect()
+    }
+
+    pub(crate) fn is_flood_producer(&self, producer: u32) -> bool {
+        matches!(self.get_publisher(producer).kind, PublisherKind::Flood { .. })
+    }
+
+    /// The indexes of the subscribers that run beside one of `home_nodes`.
+    pub(crate) fn find_subscribers(&self, home_nodes: &[usize]) -> Vec<u32> {
+        let specs = self.subscribers.iter().filter(|spec| home_nodes.contains(&spec.nodes[0]));
+        specs.map(|spec| spec.index as u32).collect()
     }
 }
 
@@ -89,12 +110,12 @@ struct TrafficSource {
     nodes: Vec<usize>,
     weight: f64,
     publisher_count: usize,
-    is_short_lived: bool,
+    kind: PublisherKind,
 }
 
 impl TrafficSource {
     fn new(nodes: Vec<usize>, weight: f64) -> Self {
-        Self { nodes, weight, publisher_count: 1, is_short_lived: false }
+        Self { nodes, weight, publisher_count: 1, kind: PublisherKind::Regular }
     }
 
     fn get_publisher_weight(&self) -> f64 {
@@ -103,7 +124,51 @@ impl TrafficSource {
 }
 
 fn list_publishers(scenario: &Scenario) -> Vec<PublisherSpec> {
-    let Scenario { seed, topology, load, .. } = scenario;
+    let (load, mut rng) = (&scenario.load, SmallRng::seed_from_u64(scenario.seed));
+    let mut publishers = list_base_publishers(scenario, &mut rng);
+    let mut create_group = |home_node, size: usize, total_counts: Vec<u64>, kind| {
+        let create_spec = |index| PublisherSpec {
+            firm: format_firm_name(scenario.topology.get_firm(home_node)),
+            home_node,
+            message_counts: (total_counts.iter())
+                .map(|&count| split_evenly(count as usize, size, index).len() as u64)
+                .collect(),
+            kind,
+            seed: rng.next_u64(),
+        };
+        Vec::from_iter((0..size).map(create_spec))
+    };
+    if let Some(extra) = load.extra_clients.as_ref().filter(|extra| extra.publisher_count > 0) {
+        let mut counts = vec![0; load.phases.len()];
+        for spec in publishers.iter_mut().filter(|spec| spec.home_node == extra.node) {
+            for &phase in &extra.phases {
+                counts[phase] += mem::take(&mut spec.message_counts[phase]);
+            }
+        }
+        let kind = PublisherKind::Regular;
+        publishers.extend(create_group(extra.node, extra.publisher_count, counts, kind));
+    }
+    if let Some(flood) = &load.flood {
+        let mut counts = vec![0; load.phases.len()];
+        for &phase in &flood.phases {
+            counts[phase] = Phase { rate: flood.rate, ..load.phases[phase] }.count_messages();
+        }
+        let kind = PublisherKind::Flood { end_time: load.get_period(&flood.phases).end };
+        publishers.extend(create_group(flood.node, flood.publisher_count, counts, kind));
+    }
+    publishers
+}
+
+/// `share` is a part of the interval from 0 to 1. Rounding its ends, not its length, makes the
+/// counts of all publishers add up exactly.
+fn count_messages_by_phase(load: &Load, share: Range<f64>) -> Vec<u64> {
+    let total_counts = load.phases.iter().map(Phase::count_messages).chain(load.message_count);
+    let scale = |fraction: f64, count: u64| (fraction * count as f64).round() as u64;
+    total_counts.map(|count| scale(share.end, count) - scale(share.start, count)).collect()
+}
+
+fn list_base_publishers(scenario: &Scenario, rng: &mut SmallRng) -> Vec<PublisherSpec> {
+    let Scenario { topology, load, .. } = scenario;
     let mut sources = list_firm_sources(scenario);
     for _ in sources.len()..load.count_publishers(topology) {
         let busiest_source = (sources.iter_mut()).max_by(|left, right| {
@@ -119,11 +184,10 @@ fn list_publishers(scenario: &Scenario) -> Vec<PublisherSpec> {
             nodes: scenario.iter_honest_nodes().collect(),
             weight: total_weight * fraction,
             publisher_count: short_lived.publisher_count,
-            is_short_lived: true,
+            kind: PublisherKind::ShortLived,
         });
     }
 
-    let mut rng = SmallRng::seed_from_u64(*seed);
     let mut publishers = Vec::new();
     let mut share_start = 0.0;
     for source in &sources {
@@ -132,8 +196,11 @@ fn list_publishers(scenario: &Scenario) -> Vec<PublisherSpec> {
             publishers.push(PublisherSpec {
                 firm: format_firm_name(topology.get_firm(home_node)),
                 home_node,
-                share: share_start..share_start + share_length,
-                is_short_lived: source.is_short_lived,
+                message_counts: count_messages_by_phase(
+                    load,
+                    share_start..share_start + share_length,
+                ),
+                kind: source.kind,
                 seed: rng.next_u64(),
             });
             share_start += share_length;

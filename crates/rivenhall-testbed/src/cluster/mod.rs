@@ -3,6 +3,7 @@
 mod launch;
 mod monitor;
 mod node;
+mod starvation;
 mod usage;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -16,7 +17,7 @@ use tokio::task::JoinSet;
 use self::{launch::NodeCommand, monitor::NodeMonitor, node::SupervisedNode};
 pub(crate) use self::{
     monitor::{Downtime, NodeRecord, NodeSample},
-    usage::{ProcessUsage, SAMPLE_INTERVAL, measure_machine_cpu_seconds},
+    usage::{MachineUsage, PROGRESS_INTERVAL, ProcessUsage, SAMPLE_INTERVAL},
 };
 use crate::{
     clock::Clock,
@@ -98,11 +99,13 @@ impl Cluster {
         clock: Clock,
         start_time: Duration,
     ) -> Result<Infallible> {
+        let own_nodes: Vec<_> = self.nodes.iter().map(|node| node.index).collect();
         let nodes = self.nodes.iter_mut();
         let node_faults =
             nodes.map(|node| (node.index, node.run_faults(scenario, clock, start_time)));
         Err(tokio::select! {
             Err(error) = join_nodes(node_faults) => error,
+            Err(error) = starvation::run_faults(&scenario.faults, &own_nodes, clock) => error,
             error = run_network_faults(self.wan.as_mut(), &scenario.faults, clock) => error,
         })
     }

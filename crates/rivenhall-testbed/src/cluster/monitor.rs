@@ -5,9 +5,9 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::task::spawn_blocking;
 
-use super::usage::{ProcessUsage, SAMPLE_INTERVAL};
+use super::usage::{PROGRESS_INTERVAL, ProcessUsage, SAMPLE_INTERVAL};
 use crate::{
     clients::{Workload, connect_client},
     clock::Clock,
@@ -25,6 +25,8 @@ pub(crate) struct NodeRecord {
     pub cross_region_bytes: u64,
     /// Pairs of a time in seconds and the signatures that the process had verified until then.
     pub signature_counts: Vec<(f64, f64)>,
+    /// The same for the messages that the node had delivered.
+    pub delivered_counts: Vec<(f64, f64)>,
     pub samples: Vec<NodeSample>,
     pub downtimes: Vec<Downtime>,
 }
@@ -138,8 +140,7 @@ pub(super) async fn sample_counters(
     let client = connect_client(profile_path).await?;
     let get_region = |node: u32| workload.scenario.network.get_region(node as usize);
     loop {
-        // Twice per interval, so that a reading follows the last delivery.
-        sleep(SAMPLE_INTERVAL / 2).await;
+        clock.wait_until(clock.find_next_tick(PROGRESS_INTERVAL)).await;
         let pid = monitor.lock().pid;
         let Ok(status) = client.get_status().await else { continue };
         let total_bytes: u64 = (status.members.iter())
@@ -150,8 +151,10 @@ pub(super) async fn sample_counters(
         if monitor.pid == pid {
             let previous_bytes = std::mem::replace(&mut monitor.cross_region_bytes, total_bytes);
             monitor.record.cross_region_bytes += total_bytes.saturating_sub(previous_bytes);
-            let reading = (clock.now().as_secs_f64(), status.verified_signature_count as f64);
-            monitor.record.signature_counts.push(reading);
+            let (record, now) = (&mut monitor.record, clock.now().as_secs_f64());
+            let delivered_count: u64 = status.delivered.iter().map(|id| id.sequence).sum();
+            record.signature_counts.push((now, status.verified_signature_count as f64));
+            record.delivered_counts.push((now, delivered_count as f64));
         }
     }
 }

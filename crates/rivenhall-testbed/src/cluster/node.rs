@@ -129,6 +129,7 @@ impl SupervisedNode {
                 self.record_return(clock.now());
             }
             FaultAction::ExternalOutage { .. }
+            | FaultAction::StarveCpu { .. }
             | FaultAction::Partition { .. }
             | FaultAction::Heal {} => {}
         }

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use procfs::{CurrentSI, KernelStats, ProcResult, process::Process};
+use serde::{Deserialize, Serialize};
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Between readings of a node's counters and of a subscriber's cursor.
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ProcessUsage {
@@ -32,11 +35,23 @@ impl ProcessUsage {
     }
 }
 
-/// The busy time of all cores since the machine started.
-pub(crate) fn measure_machine_cpu_seconds() -> Result<f64> {
-    let time = KernelStats::current().context("cannot read /proc/stat")?.total;
-    let interrupt_ticks = time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
-    Ok(convert_ticks(time.user + time.nice + time.system + interrupt_ticks))
+/// The times of all cores since the machine started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MachineUsage {
+    pub cpu_seconds: f64,
+    /// Time in which a core had work, but the hypervisor ran something else.
+    pub steal_seconds: f64,
+}
+
+impl MachineUsage {
+    pub(crate) fn measure_machine() -> Result<Self> {
+        let time = KernelStats::current().context("cannot read /proc/stat")?.total;
+        let interrupt_ticks = time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
+        Ok(Self {
+            cpu_seconds: convert_ticks(time.user + time.nice + time.system + interrupt_ticks),
+            steal_seconds: convert_ticks(time.steal.unwrap_or(0)),
+        })
+    }
 }
 
 /// A thread obeys SIGSTOP only after its current disk operation.

@@ -85,7 +85,7 @@ pub async fn run_host(options: &HostOptions) -> Result<()> {
         host.run(clock, start_time, save_records, peers.wait_until_drained(drain_timeout)).await;
     record.clock_error_us = peers.get_clock_error_us();
     record.save(&record_path)?;
-    match record.error {
+    match record.describe_error() {
         Some(error) => bail!(error),
         None => Ok(()),
     }

@@ -3,6 +3,7 @@
 
 mod distributed;
 mod local;
+mod loss;
 mod peers;
 mod record;
 
@@ -109,7 +110,10 @@ impl Host {
         cluster.spawn_samplers(&setup, &mut tasks, clock);
         tasks.spawn(record::sample_own_usage(recorder.record.clone(), clock));
         let drain = async {
-            recorder.clients.wait_until_drained(clock).await?;
+            if let Err(backlog) = recorder.clients.wait_until_drained(clock).await {
+                recorder.record.lock().backlog = Some(backlog);
+                return Ok(());
+            }
             recorder.record.lock().drain_time = Some(clock.now());
             clock.wait_until(clock.now().max(scenario.get_schedule_duration()) + LINGER_TIME).await;
             wait_for_others.await;

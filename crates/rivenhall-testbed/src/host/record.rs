@@ -14,11 +14,12 @@ use clap::Args;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::loss::apply_machine_losses;
 use crate::{
     Report,
-    clients::ClientRecord,
+    clients::{Backlog, ClientRecord},
     clock::{Clock, TimerLag},
-    cluster::{NodeRecord, ProcessUsage, SAMPLE_INTERVAL, measure_machine_cpu_seconds},
+    cluster::{MachineUsage, NodeRecord, ProcessUsage, SAMPLE_INTERVAL},
     deployment::Deployment,
 };
 
@@ -37,7 +38,11 @@ pub(crate) struct HostRecord {
     pub is_final: bool,
     /// When all of the machine's clients were complete.
     pub drain_time: Option<Duration>,
+    pub backlog: Option<Backlog>,
     pub error: Option<String>,
+    /// If `merge` finds that the machine was lost for good, the subscribers that it ran.
+    #[serde(skip)]
+    pub lost_subscribers: Option<Vec<u32>>,
     /// What was added to the machine's clock.
     pub clock_offset_us: i64,
     pub clock_error_us: u64,
@@ -53,7 +58,7 @@ pub(crate) struct HostRecord {
 pub(crate) struct HostSample {
     pub time_seconds: f64,
     pub testbed_cpu_seconds: f64,
-    pub machine_cpu_seconds: f64,
+    pub machine: MachineUsage,
 }
 
 impl HostRecord {
@@ -85,13 +90,24 @@ impl HostRecord {
         write_record().with_context(|| format!("cannot write record {}", path.display()))
     }
 
+    pub(crate) fn describe_error(&self) -> Option<String> {
+        let describe_backlog = |Backlog { publishers, subscribers }: &Backlog| {
+            format!(
+                "drain_timeout expired: {} publishers are unfinished, and subscribers \
+                 {subscribers:?} lack messages",
+                publishers.len()
+            )
+        };
+        self.error.clone().or(self.backlog.as_ref().map(describe_backlog))
+    }
+
     pub(super) fn add_sample(&mut self, now: Duration) -> Result<()> {
         let usage = ProcessUsage::measure_process(std::process::id())?;
         self.peak_rss_bytes = self.peak_rss_bytes.max(usage.peak_rss_bytes);
         self.samples.push(HostSample {
             time_seconds: now.as_secs_f64(),
             testbed_cpu_seconds: usage.cpu_seconds,
-            machine_cpu_seconds: measure_machine_cpu_seconds()?,
+            machine: MachineUsage::measure_machine()?,
         });
         Ok(())
     }
@@ -120,7 +136,7 @@ pub struct MergeOptions {
     records: Vec<PathBuf>,
 }
 
-/// A host without a final record is an error in the report.
+/// A host without a final record is an error in the report, unless its machine was lost.
 pub fn merge_records(options: &MergeOptions) -> Result<Report> {
     let (deployment, workload) = Deployment::load(&options.directory)?;
     let mut records = Vec::new();
@@ -151,7 +167,9 @@ pub fn merge_records(options: &MergeOptions) -> Result<Report> {
         }
         record
     };
-    Ok(Report::new(&workload, &Vec::from_iter((0..deployment.hosts.len()).map(get_record))))
+    let mut records = Vec::from_iter((0..deployment.hosts.len()).map(get_record));
+    apply_machine_losses(&deployment, &workload, &mut records);
+    Ok(Report::new(&workload, &records))
 }
 
 fn load_records(path: &Path, records: &mut Vec<HostRecord>) -> Result<()> {

@@ -70,6 +70,7 @@ fn check_phase(
     let (prefix, latency) = (format!("load.phases[{index}].expect"), &phases[index].latency);
     for (key, limit, latency_ms) in [
         ("max_p99", expect.max_p99, latency.completion_p99_ms),
+        ("max_second_p99", expect.max_second_p99, phases[index].worst_second_p99_ms),
         ("max_p9999", expect.max_p9999, latency.completion_p9999_ms),
         ("max_latency", expect.max_latency, latency.completion_max_ms),
     ] {

@@ -2,6 +2,8 @@
 
 mod downtimes;
 mod expectations;
+mod flood;
+mod lag;
 mod resources;
 mod summary;
 
@@ -11,12 +13,13 @@ use serde::Serialize;
 
 use self::{
     downtimes::{DowntimeReport, list_downtimes},
+    flood::FloodReport,
     resources::{HostReport, NodeReport, Rates},
 };
 use crate::{
     checker::{
-        LatencyOptions, Outage, Percentiles, PeriodLatency, Promise, Verdict, Violation,
-        judge_history,
+        LatencyHistogram, LatencyOptions, Outage, Percentiles, PeriodLatency, Promise,
+        SubscriberLatency, Verdict, Violation, judge_history,
     },
     clients::{PublishCounters, Workload},
     clock::{TimerLag, to_microseconds},
@@ -33,6 +36,7 @@ pub struct Report {
     violations: Vec<Violation>,
     errors: Vec<String>,
     missed_expectations: Vec<String>,
+    lost_hosts: Vec<usize>,
     seed: u64,
     node_count: usize,
     scheduled_count: u64,
@@ -49,6 +53,8 @@ pub struct Report {
     latency: Latency,
     excluded_sample_count: usize,
     delivery: Percentiles,
+    filtered_delivery: Percentiles,
+    flood: Option<FloodReport>,
     max_current_after_seconds: Option<f64>,
     clock_error_ms: f64,
     node_cpu_seconds: f64,
@@ -64,6 +70,7 @@ pub struct Report {
     phases: Vec<PhaseReport>,
     downtimes: Vec<DowntimeReport>,
     windows: Vec<PeriodLatency>,
+    subscribers: Vec<SubscriberLatency>,
     hosts: Vec<HostReport>,
     nodes: Vec<NodeReport>,
 }
@@ -89,6 +96,9 @@ struct PhaseReport {
     node_cores: Rates,
     testbed_cores: Rates,
     machine_cores: Rates,
+    steal_cores: Rates,
+    /// The highest completion p99 of the phase's seconds.
+    worst_second_p99_ms: f64,
     /// Verified by one node.
     signatures_per_second: Rates,
     #[serde(flatten)]
@@ -106,7 +116,7 @@ impl Report {
             .collect();
         let hosts: Vec<_> =
             records.iter().map(|record| HostReport::new(record, scenario)).collect();
-        let nodes = list_honest_nodes(scenario, records);
+        let nodes = NodeReport::list_nodes(scenario, records);
         let (mut counters, mut lag) = (PublishCounters::default(), TimerLag::default());
         for record in records {
             counters.merge(&record.clients.counters);
@@ -126,6 +136,9 @@ impl Report {
             violations: verdict.violations,
             errors: list_errors(records),
             missed_expectations: Vec::new(),
+            lost_hosts: (records.iter())
+                .filter_map(|record| record.lost_subscribers.is_some().then_some(record.host))
+                .collect(),
             seed: scenario.seed,
             node_count: scenario.topology.node_count,
             scheduled_count: scenario.load.count_messages(),
@@ -140,6 +153,10 @@ impl Report {
             latency: Latency::new(verdict.completion, verdict.receipt),
             excluded_sample_count: verdict.excluded_sample_count,
             delivery: verdict.delivery,
+            filtered_delivery: (records.iter().map(|record| &record.clients.filtered_latencies))
+                .fold(LatencyHistogram::default(), LatencyHistogram::merge)
+                .compute_percentiles(),
+            flood: FloodReport::new(workload, records, verdict.flood_phases),
             max_current_after_seconds: downtimes
                 .iter()
                 .filter_map(|downtime| downtime.current_after_seconds)
@@ -158,6 +175,7 @@ impl Report {
             testbed_lag_max_ms: lag.max.as_secs_f64() * 1e3,
             downtimes,
             windows: verdict.windows,
+            subscribers: verdict.subscribers,
             hosts,
             nodes,
         };
@@ -178,28 +196,27 @@ impl Report {
 fn judge_records(workload: &Workload, records: &[HostRecord], outages: Vec<Outage>) -> Verdict {
     let phases_us = (workload.scenario.load.iter_phases())
         .map(|(start, phase)| to_microseconds(start)..to_microseconds(start + phase.duration));
-    let options = LatencyOptions { phases_us: phases_us.collect(), outages };
+    let lost_subscribers =
+        records.iter().flat_map(|record| record.lost_subscribers.clone()).flatten().collect();
+    let options = LatencyOptions { phases_us: phases_us.collect(), outages, lost_subscribers };
     let (mut publishers, mut subscribers) = (Vec::new(), Vec::new());
     for HostRecord { clients, .. } in records {
         publishers.extend_from_slice(&clients.publishers);
         subscribers
             .extend(clients.subscribers.values().map(|state| state.recorder.create_summary()));
     }
-    judge_history(&workload.checker_plan, &publishers, &subscribers, &options)
+    // No promise covers a flood through a liar.
+    let plan = &workload.checker_plan;
+    publishers.retain(|summary| workload.scenario.is_honest(plan.get_home_node(summary.producer)));
+    judge_history(plan, &publishers, &subscribers, &options)
 }
 
 fn list_errors(records: &[HostRecord]) -> Vec<String> {
-    let describe_error = |HostRecord { host, error, .. }: &HostRecord| match records.len() {
-        1 => error.clone(),
-        _ => error.as_ref().map(|error| format!("host {host}: {error}")),
+    let describe_error = |record: &HostRecord| match records.len() {
+        1 => record.describe_error(),
+        _ => record.describe_error().map(|error| format!("host {}: {error}", record.host)),
     };
     records.iter().filter_map(describe_error).collect()
-}
-
-fn list_honest_nodes(scenario: &Scenario, records: &[HostRecord]) -> Vec<NodeReport> {
-    let nodes = BTreeMap::from_iter(records.iter().flat_map(|record| &record.nodes));
-    let nodes = nodes.into_iter().filter(|(node, _)| scenario.is_honest(**node));
-    nodes.map(|(&node, record)| NodeReport::new(node, record, scenario)).collect()
 }
 
 fn list_phases(
@@ -218,6 +235,10 @@ fn list_phases(
         node_cores: nodes.iter().map(|node| node.cores_by_phase[index]).collect(),
         testbed_cores: hosts.iter().map(|host| host.testbed_cores_by_phase[index]).collect(),
         machine_cores: hosts.iter().map(|host| host.machine_cores_by_phase[index]).collect(),
+        steal_cores: hosts.iter().map(|host| host.steal_cores_by_phase[index]).collect(),
+        worst_second_p99_ms: (verdict.windows.iter().skip(start.as_secs() as usize))
+            .take(phase.duration.as_secs().max(1) as usize)
+            .fold(0.0, |worst_ms, window| window.completion.p99_ms.max(worst_ms)),
         signatures_per_second: nodes
             .iter()
             .map(|node| node.signatures_per_second_by_phase[index])

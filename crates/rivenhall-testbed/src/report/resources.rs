@@ -4,15 +4,17 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use super::lag::Progress;
 use crate::{
     cluster::{NodeRecord, NodeSample},
     host::HostRecord,
     scenario::Scenario,
 };
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub(super) struct NodeReport {
     pub node: usize,
+    pub host: usize,
     region: String,
     pub cpu_seconds: f64,
     pub cores_by_phase: Vec<f64>,
@@ -21,6 +23,8 @@ pub(super) struct NodeReport {
     pub peak_disk_bytes: u64,
     pub disk_budget_bytes: u64,
     pub cross_region_bytes: u64,
+    pub lag_ms_by_second: Vec<u64>,
+    pub subscriber_lag_ms_by_second: Vec<u64>,
     pub samples: Vec<NodeSample>,
 }
 
@@ -32,16 +36,43 @@ pub(super) struct HostReport {
     pub testbed_cpu_seconds: f64,
     pub testbed_cores_by_phase: Vec<f64>,
     pub machine_cores_by_phase: Vec<f64>,
+    pub steal_cores_by_phase: Vec<f64>,
+    machine_cores_by_second: Vec<f32>,
+    steal_cores_by_second: Vec<f32>,
 }
 
 impl NodeReport {
-    pub(super) fn new(node: usize, record: &NodeRecord, scenario: &Scenario) -> Self {
+    /// Lists the honest nodes by ascending ID.
+    pub(super) fn list_nodes(scenario: &Scenario, hosts: &[HostRecord]) -> Vec<Self> {
+        let records = (hosts.iter())
+            .flat_map(|host| host.nodes.iter().map(|(&node, record)| (node, host.host, record)))
+            .filter(|&(node, ..)| scenario.is_honest(node));
+        let leader = records.clone().fold(Progress::default(), |leader, (.., record)| {
+            leader.merge(&Progress::new(&record.delivered_counts))
+        });
+        let create_report = |(node, host, record): (usize, usize, &NodeRecord)| {
+            let subscriber = hosts.iter().find_map(|host| host.clients.subscribers.get(&node));
+            let read = Progress::new(subscriber.map_or(&[], |state| &state.read_counts));
+            let delivered = Progress::new(&record.delivered_counts);
+            Self {
+                lag_ms_by_second: delivered.compute_lags_ms(&leader),
+                subscriber_lag_ms_by_second: read.compute_lags_ms(&delivered),
+                ..Self::new(node, host, record, scenario)
+            }
+        };
+        let mut nodes = Vec::from_iter(records.map(create_report));
+        nodes.sort_unstable_by_key(|report| report.node);
+        nodes
+    }
+
+    fn new(node: usize, host: usize, record: &NodeRecord, scenario: &Scenario) -> Self {
         let samples = record.samples.iter();
         let cpu_times = Readings(
             samples.map(|sample| (sample.time_seconds.into(), sample.cpu_seconds.into())).collect(),
         );
         Self {
             node,
+            host,
             region: scenario.network.get_region_name(node).to_owned(),
             cpu_seconds: record.cpu_seconds,
             cores_by_phase: cpu_times.compute_rates_by_phase(scenario),
@@ -52,16 +83,18 @@ impl NodeReport {
             disk_budget_bytes: record.disk_budget_bytes,
             cross_region_bytes: record.cross_region_bytes,
             samples: record.samples.clone(),
+            ..Self::default()
         }
     }
 }
 
 impl HostReport {
     pub(super) fn new(record: &HostRecord, scenario: &Scenario) -> Self {
-        let (mut testbed, mut machine) = (Readings(Vec::new()), Readings(Vec::new()));
+        let [mut testbed, mut machine, mut steal] = [(); 3].map(|()| Readings(Vec::new()));
         for sample in &record.samples {
             testbed.0.push((sample.time_seconds, sample.testbed_cpu_seconds));
-            machine.0.push((sample.time_seconds, sample.machine_cpu_seconds));
+            machine.0.push((sample.time_seconds, sample.machine.cpu_seconds));
+            steal.0.push((sample.time_seconds, sample.machine.steal_seconds));
         }
         Self {
             host: record.host,
@@ -70,6 +103,9 @@ impl HostReport {
             testbed_cpu_seconds: testbed.compute_increase(0.0..f64::INFINITY),
             testbed_cores_by_phase: testbed.compute_rates_by_phase(scenario),
             machine_cores_by_phase: machine.compute_rates_by_phase(scenario),
+            steal_cores_by_phase: steal.compute_rates_by_phase(scenario),
+            machine_cores_by_second: machine.compute_rates_by_second(scenario),
+            steal_cores_by_second: steal.compute_rates_by_second(scenario),
         }
     }
 }
@@ -84,6 +120,11 @@ impl Readings {
             self.compute_increase(period) / phase.duration.as_secs_f64()
         });
         phases.collect()
+    }
+
+    fn compute_rates_by_second(&self, scenario: &Scenario) -> Vec<f32> {
+        let starts = (0..scenario.load.get_duration().as_secs()).map(|second| second as f64);
+        starts.map(|start| self.compute_increase(start..start + 1.0) as f32).collect()
     }
 
     /// Interpolates linearly between readings.

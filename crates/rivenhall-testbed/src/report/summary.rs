@@ -6,6 +6,7 @@ use std::fmt::{self, Formatter};
 use bytesize::ByteSize;
 
 use super::{Latency, PhaseReport, Report, resources::Rates};
+use crate::checker::Percentiles;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -18,9 +19,11 @@ impl fmt::Display for Report {
         for miss in &self.missed_expectations {
             writeln!(formatter, "missed      {miss}")?;
         }
-        for phase in &self.phases {
+        for (index, phase) in self.phases.iter().enumerate() {
             writeln!(formatter, "phase       {phase}")?;
+            self.write_slowest_subscriber(formatter, index)?;
         }
+        self.write_extra_load(formatter)?;
         self.write_faults(formatter)?;
         self.write_resources(formatter)?;
         writeln!(
@@ -49,6 +52,50 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    fn write_slowest_subscriber(&self, formatter: &mut Formatter<'_>, index: usize) -> fmt::Result {
+        let phase = &self.phases[index];
+        // Both lists begin with the honest nodes, in the same order.
+        let latencies_ms = self.subscribers.iter().map(|latency| latency.phases[index].p99_ms);
+        let slowest =
+            latencies_ms.zip(&self.nodes).max_by(|left, right| left.0.total_cmp(&right.0));
+        let Some((p99_ms, node)) = slowest else { return Ok(()) };
+        let find_maximum = |lags_ms: &[u64]| {
+            let lags_ms = lags_ms.iter().take(phase.end_seconds as usize + 1);
+            *lags_ms.skip(phase.start_seconds as usize).max().unwrap_or(&0)
+        };
+        writeln!(
+            formatter,
+            "              worst second p99 {:.0} ms; slowest subscriber {}: p99 {p99_ms:.0} ms, \
+             lag of node {} ms and of subscriber {} ms, steal {:.2}",
+            phase.worst_second_p99_ms,
+            node.node,
+            find_maximum(&node.lag_ms_by_second),
+            find_maximum(&node.subscriber_lag_ms_by_second),
+            self.hosts[node.host].steal_cores_by_phase[index]
+        )
+    }
+
+    fn write_extra_load(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(flood) = &self.flood {
+            writeln!(
+                formatter,
+                "flood       {} offered by {}, {} certified; refusals {:?}",
+                flood.offered_count,
+                flood.firm,
+                flood.certified_count,
+                flood.counters.refusal_counts
+            )?;
+        }
+        let Percentiles { sample_count, p50_ms, p99_ms, .. } = self.filtered_delivery;
+        if sample_count > 0 {
+            writeln!(
+                formatter,
+                "filtered    {sample_count} messages, p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms"
+            )?;
+        }
+        Ok(())
+    }
+
     fn write_faults(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let counters = &self.counters;
         writeln!(
@@ -61,6 +108,9 @@ impl Report {
         }
         for (code, count) in &counters.failure_counts {
             writeln!(formatter, "retries     {count} after the client failed with {code}")?;
+        }
+        if !self.lost_hosts.is_empty() {
+            writeln!(formatter, "lost        hosts {:?}, which count as crashed", self.lost_hosts)?;
         }
         if let Some(seconds) = self.max_current_after_seconds {
             writeln!(
@@ -115,11 +165,12 @@ impl fmt::Display for PhaseReport {
         writeln!(formatter, "{start_seconds}-{end_seconds} s at {rate_per_second}/s: {latency}")?;
         write!(
             formatter,
-            "              {:.0}/s completed; cores: node {}, testbed {}, machine {}; {:.0} signatures/s",
+            "              {:.0}/s completed; cores: node {}, testbed {}, machine {}, steal {}; {:.0} signatures/s",
             self.completed_per_second,
             self.node_cores,
             self.testbed_cores,
             self.machine_cores,
+            self.steal_cores,
             self.signatures_per_second.median
         )
     }

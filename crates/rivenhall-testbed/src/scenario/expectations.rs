@@ -25,6 +25,9 @@ pub(crate) struct Expectations {
 pub(crate) struct PhaseExpectations {
     #[serde(deserialize_with = "deserialize_limit")]
     pub max_p99: Option<Duration>,
+    /// The p99 of every single second.
+    #[serde(deserialize_with = "deserialize_limit")]
+    pub max_second_p99: Option<Duration>,
     #[serde(deserialize_with = "deserialize_limit")]
     pub max_p9999: Option<Duration>,
     #[serde(deserialize_with = "deserialize_limit")]

@@ -54,6 +54,13 @@ pub(crate) enum FaultAction {
         #[serde(deserialize_with = "super::deserialize_duration")]
         sync_delay: Duration,
     },
+    /// Takes `percent` of every core of the nodes' machines.
+    StarveCpu {
+        nodes: Vec<usize>,
+        percent: u32,
+        #[serde(deserialize_with = "super::deserialize_duration")]
+        duration: Duration,
+    },
     /// Declares a fault of the nodes' machines that the testbed does not inject itself.
     ExternalOutage {
         nodes: Vec<usize>,
@@ -82,6 +89,7 @@ impl FaultAction {
             | Self::BackupDisk { nodes }
             | Self::OldDisk { nodes }
             | Self::SlowDisk { nodes, .. }
+            | Self::StarveCpu { nodes, .. }
             | Self::ExternalOutage { nodes, .. } => nodes,
             Self::Partition { .. } | Self::Heal {} => &[],
         }
@@ -135,6 +143,10 @@ impl ClusterState {
             }
             &FaultAction::SlowDisk { sync_delay, .. } => {
                 validate_range("sync_delay", sync_delay, Duration::ZERO..=Duration::from_secs(60))?;
+            }
+            &FaultAction::StarveCpu { percent, duration, .. } => {
+                validate_range("percent", percent, 1..=90)?;
+                validate_range("duration", duration, POSITIVE_DURATIONS)?;
             }
             &FaultAction::ExternalOutage { duration, .. } => {
                 validate_range("duration", duration, POSITIVE_DURATIONS)?;

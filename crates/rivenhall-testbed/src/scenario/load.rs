@@ -1,13 +1,17 @@
 //! The `[load]` table: how many messages are offered, when, by whom and with what content.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use rivenhall_protocol::Limits;
 use serde::Deserialize;
 
-use super::{POSITIVE_DURATIONS, PhaseExpectations, Topology, validate_range};
+use super::{
+    POSITIVE_DURATIONS, PhaseExpectations, Topology,
+    extra_load::{ExtraClients, Flood},
+    validate_range,
+};
 use crate::checker::MIN_PAYLOAD_BYTES;
 
 #[derive(Debug, Deserialize)]
@@ -23,6 +27,8 @@ pub(crate) struct Load {
     /// The part of a firm's traffic that its first node takes. Every node then has a publisher.
     pub first_node_percent: Option<f64>,
     pub short_lived: Option<ShortLived>,
+    pub extra_clients: Option<ExtraClients>,
+    pub flood: Option<Flood>,
     /// A Zipf exponent, like `account_skew`; 0 is uniform.
     pub firm_skew: f64,
     #[serde(rename = "accounts")]
@@ -74,6 +80,8 @@ impl Default for Load {
             publisher_window: ByteSize::mib(8),
             first_node_percent: None,
             short_lived: None,
+            extra_clients: None,
+            flood: None,
             firm_skew: 1.0,
             account_count: 10_000,
             account_skew: 1.0,
@@ -114,6 +122,12 @@ impl Load {
             *end += phase.duration;
             Some((*end - phase.duration, phase))
         })
+    }
+
+    /// The time that the phases with these consecutive `indexes` span.
+    pub(crate) fn get_period(&self, indexes: &[usize]) -> Range<Duration> {
+        let get_start = |index| self.phases[..index].iter().map(|phase| phase.duration).sum();
+        get_start(indexes[0])..get_start(indexes[0] + indexes.len())
     }
 
     pub(super) fn validate(&self, topology: &Topology) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Scenario files: their format and validation. A loaded [`Scenario`] can always be run.
 
 mod expectations;
+mod extra_load;
 mod faults;
 mod liars;
 mod load;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 pub(crate) use self::{
     expectations::{Expectations, PhaseExpectations},
     faults::{Fault, FaultAction},
-    load::Load,
+    load::{Load, Phase},
     topology::{Network, Topology, format_firm_name, split_evenly},
 };
 use self::{liars::Liars, random_faults::RandomFaults, settings::NodeSettings};
@@ -126,6 +127,7 @@ impl Scenario {
         self.network.validate()?;
         self.load.validate(&self.topology)?;
         self.liars.validate(&self.topology)?;
+        extra_load::validate_extra_load(self)?;
         for nodes in self.node_settings.iter().flat_map(|settings| &settings.nodes) {
             self.topology.validate_nodes("node_settings.nodes", nodes)?;
         }

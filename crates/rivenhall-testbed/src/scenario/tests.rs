@@ -120,6 +120,8 @@ fn invalid_values_are_named() {
         ("network.regions_file = 'absent.toml'", "absent.toml"),
         ("network.regions_file = 'ragged.toml'", "2 rows of 2 values"),
         ("network = { regions_file = 'regions.toml', regions = ['c'] }", "contains \"c\""),
+        ("load.flood = { node = 4, phases = [0], rate = 1, publishers = 1 }", "flood.node is 4"),
+        ("load.extra_clients = { node = 0, phases = [0] }", "extra_clients.phases is [0]"),
         ("roaming = { subscribers = 1, interval = '1s' }", "a firm with several nodes"),
     ] {
         assert_rejected(&format!("{MINIMAL_SCENARIO}{addition}"), expected);
@@ -128,7 +130,8 @@ fn invalid_values_are_named() {
 
 #[test]
 fn impossible_fault_schedules_are_rejected() {
-    let cases: [(&[(u32, &str)], &str); 14] = [
+    let cases: [(&[(u32, &str)], &str); 15] = [
+        (&[(1, "'starve_cpu', nodes = [0], percent = 100, duration = '1s'")], "percent is 100"),
         (&[(1, "'old_disk', nodes = [0]")], "has no backup"),
         (&[(1, "'slow_disk', nodes = [], sync_delay = '1s'")], "nodes is empty"),
         (&[(1, "'power_loss', nodes = [0, 1, 2, 3]")], "no quorum remains"),

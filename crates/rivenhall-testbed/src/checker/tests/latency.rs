@@ -93,6 +93,34 @@ fn outage_does_not_exempt_from_delivery() {
 }
 
 #[test]
+fn lost_subscriber_may_lack_messages_but_not_have_more_than_the_others() {
+    let mut history = create_history();
+    history.options.lost_subscribers.push(1);
+    history.streams[1][5].receive_time_us += 5000;
+    let unread_messages = history.streams[1].split_off(40);
+    let verdict = history.assert_correct();
+    assert_eq!((verdict.completed_count, verdict.completion.max_ms), (100, 7.0));
+
+    let uncertified_message = history.append_offer(0);
+    history.streams[1].extend(unread_messages.into_iter().chain([uncertified_message]));
+    history.assert_violates(&[Promise::P5], "subscriber 1 received 26");
+}
+
+#[test]
+fn flooding_firm_and_each_subscriber_have_their_own_latency() {
+    let mut history = create_history();
+    history.plan.flooding_node = Some(3);
+    history.options.phases_us.push(0..10_000_000);
+    history.streams[1][15].receive_time_us += 900_000;
+    history.streams[2][20].receive_time_us += 3000;
+    let verdict = history.assert_correct();
+    assert_eq!(verdict.completion.max_ms, 5.0);
+    assert_eq!(verdict.flood_phases[0].completion.max_ms, 902.0);
+    let get_series = |subscriber: usize| &verdict.subscribers[subscriber].p99_ms_by_second[1..3];
+    assert_eq!([1, 2].map(get_series), [[2.0, 2.0], [2.0, 5.0]]);
+}
+
+#[test]
 fn delivery_histogram_covers_every_message_at_every_subscriber() {
     let mut history = create_history();
     history.options.outages.push(create_outage(1, 0, u64::MAX));
