@@ -42,6 +42,8 @@ impl NodeCommand {
         let config_path = setup.data_layout.node_config_path(node_id);
         let mut config = apply_node_settings(scenario, &config)?;
         config.consumers.extend(list_consumers(scenario, node));
+        // A liar has no subscriber.
+        config.discard_unread_messages = config.consumers.is_empty();
         let text = toml::to_string(&config)?;
         fs::write(&config_path, text.replace("{directory}", &directory.to_string_lossy()))?;
 
