@@ -12,6 +12,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
+| [clock-steps](clock-steps.md) | Monotonic ages, and a wall clock that must be confirmed |
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [archive-environment](archive-environment.md) | The environment may only complete what the file chose |

@@ -36,6 +36,7 @@ pub use types::cursor::Cursor;
 pub use types::damage::{BatchId, DamageStatus, Patch, Refetched};
 pub use types::equivocation_proof::{EquivocationProof, EvidenceError};
 pub use types::error::{InvalidInput, PeerFault};
+pub use types::expiry_clock::ExpiryClock;
 pub use types::header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use types::incarnation::{Announcement, Knowledge, SignedAnnouncement};

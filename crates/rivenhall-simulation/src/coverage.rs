@@ -36,6 +36,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "G1: read below the floor",
     "G1: records carried",
     "G1: segment deleted",
+    "G1: segment expired",
     "G2: lost shard rebuilt",
     "G2: shard file deleted",
     "G2: shard file written",

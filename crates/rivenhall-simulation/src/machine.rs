@@ -1,10 +1,11 @@
 //! A machine: its disk, and the start and end of the node processes that run on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Committee, DurableState, Height, NodeId, Replica};
+use rivenhall_protocol::{Committee, DurableState, Height, LogIndex, NodeId, Replica};
 use rivenhall_storage::{
     Maintainer, MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
     prepare_store,
@@ -52,6 +53,10 @@ pub(crate) struct Machine {
     /// Whether the next process runs with `--rejoin`.
     pub(crate) is_rejoin_requested: bool,
     pub(crate) disk_stalled_until: Duration,
+    /// How far its wall clock is ahead. `None` until the first step.
+    pub(crate) wall_clock_error_ms: Option<i64>,
+    /// When its replicas created the records up to each index.
+    pub(crate) record_times: BTreeMap<LogIndex, Duration>,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
     pub(crate) process: Option<Process>,
@@ -79,6 +84,8 @@ impl Machine {
             is_rejoin_requested: false,
             lost_heights: None,
             disk_stalled_until: Duration::ZERO,
+            wall_clock_error_ms: None,
+            record_times: BTreeMap::new(),
             log: LogModel::new(DurableState::new(committee.clone(), node)),
             process: None,
             start_count: 0,
@@ -87,6 +94,10 @@ impl Machine {
 
     pub(crate) fn process_id(&self) -> Option<ProcessId> {
         self.process.as_ref().map(|process| process.id)
+    }
+
+    pub(crate) fn read_wall_clock_ms(&self, true_time: Duration) -> u64 {
+        (true_time.as_millis() as u64).saturating_add_signed(self.wall_clock_error_ms.unwrap_or(0))
     }
 
     /// Interrupts one of the next commits, seals or checkpoints at any of its operations.
@@ -128,6 +139,9 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     let maintainer = Maintainer::new(&reader).expect("a read does not fail");
     let machine = &mut world.machines[index];
     machine.start_count += 1;
+    if let Some((_, time)) = machine.record_times.split_off(&state.last_index()).pop_first() {
+        machine.record_times.insert(state.last_index(), time);
+    }
     let id = ProcessId { machine: index, start_count: machine.start_count };
     let mut settings = world.config.settings.clone();
     settings.has_archive = archive::start_archiver(world, id, &reader);

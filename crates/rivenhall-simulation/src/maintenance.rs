@@ -1,5 +1,7 @@
 //! The counterpart of the production maintenance thread.
 
+use std::time::Duration;
+
 use rivenhall_protocol::{MaintenanceRequest, covers_heights};
 use rivenhall_storage::FileSystem;
 
@@ -8,6 +10,9 @@ use crate::random::{Draw, MICROSECOND};
 use crate::world::{World, trace};
 use crate::{checks, machine};
 
+/// The Unix time at the start of a run, which leaves room for a backward step.
+const START_UNIX_TIME: Duration = Duration::from_hours(500_000);
+
 pub(crate) fn schedule_step(world: &mut World, id: ProcessId, request: MaintenanceRequest) {
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
     let step_time = world.random.draw_duration(100 * MICROSECOND..=4 * world.config.max_sync_time);
@@ -15,7 +20,10 @@ pub(crate) fn schedule_step(world: &mut World, id: ProcessId, request: Maintenan
 }
 
 fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
-    let unix_ms = world.now.as_millis() as u64;
+    let unix_ms = world.machines[id.machine].read_wall_clock_ms(START_UNIX_TIME + world.now);
+    let process = world.get_process(id);
+    let old_floor = process.reader.get_floor_cursor();
+    let old_disk = process.maintainer.create_initial_report().expect("a read does not fail").disk;
     let old_files = list_files(world, id);
     let report = match world.get_process(id).maintainer.run_step(request, unix_ms) {
         Ok(report) => report,
@@ -50,6 +58,10 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     world.coverage.add_events("G2: lost shard rebuilt", request.restored_ranges.len() as u64);
     let patches = request.refetched.iter().filter(|result| result.patch.is_some());
     world.coverage.add_events("S1: patch fetched", patches.count() as u64);
+    if !old_disk.is_under_pressure() && world.get_process(id).reader.get_floor_cursor() != old_floor
+    {
+        checks::check_expiry(world, id, report.retired_index);
+    }
     checks::check_maintenance(world, id, request);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
 }

@@ -32,7 +32,7 @@ pub(crate) struct Process {
     pub(crate) is_committing: bool,
     /// The replica's clock shows this plus the time since `started_at`.
     pub(crate) clock_offset: Duration,
-    started_at: Duration,
+    pub(crate) started_at: Duration,
     next_step_at: Duration,
 }
 
@@ -125,12 +125,16 @@ fn schedule_step(world: &mut World, id: ProcessId, delay: Duration) {
 
 fn run_step(world: &mut World, id: ProcessId) {
     let now = world.now;
+    let true_time = now + world.get_process(id).clock_offset;
+    let unix_ms = world.machines[id.machine].read_wall_clock_ms(true_time);
     let process = world.get_process(id);
     let clock = process.read_clock(now);
     process.next_step_at = Duration::MAX;
-    process.replica.handle_wall_clock(clock, (now + process.clock_offset).as_millis() as u64);
+    process.replica.handle_wall_clock(clock, unix_ms);
     process.replica.advance(clock);
     let timeout = process.replica.poll_timeout().saturating_sub(clock);
+    let last_index = process.replica.durable_state().last_index();
+    world.machines[id.machine].record_times.entry(last_index).or_insert(now);
     checks::check_step(world, id);
     if !world.is_running(id) {
         return;

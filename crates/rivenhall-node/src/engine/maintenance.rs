@@ -43,10 +43,9 @@ impl MaintenanceThread {
     pub(crate) fn run(mut self) -> Result<()> {
         let mut last_request = None;
         loop {
-            let received = self.requests.recv_timeout(REQUEST_TIMEOUT);
-            let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            match received {
+            match self.requests.recv_timeout(REQUEST_TIMEOUT) {
                 Ok(request) => {
+                    let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
                     let report = self.maintainer.run_step(&request, unix_ms)?;
                     last_request = Some(MaintenanceRequest { checkpoint: None, ..*request });
                     // The engine may have stopped.
@@ -54,7 +53,7 @@ impl MaintenanceThread {
                 }
                 Err(RecvTimeoutError::Timeout) => {
                     if let Some(request) = &last_request {
-                        self.maintainer.free_space(request, unix_ms)?;
+                        self.maintainer.free_space(request)?;
                     }
                 }
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),

@@ -31,7 +31,6 @@ use self::fetch::{Repair, View};
 use self::outbox::Outbox;
 use self::peers::Peers;
 use self::publish::batcher::Batcher;
-use self::publish::expiry::ExpiryClock;
 use self::recovery::Recovery;
 use self::relay::{Forwarder, Router, Topology};
 use self::retention::Retention;
@@ -41,6 +40,7 @@ use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::counters::{Counter, Counters};
+use crate::types::expiry_clock::ExpiryClock;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::output::{Outgoing, Output, SessionId};
@@ -214,7 +214,8 @@ impl Replica {
 
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
-        if let Some(latest_unix_ms) = self.expiry_clock.handle_reading(now, unix_ms)
+        if self.expiry_clock.handle_reading(now, unix_ms)
+            && let Some(latest_unix_ms) = self.expiry_clock.get_expiry_unix_ms()
             && let Some(expiry_unix_ms) = self.state.find_useful_expiry(latest_unix_ms)
             && expiry_unix_ms > self.state.producer_expiry_unix_ms()
         {

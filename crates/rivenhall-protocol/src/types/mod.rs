@@ -11,6 +11,7 @@ pub(crate) mod cursor;
 pub(crate) mod damage;
 pub(crate) mod equivocation_proof;
 pub(crate) mod error;
+pub(crate) mod expiry_clock;
 pub(crate) mod header;
 pub(crate) mod ids;
 pub(crate) mod incarnation;

@@ -1,9 +1,10 @@
 //! What an honest node may delete (G1), and how much disk it may use (P7).
 
-use rivenhall_protocol::{Cursor, MaintenanceRequest};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest};
 
 use crate::clients::CONSUMER_INDEX;
-use crate::process::ProcessId;
+use crate::process::{Process, ProcessId};
+use crate::random::MILLISECOND;
 use crate::world::World;
 
 /// A maintenance step has ended.
@@ -40,6 +41,30 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
         !is_held || world.subscribers[CONSUMER_INDEX].cursor.includes(&earliest),
         "G1: node {index} retires {earliest:?} before its consumer has read it"
     );
+}
+
+/// A step has retired the records up to `retired_index`, although the disk had room.
+pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogIndex) {
+    let Process { started_at, clock_offset, .. } = *world.get_process(id);
+    let (machine, retention) =
+        (&world.machines[id.machine], world.config.store_options.replay_retention);
+    if machine.is_faulty || world.history.has_disk_loss {
+        return;
+    }
+    let (_, &created_at) =
+        machine.record_times.range(retired_index..).next().expect("a replica created the record");
+    // A new process cannot tell downtime from a step that lasts a tenth of the retention.
+    let may_be_misled = machine.wall_clock_error_ms.is_some()
+        && created_at <= started_at
+        && world.now + clock_offset >= retention / 10;
+    let age = world.now + clock_offset - created_at;
+    // Index files store whole milliseconds.
+    assert!(
+        may_be_misled || age + 2 * MILLISECOND >= retention,
+        "G1: node {} retires record {retired_index} after {age:?}, within its retention of {retention:?}",
+        id.machine
+    );
+    world.coverage.count("G1: segment expired");
 }
 
 /// The node has answered that a message after `cursor` is deleted. Returns its earliest cursor.

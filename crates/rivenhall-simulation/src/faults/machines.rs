@@ -64,3 +64,14 @@ pub(super) fn advance_clock(world: &mut World) -> Option<()> {
     request_step(world, id);
     Some(())
 }
+
+/// Only the wall clock is wrong for a while, also for a process that starts meanwhile.
+pub(super) fn step_wall_clock(world: &mut World) -> Option<()> {
+    const DAY_MS: i64 = 86_400_000;
+    let (index, duration) = (draw_machine(world), draw_fault_duration(world));
+    let step_days = world.random.draw_one([-1000, -8, 8, 1000]);
+    trace!(world, "the wall clock of machine {index} steps by {step_days} days for {duration:?}");
+    world.machines[index].wall_clock_error_ms = Some(step_days * DAY_MS);
+    world.schedule(duration, move |world| world.machines[index].wall_clock_error_ms = Some(0));
+    Some(())
+}

@@ -34,6 +34,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: full file system", machines::fill_file_system),
     ("fault: stalled disk", machines::stall_disk),
     ("fault: clock jump", machines::advance_clock),
+    ("fault: wall clock step", machines::step_wall_clock),
     ("fault: empty disk", disks::erase_disk),
     ("fault: backup taken", disks::back_up_disk),
     ("fault: damaged shard file", absence::damage_shard_file),

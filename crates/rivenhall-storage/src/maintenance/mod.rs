@@ -8,6 +8,7 @@ mod budget;
 mod checkpoints;
 mod compaction;
 mod deletion;
+mod expiry;
 mod retirement;
 mod scrub;
 mod spares;
@@ -22,6 +23,7 @@ use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceReques
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
+use self::expiry::ReplayExpiry;
 use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
@@ -47,7 +49,6 @@ pub(crate) struct Step<'a> {
     pub(crate) peer_releases: &'a [PeerRelease],
     /// G3: what needs no shard, because it is stable or in an archive that this node owns.
     pub(crate) dispensable: &'a [Height],
-    pub(crate) unix_ms: u64,
     pub(crate) is_under_pressure: bool,
 }
 
@@ -59,6 +60,7 @@ pub struct Maintainer {
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
+    expiry: ReplayExpiry,
     history: HistoryMaintainer,
     scrubber: Scrubber,
     next_budget_warning_at: Duration,
@@ -72,12 +74,14 @@ impl Maintainer {
         let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
         let heights = vec![Height(0); stable.len()];
         peer_releases.resize(stable.len(), PeerRelease { heights, proof: None });
+        let recovered_index = store.catalog.read().progress.last_index;
         Ok(Self {
             stable,
             peer_releases,
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
+            expiry: ReplayExpiry::new(store.options.replay_retention, recovered_index),
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
             next_budget_warning_at: Duration::ZERO,
@@ -92,6 +96,7 @@ impl Maintainer {
         request: &MaintenanceRequest,
         unix_ms: u64,
     ) -> Result<MaintenanceReport> {
+        self.expiry.advance_time(request, unix_ms, &self.store.catalog.read());
         raise_heights(&mut self.stable, &request.stable);
         for (known, proof) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
             raise_heights(&mut known.heights, &request.released_by_all);
@@ -109,7 +114,6 @@ impl Maintainer {
             stable: &self.stable.clone(),
             peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
-            unix_ms,
             is_under_pressure: self.measure_disk()?.is_under_pressure(),
         };
         let mut report = MaintenanceReport::default();
@@ -137,7 +141,7 @@ impl Maintainer {
 
     /// Frees what `last_request` still allows. A log that waits for space on the file system holds
     /// back the next request, so a driver calls this when none arrives.
-    pub fn free_space(&mut self, last_request: &MaintenanceRequest, unix_ms: u64) -> Result<()> {
+    pub fn free_space(&mut self, last_request: &MaintenanceRequest) -> Result<()> {
         let disk = self.measure_disk()?;
         if disk.used_bytes <= disk.capacity_bytes || self.spares.remove_spare(&self.store)? {
             return Ok(());
@@ -149,7 +153,6 @@ impl Maintainer {
             stable,
             peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
-            unix_ms,
             is_under_pressure: true,
         };
         match self.reclaim_space(&step) {
@@ -178,7 +181,7 @@ impl Maintainer {
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
         let (_, initial_bytes) = self.measure_log_limit()?;
-        report.has_more_work |= self.finish_segment(step.unix_ms)?;
+        report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
         let is_reclaiming =
@@ -206,7 +209,7 @@ impl Maintainer {
                 break;
             }
             // The log keeps sealing segments and taking spares meanwhile.
-            self.finish_segment(step.unix_ms)?;
+            self.finish_segment()?;
             self.spares.run_step(&self.store, self.measure_disk()?, step.request.now)?;
         }
         Ok(true)
@@ -221,13 +224,13 @@ impl Maintainer {
 
     /// Truncates the oldest unfinished segment to its records, and writes its index file. Returns
     /// whether there was one.
-    fn finish_segment(&self, unix_ms: u64) -> Result<bool> {
+    fn finish_segment(&self) -> Result<bool> {
         let store = &self.store;
         let catalog = store.catalog.read();
         let Some(index) = catalog.unfinished.values().next().cloned() else { return Ok(false) };
         let position = catalog.list_finished().len();
         let summary = SegmentSummary {
-            finished_unix_ms: unix_ms.try_into().ok(),
+            finished_unix_ms: self.expiry.finished_unix_ms,
             ..(*catalog.sealed[position]).clone()
         };
         drop(catalog);

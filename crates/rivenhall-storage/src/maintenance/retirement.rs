@@ -19,8 +19,7 @@ impl Maintainer {
         let catalog = self.store.catalog.read();
         let (retired, unretired) = catalog.list_finished().split_at(catalog.count_retired());
         let (oldest, next) = (retired.first().cloned(), unretired.first().cloned());
-        // A rebuilt index has no time, and is at least as old as any later one.
-        let finished_unix_ms = unretired.iter().find_map(|segment| segment.finished_unix_ms);
+        let is_expired = self.expiry.is_first_expired(unretired);
         // A compaction takes space until its segment is deleted, so it runs one segment ahead at most.
         let may_retire_ahead = retired.len() == 1
             || next
@@ -39,9 +38,6 @@ impl Maintainer {
                 return self.delete_records(step, Some(oldest));
             }
         }
-        let age_ms =
-            finished_unix_ms.map(|unix_ms| step.unix_ms.saturating_sub(unix_ms.get()).into());
-        let is_expired = age_ms >= Some(self.store.options.replay_retention.as_millis());
         if let Some(next) = next.filter(|_| is_expired || step.is_under_pressure)
             && self.retire_segment(step, &next)?
         {

@@ -52,9 +52,17 @@ impl HistoryStore {
         }
     }
 
+    fn delete_stable(&mut self) -> Result<(), StorageError> {
+        self.delete_stable_at(Duration::ZERO, 1)
+    }
+
     /// Runs maintenance until it is idle.
-    fn delete_stable(&mut self, unix_ms: u64) -> Result<(), StorageError> {
-        let mut request = self.create_stable_request();
+    pub(crate) fn delete_stable_at(
+        &mut self,
+        now: Duration,
+        unix_ms: u64,
+    ) -> Result<(), StorageError> {
+        let mut request = MaintenanceRequest { now, ..self.create_stable_request() };
         loop {
             let report = self.maintainer.run_step(&request, unix_ms)?;
             request.checkpoint = report.is_checkpoint_due.then(|| self.state.clone());
@@ -89,7 +97,7 @@ fn run_store(
     store.assert_retained();
     loop {
         *durable_index = store.state.last_index();
-        store.delete_stable(1)?;
+        store.delete_stable()?;
         if store.get_next_group().is_none() {
             store.assert_state();
             return Ok(store);
@@ -102,7 +110,7 @@ fn store_pruned_history() -> (MemoryFileSystem, HistoryStore) {
     let file_system = format_node(NODE);
     let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
     store.commit_groups(HISTORY.len() / 2).unwrap();
-    store.delete_stable(1).unwrap();
+    store.delete_stable().unwrap();
     store.commit_groups(usize::MAX).unwrap();
     (file_system, store)
 }
@@ -124,22 +132,10 @@ fn subscription_fails_if_deletion_overtakes_it_and_only_then() {
     while store.get_next_group().is_some() {
         store.commit_groups(1).unwrap();
         ids.extend(read_visible_ids(&mut current).unwrap());
-        store.delete_stable(1).unwrap();
+        store.delete_stable().unwrap();
     }
     assert_eq!(ids, list_delivered_ids(HISTORY.iter().flatten()));
     assert!(matches!(read_visible_ids(&mut stalled), Err(StorageError::Deleted)));
-}
-
-#[test]
-fn stable_data_stays_for_the_replay_retention_across_a_restart() {
-    let options = StoreOptions { replay_retention: Duration::from_secs(60), ..OPTIONS };
-    let file_system = format_node(NODE);
-    open_store(file_system.clone(), options).unwrap().commit_groups(usize::MAX).unwrap();
-    let mut store = open_store(file_system, options).unwrap();
-    store.delete_stable(60_000).unwrap();
-    store.assert_complete();
-    store.delete_stable(60_001).unwrap();
-    assert_ne!(store.reader.get_earliest_cursor(), Cursor::default());
 }
 
 #[test]
@@ -150,7 +146,7 @@ fn commit_that_switches_to_a_spare_syncs_once_and_grows_no_file() {
     store.commit_groups(1).unwrap();
     let measure = || (file_system.get_sync_count(), file_system.get_used_bytes());
     while let Some(group) = store.get_next_group() {
-        store.delete_stable(1).unwrap();
+        store.delete_stable().unwrap();
         group.iter().for_each(|(_, record)| store.state.apply(record));
         let (sync_count, used_bytes) = measure();
         store.writer.commit(group).unwrap();
@@ -235,7 +231,7 @@ fn read_that_races_with_recycling_never_reports_damage() {
             });
             let result = HISTORY.iter().try_for_each(|_| {
                 store.commit_groups(1)?;
-                store.delete_stable(1)
+                store.delete_stable()
             });
             is_done.store(true, Ordering::Relaxed);
             result.unwrap();
@@ -275,10 +271,10 @@ fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
         let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
         // The first segment moves no base, and its deletion saves the releases.
         store.commit_groups(HISTORY.len() / 4).unwrap();
-        store.delete_stable(1).unwrap();
+        store.delete_stable().unwrap();
         store.commit_groups(HISTORY.len() / 4).unwrap();
         file_system.fail_after_operations(operation_count);
-        if store.delete_stable(1).is_ok() {
+        if store.delete_stable().is_ok() {
             return;
         }
         drop(store);

@@ -2,6 +2,7 @@
 
 mod archive;
 mod budget;
+mod clock_steps;
 mod cluster;
 mod damage;
 mod deletion;

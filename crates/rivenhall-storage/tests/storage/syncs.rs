@@ -84,7 +84,7 @@ fn removal_of_a_spare_is_durable_when_reported() {
     store.commit_groups(HISTORY.len() / 4).unwrap();
     let spare_count = list_files(&file_system, ".spare").len();
     file_system.set_capacity_bytes(file_system.get_used_bytes());
-    store.maintainer.free_space(&MaintenanceRequest::default(), 1).unwrap();
+    store.maintainer.free_space(&MaintenanceRequest::default()).unwrap();
     assert_eq!(list_files(&file_system, ".spare").len(), spare_count - 1);
     assert_synced(&file_system);
 }

@@ -2,6 +2,5 @@
 
 pub(super) mod admission;
 pub(super) mod batcher;
-pub(super) mod expiry;
 pub(super) mod session;
 pub(super) mod wait_list;
