@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clap::Parser;
 use rivenhall_protocol::*;
-use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store};
+use rivenhall_storage::{
+    Maintainer, OsFileSystem, StorageError, StoreOptions, format_store, open_store,
+};
 use serde::Deserialize;
 
 #[global_allocator]
@@ -18,6 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The replica is advanced once for all messages that arrive within this time.
 const STEP_US: u64 = 200;
+/// As under disk pressure.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 /// Node `i` is in region `i % REGION_COUNT`.
 const REGION_COUNT: usize = 8;
 const OWN_NODE: NodeId = NodeId(0);
@@ -38,9 +42,12 @@ struct Arguments {
     /// How many replicas receive the traffic, one after another
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     repetitions: u32,
-    /// Also write the records to a new store in this directory
+    /// Also write the records to a temporary store in this directory, and maintain it
     #[arg(long)]
     data_directory: Option<PathBuf>,
+    /// The store's budget. At the default rate, 4 GiB are full after 26 s
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1024))]
+    disk_budget_gib: u64,
     /// Write with O_DIRECT
     #[arg(long)]
     direct_io: bool,
@@ -112,17 +119,76 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         println!("{name}: {rates:.3?}");
     }
 
-    let Some(path) = arguments.data_directory else { return Ok(()) };
-    let file_system = Arc::new(OsFileSystem::create(path)?);
-    format_store(file_system.clone(), &committee, NodeId(0), [0; 32])?;
-    let options = StoreOptions { direct_io: arguments.direct_io, ..StoreOptions::default() };
-    let (_, mut writer, _) = open_store(file_system, committee, NodeId(0), options)?;
-    let (start_time, start_cpu_s) = (Instant::now(), read_cpu_seconds());
-    for steps in log.chunks_mut(arguments.commit_steps.into()) {
-        writer.commit(steps.iter_mut().flat_map(std::mem::take).collect())?;
+    let Some(path) = &arguments.data_directory else { return Ok(()) };
+    for is_member_absent in [false, true] {
+        println!("store, {} member absent:", if is_member_absent { "one" } else { "no" });
+        let path = path.join("store");
+        run_store(&arguments, &log, OsFileSystem::create(&path)?, is_member_absent)?;
+        std::fs::remove_dir_all(path)?;
     }
-    let cores = (read_cpu_seconds() - start_cpu_s) / seconds;
-    println!("log: {cores:.3} cores, {:.2?} elapsed", start_time.elapsed());
+    Ok(())
+}
+
+/// Commits `log`, and runs maintenance between the commits as often as a replica asks for it.
+fn run_store(
+    arguments: &Arguments,
+    log: &Log,
+    file_system: OsFileSystem,
+    is_member_absent: bool,
+) -> Result<(), StorageError> {
+    let (committee, file_system) = (create_committee(arguments.nodes), Arc::new(file_system));
+    format_store(file_system.clone(), &committee, OWN_NODE, [0; 32])?;
+    let options = StoreOptions {
+        direct_io: arguments.direct_io,
+        disk_budget_bytes: arguments.disk_budget_gib << 30,
+        ..StoreOptions::default()
+    };
+    let (mut state, mut writer, reader) = open_store(file_system, committee, OWN_NODE, options)?;
+    let (mut maintainer, mut report) = (Maintainer::new(&reader)?, MaintenanceReport::default());
+    // By phase: the CPU seconds of the commits and of maintenance in each interval.
+    let mut samples = BTreeMap::<_, [Vec<f64>; 2]>::new();
+    let intervals = log.chunks((MAINTENANCE_INTERVAL.as_micros() as u64 / STEP_US) as usize);
+    for (index, interval) in (0..).zip(intervals) {
+        let phase = if report.retired_index.0 == 0 { "first pass" } else { "recycling" };
+        let [commit_samples, maintenance_samples] = samples.entry(phase).or_default();
+        interval.iter().flatten().for_each(|(_, record)| state.apply(record));
+        let start_cpu_s = read_cpu_seconds();
+        for steps in interval.chunks(arguments.commit_steps.into()) {
+            writer.commit(steps.concat())?;
+        }
+        commit_samples.push(read_cpu_seconds() - start_cpu_s);
+
+        let released = state.released_heights().to_vec();
+        let mut request = MaintenanceRequest {
+            now: index * MAINTENANCE_INTERVAL,
+            last_index: state.last_index(),
+            stable: if is_member_absent { Vec::new() } else { released.clone() },
+            quorum_delivered: released.clone(),
+            horizon: released.clone(),
+            released,
+            pinned: state.list_pinned_indexes().collect(),
+            ..MaintenanceRequest::default()
+        };
+        let start_cpu_s = read_cpu_seconds();
+        loop {
+            request.checkpoint = report.is_checkpoint_due.then(|| state.clone());
+            report = maintainer.run_step(&request, 0)?;
+            if !report.has_more_work && !report.is_checkpoint_due {
+                break;
+            }
+        }
+        maintenance_samples.push(read_cpu_seconds() - start_cpu_s);
+    }
+    for (phase, samples) in samples {
+        for (name, samples) in ["commits", "maintenance"].into_iter().zip(samples) {
+            let seconds = samples.len() as f64 * MAINTENANCE_INTERVAL.as_secs_f64();
+            let cores = samples.iter().sum::<f64>() / seconds;
+            let peak_ms = samples.into_iter().fold(0.0, f64::max) * 1e3;
+            println!(
+                "  {phase}, {seconds:.0} s, {name}: {cores:.3} cores, {peak_ms:.0} ms at once"
+            );
+        }
+    }
     Ok(())
 }
 
