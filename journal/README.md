@@ -54,6 +54,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [ledger-example](ledger-example.md) | References through `requires`, and every content applies |
 | [api-manual](api-manual.md) | What a Java client needed from the manual |
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
+| [current-node](current-node.md) | A timed check against the peers' claims, in which silent peers count as ahead |
 | [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |

@@ -53,7 +53,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "The node has a quorum and refuses publishes."
+              summary: "The node has a quorum, but refuses publishes or is not current."
               runbook: docs/runbook.md#why-is-it-stuck
 
   - interval: 1m

@@ -31,7 +31,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "The node has a quorum and refuses publishes."
+          summary: "The node has a quorum, but refuses publishes or is not current."
           runbook: docs/runbook.md#why-is-it-stuck
 
       - alert: RivenhallMemberUnreachable

@@ -132,6 +132,9 @@ class AsyncClient(_base.BaseClient):
     async def get_status(self) -> NodeStatus:
         return await run_operation(self._native.get_status())
 
+    async def get_current_cursor(self, timeout: float = 30) -> Cursor:
+        return await run_operation(self._native.get_current_cursor(timeout))
+
     async def get_certificate(self, id: MessageId | str) -> Certificate:
         return await run_operation(self._native.get_certificate(id))
 

@@ -43,6 +43,9 @@ class SubscribeOptions(TypedDict, total=False):
 
     until: Cursor | str
     """Returns only the messages that this cursor covers, and then closes the subscriber."""
+    idle_timeout: float
+    """Closes the subscriber once no message has arrived for this long, and a current node has no
+    further one. If no node is current, a read raises `UnavailableError`."""
     subjects: Sequence[str]
     """Patterns in which `*` matches one token and a final `>` one or more. Default: all."""
     from_earliest: bool

@@ -154,6 +154,10 @@ class Client(_base.BaseClient):
         """Returns the status of the first node that responds."""
         return self._native.get_status().wait()
 
+    def get_current_cursor(self, timeout: float = 30) -> Cursor:
+        """Covers what f+1 nodes have delivered. Fails unless a node is current by `timeout`."""
+        return self._native.get_current_cursor(timeout).wait()
+
     def get_certificate(self, id: MessageId | str) -> Certificate:
         """Returns the verified certificate from the first node that has delivered the message."""
         return self._native.get_certificate(id).wait()

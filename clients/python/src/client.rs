@@ -111,13 +111,14 @@ impl Client {
     }
 
     #[pyo3(signature = (
-        cursor, *, until=None, subjects=None, from_earliest=None, request_fingerprints=None,
-        timeout=None, failover_timeout=None, preferred_node=None,
+        cursor, *, until=None, idle_timeout=None, subjects=None, from_earliest=None,
+        request_fingerprints=None, timeout=None, failover_timeout=None, preferred_node=None,
     ))]
     fn subscribe(
         &self,
         cursor: Option<TextOr<Bound<'_, Cursor>>>,
         until: Option<TextOr<Bound<'_, Cursor>>>,
+        idle_timeout: Option<f64>,
         subjects: Option<Vec<String>>,
         from_earliest: Option<bool>,
         request_fingerprints: Option<bool>,
@@ -132,6 +133,9 @@ impl Client {
         let options = SubscribeOptions {
             cursor: cursor.transpose()?.unwrap_or_default(),
             until: until.transpose()?,
+            idle_timeout: idle_timeout
+                .map(|it| parse_seconds("idle_timeout", Some(it), default.timeout))
+                .transpose()?,
             subjects: subjects.collect::<PyResult<_>>()?,
             from_earliest: from_earliest.unwrap_or(default.from_earliest),
             request_fingerprints: request_fingerprints.unwrap_or(default.request_fingerprints),
@@ -180,6 +184,7 @@ impl Client {
                 node: status.node,
                 version: status.version,
                 ready: status.ready,
+                current: status.current,
                 not_ready_reason: status.not_ready_reason,
                 warnings: status.warnings,
                 delivered: client.decode_cursor(&status.delivered)?,
@@ -188,6 +193,15 @@ impl Client {
                 max_payload_bytes: status.max_payload_bytes,
             })
         })
+    }
+
+    fn get_current_cursor(&self, timeout: f64) -> PyResult<Operation> {
+        let timeout = parse_seconds("timeout", Some(timeout), Default::default())?;
+        let client = self.clone();
+        Ok(Operation::spawn(self.runtime, async move {
+            let cursor = client.inner.get_current_cursor(timeout).await.map_err(convert_error)?;
+            Ok(Cursor::new(cursor, client.inner.committee()))
+        }))
     }
 
     fn get_certificate(&self, id: TextOr<Bound<'_, MessageId>>) -> PyResult<Operation> {
@@ -244,8 +258,10 @@ impl ProducerStatus {
 pub(crate) struct NodeStatus {
     node: u32,
     version: String,
-    /// Whether the node accepts publishes.
+    /// Whether the node accepts publishes and is current.
     ready: bool,
+    /// Whether the node keeps up with its peers. Otherwise it may lack any number of messages.
+    current: bool,
     not_ready_reason: String,
     /// Conditions that need an operator.
     warnings: Vec<String>,

@@ -62,6 +62,8 @@ pub(crate) struct ConsumerStatus {
     blocking: bool,
     /// Whether an operator has given up on the consumer.
     abandoned: bool,
+    /// If false, a `lag_message_count` of 0 does not mean that the consumer has every message.
+    node_current: bool,
 }
 
 impl ConsumerStatus {
@@ -72,6 +74,7 @@ impl ConsumerStatus {
             lag_message_count: status.lag_message_count,
             blocking: status.blocking,
             abandoned: status.abandoned,
+            node_current: status.node_current,
         })
     }
 }

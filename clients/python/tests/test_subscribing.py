@@ -85,3 +85,11 @@ def test_threads_share_a_producer_and_a_subscriber(client: Client, name: str) ->
     assert sorted(index for reader in readers for index in reader.result()) == list(range(1000))
     with pytest.raises(rivenhall.SubscriberClosedError):
         subscriber.read_message()
+
+
+def test_idle_timeout_ends_after_the_delivered_messages(client: Client, name: str) -> None:
+    client.create_producer(name, preferred_node=1).publish(name, b"order").wait()
+    client.subscribe(subjects=[name], preferred_node=0).read_message()
+    assert client.get_current_cursor() >= client.observed_cursor
+    subscriber = client.subscribe(subjects=[name], idle_timeout=0.05, preferred_node=0)
+    assert [message.payload for message in subscriber] == [b"order"]

@@ -33,8 +33,8 @@ pub enum Error {
     InvalidResponse { node: NodeId, cause: String },
     #[error("the Tokio runtime of the client was shut down")]
     Shutdown,
-    /// Not a failure: every message up to `SubscribeOptions::until` has been returned.
-    #[error("the subscription has reached its `until` cursor")]
+    /// Not a failure: every message up to `SubscribeOptions::until` or `idle_timeout` is returned.
+    #[error("the subscription has reached its `until` cursor or its `idle_timeout`")]
     EndOfSubscription,
     #[error("the subscriber is closed")]
     Closed,

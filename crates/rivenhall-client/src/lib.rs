@@ -21,6 +21,7 @@
 mod client;
 mod consumer;
 mod error;
+mod freshness;
 mod observed;
 mod outcome;
 mod producer;

@@ -83,6 +83,12 @@ impl NodeSelector {
         self.selected_index = (self.selected_index + 1) % self.nodes.len();
     }
 
+    /// `node` must be in the profile.
+    pub(crate) fn select_node(&mut self, node: NodeId) {
+        let index = self.connector.endpoints().iter().position(|endpoint| endpoint.node == node);
+        self.selected_index = index.expect("the profile has an endpoint for the node");
+    }
+
     /// Repeats [`Self::call_any_node`] while all errors are temporary, until `deadline`.
     pub(crate) async fn call_until<T, F: Future<Output = Result<Response<T>, Status>>>(
         &mut self,

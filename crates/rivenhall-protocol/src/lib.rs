@@ -17,7 +17,8 @@ mod wire;
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use replica::{
-    Blocker, BufferUsage, MemberDiagnosis, ProducerProgress, Replica, Settings, format_nodes,
+    Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
+    Staleness, format_nodes,
 };
 pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};

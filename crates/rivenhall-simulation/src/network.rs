@@ -272,6 +272,10 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
     if let PeerMessage::Recovery(RecoveryMessage::Response { .. }) = message {
         world.get_process(id).responders.insert(peer);
     }
+    if let PeerMessage::Ack(ack) = &message {
+        let (now, process) = (world.now, world.get_process(id));
+        process.received_acks.insert_ack(process.read_clock(now), ack);
+    }
     if let Some(message) = liars::filter_incoming(world, id, peer, message) {
         world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));
     }

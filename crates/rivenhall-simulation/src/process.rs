@@ -28,6 +28,7 @@ pub(crate) struct Process {
     pub(crate) peers: Vec<Option<ProcessId>>,
     /// S2: the peers from which it has received a response.
     pub(crate) responders: BTreeSet<NodeId>,
+    pub(crate) received_acks: checks::ReceivedAcks,
     pub(crate) paused_until: Duration,
     pub(crate) is_committing: bool,
     /// The replica's clock shows this plus the time since `started_at`.
@@ -53,6 +54,7 @@ impl Process {
             writer,
             maintainer,
             responders: BTreeSet::new(),
+            received_acks: Default::default(),
             paused_until: Duration::ZERO,
             is_committing: false,
             clock_offset: Duration::ZERO,

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use rivenhall_api::{GrpcClient, NodeEndpoint, proto};
-use rivenhall_protocol::{CertificateVerifier, ProducerName, Receipt};
+use rivenhall_protocol::{CertificateVerifier, NodeId, ProducerName, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -75,8 +75,9 @@ impl Attempt<'_> {
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
         let mut refusal = None;
+        let (shared, node) = (self.shared, self.endpoint.node);
         let create_probe = |failover_timeout| {
-            wait_until_unresponsive(&connection, failover_timeout / PROBE_TIMEOUT_DIVISOR)
+            wait_until_unusable(shared, node, &connection, failover_timeout / PROBE_TIMEOUT_DIVISOR)
         };
         let mut probe = pin!(create_probe(self.compute_failover_timeout()));
         loop {
@@ -247,12 +248,24 @@ impl Attempt<'_> {
     }
 }
 
-/// Tells a paused or unreachable node from a slow cluster, in which another node would not help.
-async fn wait_until_unresponsive(connection: &GrpcClient, probe_timeout: Duration) {
+/// Tells a paused, unreachable or stale node from a slow cluster, where no other node would help.
+async fn wait_until_unusable(
+    shared: &Shared,
+    node: NodeId,
+    connection: &GrpcClient,
+    probe_timeout: Duration,
+) {
     loop {
         sleep(probe_timeout).await;
-        if timeout(probe_timeout, request_status(connection.clone())).await.is_err() {
+        let Ok(status) = timeout(probe_timeout, request_status(connection.clone())).await else {
             return;
+        };
+        // Leaving before the node can refuse a missing dependency would make the outcome unknown.
+        if status.is_ok_and(|it| !it.get_ref().current) && !shared.has_unproven_dependency() {
+            let search = shared.client.wait_for_ready_node(node, Duration::ZERO, |_| true);
+            if timeout(probe_timeout, search).await.is_ok() {
+                return;
+            }
         }
     }
 }

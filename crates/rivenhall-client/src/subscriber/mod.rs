@@ -1,6 +1,7 @@
 //! The application's side of a subscription: it returns messages and keeps the cursor exactly after
 //! the last one returned. `stream` receives them and fails over.
 
+mod idle;
 mod message;
 mod stream;
 
@@ -30,6 +31,9 @@ pub struct SubscribeOptions {
     /// Returns only the messages of which this cursor covers a copy, which are the same on every
     /// node, and then [`Error::EndOfSubscription`].
     pub until: Option<Cursor>,
+    /// Returns [`Error::EndOfSubscription`] once no message has arrived for this long, and a current
+    /// node has no further one. If no node is current, it returns [`Error::Unavailable`].
+    pub idle_timeout: Option<Duration>,
     /// Skips the messages that are deleted when the subscription starts. Otherwise, and at any later
     /// time, a deleted message is [`Error::Deleted`].
     pub from_earliest: bool,
@@ -52,6 +56,7 @@ impl Default for SubscribeOptions {
         Self {
             cursor: Cursor::default(),
             until: None,
+            idle_timeout: None,
             from_earliest: false,
             subjects: Vec::new(),
             request_fingerprints: false,

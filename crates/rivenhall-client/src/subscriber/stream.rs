@@ -1,19 +1,22 @@
 //! A subscriber's task: receives one node's Subscribe stream, and resumes it on another node.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::{GrpcClient, decode_node_id, encode_cursor, proto};
-use rivenhall_protocol::{Cursor, InvalidInput, MessageId, Sequence};
-use tokio::sync::mpsc;
+use futures::future::OptionFuture;
+use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_cursor, proto};
+use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, Sequence};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Status, Streaming};
 
+use super::idle::{Progress, wait_until_idle};
 use super::{DeliveredMessage, SubscribeOptions, Update};
 use crate::error::require_response;
 use crate::selector::{NodeSelector, compute_deadline};
-use crate::{Client, Error};
+use crate::{Client, Error, NodeStatus};
 
 pub(super) struct SubscriptionStream {
     client: Client,
@@ -24,6 +27,7 @@ pub(super) struct SubscriptionStream {
     /// confirmed that those messages exist.
     initial_cursor: Option<Cursor>,
     updates: mpsc::Sender<Result<Update, Error>>,
+    progress: watch::Sender<Progress>,
 }
 
 struct OpenStream {
@@ -38,11 +42,20 @@ impl SubscriptionStream {
         options: SubscribeOptions,
         updates: mpsc::Sender<Result<Update, Error>>,
     ) -> Self {
-        Self { client, selector, initial_cursor: Some(options.cursor.clone()), options, updates }
+        let (initial_cursor, progress) = (Some(options.cursor.clone()), watch::Sender::default());
+        Self { client, selector, initial_cursor, options, updates, progress }
     }
 
     pub(super) async fn run(mut self) {
-        let Err(error) = self.receive_from_any_node().await;
+        let idle = (self.options.idle_timeout).map(|timeout| {
+            wait_until_idle(self.client.clone(), self.progress.subscribe(), timeout)
+        });
+        let error = tokio::select! {
+            Err(error) = self.receive_from_any_node() => error,
+            Some(result) = OptionFuture::from(idle) => {
+                result.err().unwrap_or(Error::EndOfSubscription)
+            }
+        };
         self.send_update(Err(error)).await;
     }
 
@@ -59,19 +72,29 @@ impl SubscriptionStream {
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
             let call = move |connection| open_stream(connection, request.clone());
             let stream = self.selector.call_until(deadline, call).await?;
-            let Err(error) = self.receive_responses(stream).await;
-            // Another node may retain more.
-            if !error.is_temporary() && !matches!(error, Error::Deleted(_)) {
-                return Err(error);
+            match self.receive_responses(stream).await {
+                Ok(ready_node) => self.selector.select_node(ready_node),
+                // Another node may retain more.
+                Err(error @ (Error::Unavailable(_) | Error::Deleted(_))) => {
+                    tracing::debug!(%error, "resuming a subscription");
+                    self.selector.skip_node(Duration::ZERO);
+                }
+                Err(error) => return Err(error),
             }
-            tracing::debug!(%error, "resuming a subscription");
-            self.selector.skip_node(Duration::ZERO);
         }
     }
 
-    async fn receive_responses(&mut self, stream: OpenStream) -> Result<Infallible, Error> {
+    /// Returns another node once that is ready and this one is not.
+    async fn receive_responses(&mut self, stream: OpenStream) -> Result<NodeId, Error> {
         let OpenStream { first_response: mut response, mut responses } = stream;
         let endpoint = self.selector.endpoint().clone();
+        let (client, progress) = (self.client.clone(), self.progress.subscribe());
+        let failover_timeout = self.options.failover_timeout;
+        let start_search = || {
+            let is_usable = |status: &NodeStatus| can_serve(status, &progress.borrow().cursor);
+            client.wait_for_ready_node(endpoint.node, failover_timeout, is_usable)
+        };
+        let mut search = pin!(None);
         loop {
             if let Some(cursor) = self.initial_cursor.take_if(|_| response.waiting_for.is_none()) {
                 self.client.observed.extend(cursor.entries());
@@ -79,17 +102,30 @@ impl SubscriptionStream {
             let is_healthy = response.ready && response.waiting_for.is_none();
             let update = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
+            self.progress.send_modify(|it| it.received_count += update.messages.len());
             self.send_update(Ok(update)).await;
+            self.progress.send_modify(|progress| {
+                progress.queued_count = progress.received_count;
+                progress.cursor.merge(&self.options.cursor);
+            });
             if self.options.until.as_ref().is_some_and(|until| self.options.cursor.includes(until))
             {
                 return Err(Error::EndOfSubscription);
             }
 
-            // A node that is not ready is kept while it still has messages to send.
+            // If no other node is ready either, this one is kept while it has messages to send.
             let may_fail_over = !is_healthy && self.selector.node_count() > 1;
-            let timeout = if may_fail_over { self.options.failover_timeout } else { Duration::MAX };
-            let item = timeout_at(compute_deadline(Instant::now(), timeout), responses.message());
-            let item = item.await.map_err(|_| {
+            if search.is_some() != may_fail_over {
+                search.set(may_fail_over.then(start_search));
+            }
+            let timeout = if may_fail_over { failover_timeout } else { Duration::MAX };
+            let deadline = compute_deadline(Instant::now(), timeout);
+            let item = tokio::select! {
+                biased;
+                Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => return Ok(node),
+                item = timeout_at(deadline, responses.message()) => item,
+            };
+            let item = item.map_err(|_| {
                 Error::Unavailable(format!("{endpoint} is not ready or is behind the cursor"))
             })?;
             response = require_response(&endpoint, item)?;
@@ -131,6 +167,13 @@ impl SubscriptionStream {
         // This fails only after the subscriber is dropped, which also aborts this task.
         let _ = self.updates.send(update).await;
     }
+}
+
+/// Whether the node has delivered what `cursor` covers, and has deleted nothing after it.
+fn can_serve(status: &NodeStatus, cursor: &Cursor) -> bool {
+    let earliest = status.retention.as_ref().map_or(&[][..], |retention| &retention.earliest);
+    decode_cursor(earliest).is_ok_and(|earliest| cursor.includes(&earliest))
+        && decode_cursor(&status.delivered).is_ok_and(|delivered| delivered.includes(cursor))
 }
 
 /// Includes the first response, so that a node that accepts and fails every stream counts as

@@ -3,6 +3,7 @@
 mod certificates;
 mod consumers;
 mod failover;
+mod freshness;
 mod links;
 mod outcomes;
 mod publishing;

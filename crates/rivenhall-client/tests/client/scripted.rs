@@ -6,7 +6,7 @@ use rivenhall_api::proto::broadcast_service_server::{BroadcastService, Broadcast
 use rivenhall_api::proto::{self, RefusalReason, publish_response};
 use rivenhall_client::Client;
 use tokio::runtime::{self, Runtime};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::codegen::BoxStream;
 use tonic::transport::server::TcpIncoming;
@@ -39,6 +39,7 @@ impl ScriptedFirm {
 }
 
 pub(crate) struct ScriptedNode {
+    pub(crate) status: watch::Sender<proto::GetStatusResponse>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -54,8 +55,13 @@ impl ScriptedNode {
         let tls = ServerTlsConfig::new().identity(Identity::from_pem(certificate, key));
         let (publish_sender, publish_calls) = mpsc::channel(CHANNEL_CAPACITY);
         let (subscribe_sender, subscribe_calls) = mpsc::channel(CHANNEL_CAPACITY);
-        let service =
-            BroadcastServiceServer::new(Service { node, publish_sender, subscribe_sender });
+        let status = watch::Sender::default();
+        let service = BroadcastServiceServer::new(Service {
+            node,
+            status: status.subscribe(),
+            publish_sender,
+            subscribe_sender,
+        });
 
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -65,7 +71,7 @@ impl ScriptedNode {
         };
         let server = Server::builder().tls_config(tls).unwrap();
         runtime.spawn(server.serve_with_incoming(service, listener));
-        Self { publish_calls, subscribe_calls, runtime: Some(runtime), pause_guard: None }
+        Self { status, publish_calls, subscribe_calls, runtime: Some(runtime), pause_guard: None }
     }
 
     /// Waits for a Publish stream that carries `numbers`. Streams without a request are skipped.
@@ -191,7 +197,7 @@ impl PublishCall {
 
 pub(crate) struct SubscribeCall {
     pub(crate) request: proto::SubscribeRequest,
-    responses: mpsc::Sender<Result<proto::SubscribeResponse, Status>>,
+    pub(crate) responses: mpsc::Sender<Result<proto::SubscribeResponse, Status>>,
 }
 
 impl SubscribeCall {
@@ -202,6 +208,7 @@ impl SubscribeCall {
 
 struct Service {
     node: u16,
+    status: watch::Receiver<proto::GetStatusResponse>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -233,7 +240,10 @@ impl BroadcastService for Service {
         &self,
         _: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
-        Ok(Response::new(proto::GetStatusResponse { node: self.node.into(), ..Default::default() }))
+        Ok(Response::new(proto::GetStatusResponse {
+            node: self.node.into(),
+            ..self.status.borrow().clone()
+        }))
     }
 
     async fn get_evidence(

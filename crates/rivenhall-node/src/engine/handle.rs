@@ -3,13 +3,15 @@
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
     Evidence, MemberDiagnosis, NodeId, ProducerName, ProducerProgress, RefusalReason, Replica,
-    SessionEvent, SessionId, Status, Submission,
+    SessionEvent, SessionId, Staleness, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use super::consumers::ConsumerRequest;
 use crate::metrics::Metrics;
@@ -25,16 +27,36 @@ const SESSION_EVENT_QUEUE_LENGTH: usize = 65_536;
 #[error("the node is stopping")]
 pub(crate) struct EngineStopped;
 
-/// Whether the node would accept a publish and, if not, the reason.
+/// Whether the node accepts publishes and is current (C1) and, if not, the reason.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Readiness {
     Starting,
     Ready,
     Refusing(RefusalReason),
+    /// The node still accepts publishes, since its firm may have no other.
+    Stale(Staleness),
     Stopped,
 }
 
 impl Readiness {
+    pub(super) fn from_replica(replica: &Replica) -> Self {
+        match (replica.find_outage(), replica.get_freshness().staleness) {
+            // Each cause precedes its effect: a full file system stalls the log, and a node with a
+            // stalled log loses its peers.
+            (Some(reason @ RefusalReason::DiskFull { .. }), _) => Self::Refusing(reason),
+            (_, Some(staleness @ Staleness::DiskStalled)) | (None, Some(staleness)) => {
+                Self::Stale(staleness)
+            }
+            (Some(reason), _) => Self::Refusing(reason),
+            (None, None) => Self::Ready,
+        }
+    }
+
+    /// Whether a publish can get its receipt now.
+    pub(crate) fn can_publish(&self) -> bool {
+        matches!(self, Self::Ready | Self::Stale(Staleness::Behind | Staleness::Unverified { .. }))
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         *self == Self::Ready
     }
@@ -46,6 +68,7 @@ impl fmt::Display for Readiness {
             Self::Starting => write!(formatter, "the node is starting"),
             Self::Ready => write!(formatter, "ready"),
             Self::Refusing(reason) => write!(formatter, "{reason}"),
+            Self::Stale(staleness) => write!(formatter, "{staleness}"),
             Self::Stopped => write!(formatter, "{EngineStopped}"),
         }
     }
@@ -104,6 +127,8 @@ pub(crate) struct EngineHandle {
     next_session_id: Arc<AtomicU64>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
+    /// The replica's time is the duration since this instant.
+    pub(super) clock_origin: Instant,
     pub(crate) metrics: Arc<Metrics>,
     /// By peer.
     pub(super) received_bytes: Arc<[AtomicU64]>,
@@ -127,6 +152,7 @@ impl EngineHandle {
                 next_session_id,
                 deliveries,
                 readiness,
+                clock_origin: Instant::now(),
                 metrics,
                 received_bytes,
             },
@@ -147,6 +173,15 @@ impl EngineHandle {
 
     pub(crate) async fn get_status(&self) -> Result<Status, EngineStopped> {
         self.inspect_replica(Replica::get_status).await
+    }
+
+    /// C1: why the node is not current, and the age of the peers' reports that it has caught up with.
+    pub(crate) async fn get_freshness(
+        &self,
+    ) -> Result<(Option<Staleness>, Option<Duration>), EngineStopped> {
+        let freshness = self.inspect_replica(Replica::get_freshness).await?;
+        let lag = freshness.verified_at.map(|time| (self.clock_origin + time).elapsed());
+        Ok((freshness.staleness, lag))
     }
 
     pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {

@@ -83,7 +83,7 @@ impl Engine {
         let (log, log_thread) = Log::new(writer, deliveries, stage_trace, handle.metrics.clone());
         let engine = Self {
             replica,
-            clock_origin: Instant::now(),
+            clock_origin: handle.clock_origin,
             log,
             store,
             queries: FuturesUnordered::new(),
@@ -260,7 +260,7 @@ impl Engine {
     }
 
     fn publish_readiness(&self) {
-        let readiness = self.replica.find_outage().map_or(Readiness::Ready, Readiness::Refusing);
+        let readiness = Readiness::from_replica(&self.replica);
         if *self.readiness.borrow() != readiness {
             if let Readiness::Refusing(reason @ RefusalReason::DiskFull { .. }) = &readiness {
                 tracing::error!("refusing publishes: {reason}");

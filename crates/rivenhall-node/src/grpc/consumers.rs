@@ -35,6 +35,7 @@ pub(super) async fn list_consumers(
         consumers = [entry.map_err(convert_consumer_error)?].into();
     }
     consumers.retain(|name, _| caller.is_admin() || caller.may_use_consumer(&name.to_string()));
+    let (staleness, _) = service.engine.get_freshness().await?;
     let delivered = service.store.get_delivered_cursor();
     let consumers = consumers.into_iter().map(|(name, state)| proto::ConsumerStatus {
         name: name.to_string(),
@@ -42,6 +43,7 @@ pub(super) async fn list_consumers(
         lag_message_count: state.cursor.count_uncovered(&delivered),
         blocking: blocker == Some(ReleaseBlocker::Consumer(name)),
         abandoned: state.abandoned_at.is_some(),
+        node_current: staleness.is_none(),
     });
     Ok(proto::ListConsumersResponse { consumers: consumers.collect() })
 }

@@ -137,7 +137,7 @@ impl PublishStream {
             self.service
                 .engine
                 .watch_ready()
-                .wait_for(|readiness| !readiness.is_ready())
+                .wait_for(|readiness| !readiness.can_publish())
                 .await
                 .map(drop)
         };

@@ -23,7 +23,9 @@ type Definition<Source> = (&'static str, MetricType, &'static str, fn(&Source) -
 
 #[rustfmt::skip]
 const NODE_METRICS: &[Definition<StatusReport>] = &[
-    ("ready", Gauge, "Whether the node accepts publishes", |it| it.ready.into()),
+    ("ready", Gauge, "Whether the node accepts publishes and is current", |it| it.ready.into()),
+    ("current", Gauge, "Whether the node keeps up with f+1 peers", |it| it.current.into()),
+    ("disk_stalled", Gauge, "Whether a sync of the log hangs", |it| it.disk_stalled.into()),
     ("has_quorum", Gauge, "Whether a quorum is connected", |it| it.has_quorum.into()),
     ("quorum_slack", Gauge, "Available nodes above the quorum", |it| it.quorum_slack.into()),
     ("warnings", Gauge, "Warnings in the status", |it| it.warnings.len() as f64),

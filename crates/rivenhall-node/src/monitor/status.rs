@@ -4,7 +4,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
-use rivenhall_protocol::{Blocker, Holder, LimitKind, MemberStatus, RetentionStatus};
+use rivenhall_protocol::{Blocker, Holder, LimitKind, MemberStatus, RetentionStatus, Staleness};
 use rivenhall_storage::StoreReader;
 
 use super::expiry::list_expiry_warnings;
@@ -20,6 +20,7 @@ impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
         let NodeContext { committee, node, engine, store, trust, .. } = &self.context;
         let status = engine.get_status().await?;
+        let (staleness, lag) = engine.get_freshness().await?;
         let readiness = engine.watch_ready().borrow().clone();
         let list_nodes = |is_listed: fn(&MemberStatus) -> bool| {
             let members = status.members.iter().filter(|member| is_listed(member));
@@ -27,7 +28,7 @@ impl Monitor {
         };
         let mut connected_peers = list_nodes(|member| member.is_connected);
         connected_peers.retain(|&peer| peer != u32::from(node.0));
-        let members = self.encode_members(&status.members);
+        let members = self.encode_members(&status.members, staleness, lag);
         let available_count = members.iter().filter(|member| member.available).count();
         let expires_at = trust.get_current().expires_at;
         let warnings = status.warnings.iter().map(ToString::to_string);
@@ -46,6 +47,9 @@ impl Monitor {
             } else {
                 readiness.to_string()
             },
+            current: staleness.is_none(),
+            lag_ms: lag.map(|lag| lag.as_millis() as u64),
+            disk_stalled: staleness == Some(Staleness::DiskStalled),
             has_quorum: status.has_quorum,
             connected_peers,
             // The store has only durable deliveries (B5), unlike `status`.
@@ -62,11 +66,27 @@ impl Monitor {
         })
     }
 
-    fn encode_members(&self, members: &[MemberStatus]) -> Vec<proto::MemberStatus> {
+    fn encode_members(
+        &self,
+        members: &[MemberStatus],
+        staleness: Option<Staleness>,
+        lag: Option<Duration>,
+    ) -> Vec<proto::MemberStatus> {
         let (healths, own_index) = (&self.history.lock().members, self.context.node.index());
         let pairs = members.iter().zip(healths);
         let mut encoded =
             Vec::from_iter(pairs.map(|(member, health)| self.encode_member(member, health)));
+        let own = &mut encoded[own_index];
+        own.lagging = matches!(staleness, Some(Staleness::Behind | Staleness::DiskStalled));
+        own.available = !own.lagging;
+        own.lag_s = lag.filter(|_| own.lagging).map_or(own.lag_s, round_to_seconds);
+        if staleness == Some(Staleness::DiskStalled) {
+            // Peers cannot ack a batch that this node's disk holds back (B1).
+            for blocker in encoded.iter_mut().filter_map(|member| member.blocker.as_mut()) {
+                blocker.waiting_for = Blocker::Disk.to_string();
+            }
+            return encoded;
+        }
         // Nobody lags while nothing is delivered. Another chain proves nothing, since its sender may
         // have withheld the batch.
         if let Some(Blocker::Acks { missing, .. }) =

@@ -94,10 +94,7 @@ impl Replica {
 
     /// R3: the claims of `f` liars make no honest node appear to lag.
     fn compute_known_height(&self, chain: NodeId) -> Height {
-        let mut heights = self.list_delivered_claims(chain);
-        let own_height = heights[self.state.node().index()];
-        let rank = heights.len() - 1 - self.state.committee().max_faulty();
-        own_height.max(*heights.select_nth_unstable(rank).1)
+        self.tally.compute_known_height(chain).max(self.state.get_chain(chain).delivered_height())
     }
 
     fn find_blocker(&self, sender: NodeId) -> Option<Blocker> {

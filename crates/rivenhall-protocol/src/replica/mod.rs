@@ -8,6 +8,7 @@
 mod broadcast;
 mod diagnosis;
 mod fetch;
+mod freshness;
 mod outbox;
 mod peers;
 mod publish;
@@ -28,6 +29,8 @@ use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
 use self::fetch::refetch::Refetcher;
 use self::fetch::{Repair, View};
+use self::freshness::FreshnessTracker;
+pub use self::freshness::{Freshness, Staleness};
 use self::outbox::Outbox;
 use self::peers::Peers;
 use self::publish::batcher::Batcher;
@@ -70,6 +73,7 @@ pub struct Replica {
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
     retention: Retention,
+    freshness: FreshnessTracker,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
 }
@@ -99,6 +103,7 @@ impl Replica {
             refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
+            freshness: FreshnessTracker::default(),
             timeout: None,
             state,
         };
@@ -123,6 +128,7 @@ impl Replica {
         self.repair.activate();
         self.snapshots.activate(now);
         self.refetcher.handle_message(&message);
+        self.freshness.handle_message(peer, &message, &self.tally);
         match message {
             PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
             PeerMessage::Batch(batch) => self.handle_peer_batch(now, peer, &batch),
@@ -165,6 +171,7 @@ impl Replica {
     /// peer fetches anything else.
     pub fn handle_connected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = true;
+        self.freshness.handle_connected(peer);
         self.router.handle_connected(peer);
         self.forwarder.handle_connected(peer);
         self.repair.activate();
@@ -178,6 +185,7 @@ impl Replica {
 
     pub fn handle_disconnected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = false;
+        self.freshness.handle_disconnected(peer);
         self.forwarder.handle_disconnected(peer);
     }
 
@@ -271,6 +279,7 @@ impl Replica {
         self.advance_relay(now);
         self.refetcher.advance(now, self.state.committee().limits(), &self.peers, &mut self.outbox);
         self.request_maintenance(now);
+        self.freshness.advance(now, &self.tally, &self.state, self.outbox.durable_index());
         let repair = self.repair.get_timeout(self.pacer.ack_interval());
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
@@ -284,6 +293,7 @@ impl Replica {
             self.retention.get_timeout(),
             self.refetcher.get_timeout(),
             self.snapshots.get_timeout(),
+            Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
     }
@@ -331,6 +341,11 @@ impl Replica {
     /// While the log is this far behind, the driver must not call [`Self::handle_message`].
     pub fn is_backlogged(&self) -> bool {
         self.outbox.is_backlogged()
+    }
+
+    /// C1, as of the last call of [`Self::advance`].
+    pub fn get_freshness(&self) -> Freshness {
+        self.freshness.get_freshness(self.state.committee().quorum())
     }
 
     pub fn counters(&self) -> &Counters {

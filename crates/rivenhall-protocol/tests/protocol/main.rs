@@ -10,6 +10,7 @@ mod diagnosis;
 mod encodings;
 mod equivocation;
 mod fairness;
+mod freshness;
 mod harness;
 mod limits;
 mod obstruction;

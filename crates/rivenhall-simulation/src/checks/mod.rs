@@ -9,6 +9,7 @@ mod answers;
 mod batches;
 mod deliveries;
 mod durability;
+mod freshness;
 mod history;
 mod log_model;
 mod memory;
@@ -23,6 +24,7 @@ use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, Rec
 use rivenhall_storage::{StorageError, StoreReader};
 
 pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt, check_too_old};
+pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
 pub(crate) use self::progress::start_progress_check;
@@ -88,6 +90,7 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
         let status = process.replica.get_status();
         memory::check_memory(world, &process.replica, &status);
         statements::check_accusations(world, &status);
+        freshness::check_freshness(world, id);
     }
     recovery::check_phase(world, id, &phase);
 }

@@ -1,7 +1,8 @@
 //! The second phase of a run (P1, P5, P6): the faults have ended, and the faulty nodes continue.
 //!
 //! First every producer must get its outcomes, including a new one on each honest node. Then every
-//! honest node and every subscriber must reach all that any honest node has certified by then.
+//! honest node and every subscriber must reach all that any honest node has certified by then,
+//! and every honest node must call itself current (C1).
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
         let target = target.get_or_insert(promised);
         find_lagging_node(world, target)
             .or_else(|| find_lagging_subscriber(world, target, &orphans))
+            .or_else(|| find_stale_node(world))
     });
     let Some(obstacle) = obstacle else {
         world.is_finished = true;
@@ -88,6 +90,13 @@ fn find_lagging_node(world: &World, target: &[Height]) -> Option<String> {
     let machine = world.list_honest_machines().find(|it| !it.log.has_delivered(target))?;
     let (delivered, target) = (describe_heights(&machine.log.delivered), describe_heights(target));
     Some(format!("P1, P5: node {} has delivered {delivered} of {target}", machine.node))
+}
+
+fn find_stale_node(world: &World) -> Option<String> {
+    world.list_honest_machines().find_map(|machine| {
+        let staleness = machine.process.as_ref()?.replica.get_freshness().staleness?;
+        Some(format!("C1: node {} is not current: {staleness}", machine.node))
+    })
 }
 
 fn find_lagging_subscriber(

@@ -18,7 +18,8 @@ pub(crate) enum Command {
     /// Show each consumer's cursor and lag on every node of the profile
     ///
     /// The lag counts the delivered messages that the consumer has not committed. The state
-    /// "blocking" marks the consumer that holds a node's oldest unreleased message.
+    /// "blocking" marks the consumer that holds a node's oldest unreleased message, and
+    /// "node-behind" one that has caught up with a node that is not current.
     List {
         #[command(flatten)]
         profile: ProfileArgument,
@@ -41,6 +42,7 @@ impl ConsumerRow {
     fn new(node: NodeId, status: ConsumerStatus, committee: &Committee) -> Result<Self> {
         let state = match status {
             ConsumerStatus { abandoned: true, .. } => "abandoned",
+            ConsumerStatus { lag_message_count: 0, node_current: false, .. } => "node-behind",
             ConsumerStatus { lag_message_count: 0, .. } => "current",
             ConsumerStatus { blocking: true, .. } => "blocking",
             _ => "behind",

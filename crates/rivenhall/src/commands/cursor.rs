@@ -71,8 +71,6 @@ pub(super) async fn run(command: Command) -> Result<()> {
 }
 
 fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) -> Result<Cursor> {
-    // Removing an entry that is merely late would show its messages twice.
-    let is_current = status.ready && !status.members[status.node as usize].lagging;
     let (mut checked, mut errors) = (Cursor::default(), Vec::new());
     for id in cursor.entries() {
         let member = &status.members[id.sender.index()];
@@ -83,7 +81,9 @@ fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) ->
             continue;
         }
         let range = format!("messages {}:{} to {id}", id.sender, member.delivered_count + 1);
-        if !(is_current && member.equivocating && member.known_height == member.delivered_height) {
+        // Removing an entry that is merely late would show its messages twice.
+        if !(status.ready && member.equivocating && member.known_height == member.delivered_height)
+        {
             errors.push(format!(
                 "{range} are pending at node {}; see `rivenhall status`",
                 status.node

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, ValueEnum};
 use futures::future::OptionFuture;
-use rivenhall_api::decode_cursor;
 use rivenhall_client::{Client, Consumer, DeliveredMessage, Error, SubscribeOptions, Subscriber};
 use rivenhall_node::register_stop_signals;
 use rivenhall_protocol::{
@@ -51,7 +50,7 @@ pub(crate) struct Arguments {
     /// Exit after this many messages
     #[arg(long = "count", value_name = "N")]
     message_count: Option<u64>,
-    /// Exit once no message has arrived for this long, such as 2s
+    /// Exit once no message has arrived for this long, such as 2s. Fails if no node is current
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout, conflicts_with = "until")]
     idle_timeout: Option<Duration>,
 }
@@ -107,6 +106,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let cursor = arguments.cursor.map(parse_cursor).transpose()?;
     let options = SubscribeOptions {
         until: arguments.until.map(parse_cursor).transpose()?,
+        idle_timeout: arguments.idle_timeout,
         subjects: arguments.subjects,
         request_fingerprints: true,
         ..SubscribeOptions::default()
@@ -125,9 +125,8 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let output = JsonLineWriter::new();
     let mut printer = Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
     let message_count = arguments.message_count.unwrap_or(u64::MAX);
-    let idle_timeout = arguments.idle_timeout.unwrap_or(Duration::MAX);
     tokio::select! {
-        result = printer.print_messages(message_count, idle_timeout) => result?,
+        result = printer.print_messages(message_count) => result?,
         Some(()) = OptionFuture::from(stop_signal) => {
             // Lines that a stalled reader leaves in the pipe stay uncommitted.
             timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
@@ -150,11 +149,11 @@ struct Printer {
 }
 
 impl Printer {
-    async fn print_messages(&mut self, message_count: u64, idle_timeout: Duration) -> Result<()> {
+    async fn print_messages(&mut self, message_count: u64) -> Result<()> {
         for _ in 0..message_count {
             // Timers and commits are handled once per response.
             let message = match self.subscriber.try_read_message() {
-                None => self.read_until_idle(idle_timeout).await?,
+                None => self.read_message().await?,
                 message => message,
             };
             let Some(message) = message else { break };
@@ -164,31 +163,8 @@ impl Printer {
         self.commit_output().await
     }
 
-    /// Returns `None` once `idle_timeout` has passed and the subscription covers what the node had
-    /// delivered by then. An unreachable or stalled node must not look like the end of the messages.
-    async fn read_until_idle(
-        &mut self,
-        idle_timeout: Duration,
-    ) -> Result<Option<DeliveredMessage>> {
-        let mut end_cursor = None;
-        loop {
-            if let Ok(message) = timeout(idle_timeout, self.read_message()).await {
-                return message;
-            }
-            let status = self.client.get_status().await;
-            let delivered = status.context("no node is reachable at --idle-timeout")?.delivered;
-            if self
-                .subscriber
-                .cursor()
-                .includes(end_cursor.get_or_insert(decode_cursor(&delivered)?))
-            {
-                return Ok(None);
-            }
-        }
-    }
-
     /// Also commits while it waits, since the cursor advances past filtered messages. Returns `None`
-    /// at `--until`.
+    /// at `--until` or `--idle-timeout`.
     async fn read_message(&mut self) -> Result<Option<DeliveredMessage>> {
         loop {
             if self.commit_time <= Instant::now() {

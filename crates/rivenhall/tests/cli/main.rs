@@ -11,6 +11,7 @@ mod demo;
 mod deployment;
 mod dev;
 mod evidence;
+mod freshness;
 mod host;
 mod monitoring;
 mod node;

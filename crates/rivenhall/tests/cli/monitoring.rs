@@ -12,7 +12,7 @@ use crate::evidence::start_nodes;
 use crate::process::{assert_contains, wait_until};
 
 /// Sends a request such as "GET /metrics" to node 0.
-async fn send_request(workspace: &Workspace, request: &str) -> String {
+pub(crate) async fn send_request(workspace: &Workspace, request: &str) -> String {
     let address = (Ipv4Addr::LOCALHOST, workspace.base_port() + 2);
     let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
     stream.write_all(format!("{request} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
@@ -20,7 +20,7 @@ async fn send_request(workspace: &Workspace, request: &str) -> String {
     response
 }
 
-async fn wait_for_metric(workspace: &Workspace, expected: &str) -> String {
+pub(crate) async fn wait_for_metric(workspace: &Workspace, expected: &str) -> String {
     let mut metrics = String::new();
     wait_until(async || {
         metrics = send_request(workspace, "GET /metrics").await;

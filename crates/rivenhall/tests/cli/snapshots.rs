@@ -74,6 +74,8 @@ async fn abandoned_node_asks_for_the_rejoin_flag_and_then_catches_up() {
         result.status == Some(0) && result.expect_success().contains("node run --rejoin")
     })
     .await;
+    let result = cluster.run("subscribe --profile node-1/client.toml --idle-timeout 100ms").await;
+    result.expect_failure(FAILED, &["the node is behind"]);
     node.finish_with_input("").await.expect_success();
     let _node = cluster.spawn("node run --config node-1/node.toml --rejoin");
     let get_certificate = "certificate get --profile node-1/client.toml 0:120";

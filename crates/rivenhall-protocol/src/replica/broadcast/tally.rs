@@ -97,6 +97,7 @@ pub(crate) struct Tally {
     max_queue_length: usize,
     logged_acks: AckStream,
     quorum: usize,
+    max_faulty: usize,
     /// Both are indexed by chain.
     claims: Vec<Claims>,
     supports: Vec<Support>,
@@ -117,6 +118,7 @@ impl Tally {
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
             logged_acks: AckStream::default(),
             quorum: committee.quorum(),
+            max_faulty: committee.max_faulty(),
             supports: vec![Support::default(); node_count],
             candidates: BTreeSet::new(),
         }
@@ -128,6 +130,11 @@ impl Tally {
 
     pub(crate) fn get_claims(&self, chain: NodeId) -> &Claims {
         &self.claims[chain.index()]
+    }
+
+    /// R3: the height of `chain` that `f+1` nodes claim, so that an honest one has delivered it.
+    pub(crate) fn compute_known_height(&self, chain: NodeId) -> Height {
+        select_height(self.get_claims(chain).delivered.iter().copied(), self.max_faulty + 1)
     }
 
     pub(crate) fn count_acks(&self, signer: NodeId) -> usize {
@@ -320,4 +327,9 @@ impl Tally {
         let (incarnation, height) = (tip.incarnation, tip.height);
         is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
     }
+}
+
+/// The highest height that `rank` of `heights` reach. Panics if there are fewer, or `rank` is 0.
+pub(crate) fn select_height(heights: impl Iterator<Item = Height>, rank: usize) -> Height {
+    *Vec::from_iter(heights).select_nth_unstable_by_key(rank - 1, |&height| Reverse(height)).1
 }

@@ -1,0 +1,65 @@
+//! How clients treat a node that is not current (C1), against scripted nodes.
+
+use std::time::Duration;
+
+use rivenhall_api::proto;
+use rivenhall_client::{Error, NodeStatus, SubscribeOptions};
+use tokio::time::{sleep, timeout};
+
+use crate::scripted::ScriptedFirm;
+use crate::subscriptions::create_response;
+use crate::*;
+
+fn create_current_status(last_id: &str, lag_ms: u64) -> NodeStatus {
+    let delivered = vec![parse_id(last_id).into()];
+    NodeStatus { ready: true, current: true, lag_ms: Some(lag_ms), delivered, ..Default::default() }
+}
+
+#[tokio::test]
+async fn current_cursor_needs_a_check_that_began_after_the_call() {
+    let firm = ScriptedFirm::start().await;
+    firm.nodes[0].status.send_replace(create_current_status("2:1", 3_600_000));
+    let error = firm.client.get_current_cursor(Duration::from_millis(100)).await.unwrap_err();
+    assert!(error.to_string().contains("has not caught up"), "{error}");
+    firm.nodes[1].status.send_replace(create_current_status("2:9", 100));
+    assert!(firm.client.get_current_cursor(TEST_TIMEOUT).await.unwrap().covers(parse_id("2:9")));
+}
+
+#[tokio::test]
+async fn subscriber_leaves_a_node_that_is_catching_up_for_a_ready_one() {
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_replace(create_current_status("2:1000000", 0));
+    let _subscriber = firm.client.subscribe(SubscribeOptions::default()).map(|mut subscriber| {
+        tokio::spawn(async move { while subscriber.read_message().await.is_ok() {} })
+    });
+    let stale_call = firm.nodes[0].accept_subscribe().await;
+    let send_backlog = async {
+        for sequence in 1.. {
+            let response = create_response(2, &[sequence], sequence);
+            let response = proto::SubscribeResponse { ready: false, ..response };
+            if stale_call.responses.send(Ok(response)).await.is_err() {
+                break;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let ((), call) = tokio::join!(send_backlog, firm.nodes[1].accept_subscribe());
+    assert!(call.request.cursor[0].sequence > 0);
+}
+
+#[tokio::test]
+async fn idle_timeout_waits_for_the_messages_of_the_current_node() {
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_replace(create_current_status("2:2", 0));
+    let idle_timeout = Some(Duration::from_millis(1));
+    let mut subscriber =
+        firm.client.subscribe(SubscribeOptions { idle_timeout, ..Default::default() }).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    for sequence in [1, 2] {
+        assert!(timeout(Duration::from_millis(300), subscriber.read_message()).await.is_err());
+        call.send_response(create_response(2, &[sequence], sequence));
+        run_with_timeout(subscriber.read_message()).await.unwrap();
+    }
+    let end = run_with_timeout(subscriber.read_message()).await;
+    assert!(matches!(end, Err(Error::EndOfSubscription)));
+}

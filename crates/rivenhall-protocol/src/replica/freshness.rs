@@ -1,0 +1,188 @@
+//! C1: whether this node is current. It decides what clients and operators are told, and nothing
+//! in the protocol.
+//!
+//! The node repeats one check: it takes the heights that its peers report as a target, and measures
+//! how long it needs to deliver them durably. A time, unlike a count of batches, does not grow with
+//! the load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::broadcast::tally::{Tally, select_height};
+use crate::state::DurableState;
+use crate::{Height, LogIndex, NodeId, PeerMessage};
+
+/// A tick reads 2n² heights. Readiness and a subscriber's idle timeout wait for two ticks.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A check that takes this long makes a node stale. It is ten times the latency between the most
+/// distant regions.
+const STALE_THRESHOLD: Duration = Duration::from_secs(3);
+/// A check that ends within this time makes it current. The gap between the two prevents flapping.
+const CURRENT_THRESHOLD: Duration = Duration::from_secs(1);
+/// How long the ack that a peer resends on a new connection may take. Until then its relayed acks
+/// do not count, because a faulty relay can choose old ones.
+const DIRECT_ACK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why a node is not current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Staleness {
+    #[error("the node's disk has completed no sync for {STALE_THRESHOLD:?}; check the data volume")]
+    DiskStalled,
+    #[error(
+        "the node may be behind: {report_count} of {required_count} peers have reported what they \
+         have delivered"
+    )]
+    Unverified { report_count: usize, required_count: usize },
+    #[error("the node is behind: it lacks messages that its peers have delivered")]
+    Behind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Freshness {
+    /// `None` if the node is current.
+    pub staleness: Option<Staleness>,
+    /// The node has durably delivered everything that `f+1` peers had reported by this time.
+    pub verified_at: Option<Duration>,
+}
+
+/// What a peer has sent since it connected.
+#[derive(Clone, Debug, Default)]
+struct Connection {
+    age: Duration,
+    has_direct_ack: bool,
+    has_new_ack: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Check {
+    started_at: Duration,
+    /// Indexed by chain.
+    target: Vec<Height>,
+    /// The end of the log when the target was delivered.
+    reached_index: Option<LogIndex>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct FreshnessTracker {
+    connections: BTreeMap<NodeId, Connection>,
+    check: Option<Check>,
+    is_caught_up: bool,
+    verified_at: Option<Duration>,
+    /// The durable index at the last tick, if records waited for a sync.
+    stalled_index: Option<LogIndex>,
+    /// A sum of ticks, so that a pause of the process is not blamed on the disk.
+    stall_duration: Duration,
+    next_tick_at: Duration,
+}
+
+impl FreshnessTracker {
+    pub(super) fn handle_connected(&mut self, peer: NodeId) {
+        self.connections.insert(peer, Connection::default());
+    }
+
+    pub(super) fn handle_disconnected(&mut self, peer: NodeId) {
+        self.connections.remove(&peer);
+    }
+
+    /// Call this before `tally` has seen `message`.
+    pub(super) fn handle_message(&mut self, peer: NodeId, message: &PeerMessage, tally: &Tally) {
+        if let PeerMessage::Ack(ack) = message
+            && let Some(connection) = self.connections.get_mut(&ack.signer())
+        {
+            let newest = tally.get_newest_ack(ack.signer());
+            connection.has_direct_ack |= peer == ack.signer();
+            connection.has_new_ack = connection.has_new_ack
+                || newest.is_none_or(|it| it.statement.version() < ack.statement.version());
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> Duration {
+        self.next_tick_at
+    }
+
+    pub(super) fn get_freshness(&self, quorum: usize) -> Freshness {
+        let staleness = if self.stall_duration >= STALE_THRESHOLD {
+            Some(Staleness::DiskStalled)
+        } else if self.is_caught_up {
+            None
+        } else if let report_count = self.list_reporters().count()
+            && report_count < quorum - 1
+        {
+            Some(Staleness::Unverified { report_count, required_count: quorum - 1 })
+        } else {
+            Some(Staleness::Behind)
+        };
+        Freshness { staleness, verified_at: self.verified_at }
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        now: Duration,
+        tally: &Tally,
+        state: &DurableState,
+        durable_index: LogIndex,
+    ) {
+        if now < self.next_tick_at {
+            return;
+        }
+        self.next_tick_at = now + TICK_INTERVAL;
+        self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
+        self.update_stall(durable_index, state.last_index());
+        self.finish_check(now, durable_index);
+        let reporters = Vec::from_iter(self.list_reporters());
+        let Some(spare_count) = (reporters.len() + 1).checked_sub(state.committee().quorum())
+        else {
+            (self.check, self.is_caught_up) = (None, false);
+            return;
+        };
+        let check = self.check.get_or_insert_with(|| {
+            let target = vec![Height(u64::MAX); state.committee().size()];
+            Check { started_at: now, target, reached_index: None }
+        });
+        // A later report can refute a claim, or tell of a lost disk.
+        for (chain, target) in state.committee().node_ids().zip(&mut check.target) {
+            *target = compute_target(chain, &reporters, spare_count, tally).min(*target);
+        }
+        if state.delivered_heights().zip(&check.target).all(|(height, &target)| height >= target) {
+            check.reached_index.get_or_insert(state.last_index());
+        }
+    }
+
+    fn update_stall(&mut self, durable_index: LogIndex, last_index: LogIndex) {
+        let is_stalled = self.stalled_index == Some(durable_index);
+        self.stall_duration =
+            if is_stalled { self.stall_duration + TICK_INTERVAL } else { Duration::ZERO };
+        self.stalled_index = (durable_index < last_index).then_some(durable_index);
+    }
+
+    fn finish_check(&mut self, now: Duration, durable_index: LogIndex) {
+        let Some(check) = &self.check else { return };
+        let duration = now - check.started_at;
+        self.is_caught_up &= duration < STALE_THRESHOLD;
+        if check.reached_index.is_some_and(|index| index <= durable_index) {
+            self.is_caught_up |= duration <= CURRENT_THRESHOLD;
+            self.verified_at = self.check.take().map(|check| check.started_at);
+        }
+    }
+
+    /// The peers whose heights are no older than their connection.
+    fn list_reporters(&self) -> impl Iterator<Item = NodeId> {
+        self.connections.iter().filter_map(|(&peer, it)| {
+            (it.has_direct_ack || (it.has_new_ack && it.age >= DIRECT_ACK_TIMEOUT)).then_some(peer)
+        })
+    }
+}
+
+/// `spare_count` of the `reporters` are not needed for a quorum with this node. A silent peer may
+/// be ahead, and uses up one of those, so `f` liars can neither raise the target above every honest
+/// peer nor lower it below what `f+1` honest peers have.
+fn compute_target(
+    chain: NodeId,
+    reporters: &[NodeId],
+    spare_count: usize,
+    tally: &Tally,
+) -> Height {
+    let claims = &tally.get_claims(chain).delivered;
+    let heights = reporters.iter().map(|peer| claims[peer.index()]);
+    select_height(heights, spare_count + 1).max(tally.compute_known_height(chain))
+}

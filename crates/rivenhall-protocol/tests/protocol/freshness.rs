@@ -1,0 +1,137 @@
+//! C1: when a node calls itself current.
+
+use std::time::Duration;
+
+use rivenhall_protocol::Staleness;
+
+use crate::harness::*;
+
+const CHECK_DURATION: Duration = Duration::from_millis(400);
+
+fn find_staleness_after(node: &mut Node, duration: Duration) -> Option<Staleness> {
+    node.run_for(duration);
+    node.replica.get_freshness().staleness
+}
+
+/// Each of `peers` reports that it has delivered `batches`.
+fn report_batches(fixture: &Fixture, node: &mut Node, peers: &[u16], batches: &[Batch]) {
+    let tips = Vec::from_iter(batches.last());
+    for &peer in peers {
+        node.handle_frame(peer, &fixture.sign_ack(peer, batches.len() as u64 + 1, &tips, &tips));
+    }
+}
+
+fn create_current_node(fixture: &Fixture) -> Node {
+    let mut node = Node::new(fixture, 0);
+    report_batches(fixture, &mut node, &[1, 2, 3], &[]);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+    node
+}
+
+#[test]
+fn c1_node_is_not_current_from_its_start_until_it_has_what_its_peers_report() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (Node::new(&fixture, 0), fixture.create_chain(1, 3, "a"));
+    report_batches(&fixture, &mut node, &[1], &chain);
+    let unverified = Staleness::Unverified { report_count: 1, required_count: 2 };
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), Some(unverified));
+    report_batches(&fixture, &mut node, &[2], &chain);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), Some(Staleness::Behind));
+    node.receive_certified_batches(&chain);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+}
+
+#[test]
+fn c1_liar_cannot_make_a_node_stale() {
+    let fixture = Fixture::new();
+    let mut node = create_current_node(&fixture);
+    report_batches(&fixture, &mut node, &[3], &fixture.create_chain(3, 5, "a"));
+    assert_eq!(find_staleness_after(&mut node, 10 * SECOND), None);
+    node.replica.handle_disconnected(NodeId(3));
+    assert_eq!(find_staleness_after(&mut node, 10 * SECOND), None);
+}
+
+#[test]
+fn c1_false_claim_stops_counting_once_the_silent_peer_reports() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    report_batches(&fixture, &mut node, &[3], &fixture.create_chain(3, 5, "a"));
+    report_batches(&fixture, &mut node, &[1], &[]);
+    assert_eq!(find_staleness_after(&mut node, 10 * SECOND), Some(Staleness::Behind));
+    report_batches(&fixture, &mut node, &[2], &[]);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+}
+
+#[test]
+fn c1_liar_cannot_make_a_node_current_with_a_low_claim_and_an_old_relayed_ack() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    report_batches(&fixture, &mut node, &[1], &fixture.create_chain(1, 3, "a"));
+    report_batches(&fixture, &mut node, &[3], &[]);
+    node.handle_frame(3, &fixture.sign_ack(2, 1, &[], &[]));
+    assert_eq!(find_staleness_after(&mut node, 2 * CHECK_DURATION), Some(Staleness::Behind));
+}
+
+#[test]
+fn c1_reports_from_before_a_partition_do_not_count() {
+    let fixture = Fixture::new();
+    let mut node = create_current_node(&fixture);
+    for peer in [1, 2].map(NodeId) {
+        node.replica.handle_disconnected(peer);
+        node.replica.handle_connected(peer);
+    }
+    let unverified = Staleness::Unverified { report_count: 1, required_count: 2 };
+    assert_eq!(find_staleness_after(&mut node, 10 * SECOND), Some(unverified));
+    report_batches(&fixture, &mut node, &[1], &[]);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+}
+
+/// The peers deliver ten batches a second, and the node trails them by each of `lags` in turn, for
+/// 10 s each. Returns its successive states.
+fn list_states_under_load(lags: &[usize]) -> Vec<Option<Staleness>> {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 100 * lags.len() as u64, "a");
+    let (mut node, mut delivered_count) = (create_current_node(&fixture), 0);
+    let mut states = Vec::from_iter((0..chain.len()).map(|count| {
+        report_batches(&fixture, &mut node, &[1, 2, 3], &chain[..count]);
+        while delivered_count + lags[count / 100] < count {
+            node.receive_certified_batches(&chain[delivered_count..=delivered_count]);
+            delivered_count += 1;
+        }
+        find_staleness_after(&mut node, 90 * MILLISECOND)
+    }));
+    states.dedup();
+    states
+}
+
+#[test]
+fn c1_state_does_not_flap_under_load() {
+    assert_eq!(list_states_under_load(&[3, 25, 3]), [None]);
+    assert_eq!(list_states_under_load(&[35, 20, 35, 15, 3]), [None, Some(Staleness::Behind), None]);
+}
+
+#[test]
+fn c1_hung_sync_is_blamed_on_the_disk_and_verifies_nothing() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (create_current_node(&fixture), fixture.create_chain(1, 1, "a"));
+    let stalled_at = node.now;
+    node.is_disk_stalled = true;
+    node.receive_certified_batches(&chain);
+    report_batches(&fixture, &mut node, &[1, 2, 3], &chain);
+    assert_eq!(find_staleness_after(&mut node, 2 * SECOND), None);
+    assert_eq!(find_staleness_after(&mut node, 2 * SECOND), Some(Staleness::DiskStalled));
+    assert!(node.replica.get_freshness().verified_at <= Some(stalled_at));
+    node.resume_disk();
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+}
+
+#[test]
+fn c1_paused_process_checks_again_and_does_not_blame_its_disk() {
+    let fixture = Fixture::new();
+    let mut node = create_current_node(&fixture);
+    node.is_disk_stalled = true;
+    node.receive_batches(&fixture.create_chain(1, 1, "a"));
+    node.run_for(CHECK_DURATION);
+    node.now += 60 * SECOND;
+    assert_eq!(find_staleness_after(&mut node, Duration::ZERO), Some(Staleness::Behind));
+}
