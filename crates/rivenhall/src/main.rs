@@ -6,6 +6,7 @@ mod exit_status;
 mod input;
 mod local_cluster;
 mod output;
+mod output_file;
 mod standard_error;
 
 use std::io::{self, IsTerminal};

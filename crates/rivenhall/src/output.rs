@@ -1,6 +1,7 @@
 //! Standard output and standard error, without the panic of `println!` on a closed pipe.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::pin::pin;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use rustix::io::{ioctl_fionread, retry_on_intr};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+use crate::output_file::prepare_output_file;
+
 /// The capacity of a Linux pipe.
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -26,27 +29,34 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) struct OutputClosed;
 
 /// Writes one JSON value per line: in large writes under load, and at once when idle.
-pub(crate) struct JsonLineWriter(BufWriter<Stdout>);
+pub(crate) struct JsonLineWriter {
+    stdout: BufWriter<Stdout>,
+    /// Passed to `stdout` in one piece, so that every write ends with a line.
+    line: Vec<u8>,
+    _file_lock: Option<File>,
+}
 
 impl JsonLineWriter {
-    pub(crate) fn new() -> Self {
-        Self(BufWriter::with_capacity(BUFFER_BYTES, io::stdout()))
+    pub(crate) fn new() -> Result<Self> {
+        let _file_lock = prepare_output_file().context("cannot append to standard output")?;
+        let stdout = BufWriter::with_capacity(BUFFER_BYTES, io::stdout());
+        Ok(Self { stdout, line: Vec::new(), _file_lock })
     }
 
     pub(crate) fn write_line(&mut self, value: &impl Serialize) -> Result<()> {
-        serde_json::to_writer(&mut self.0, value)
-            .map_err(io::Error::from)
-            .and_then(|()| self.0.write_all(b"\n"))
-            .map_err(convert_write_error)
+        self.line.clear();
+        serde_json::to_writer(&mut self.line, value)?;
+        self.line.push(b'\n');
+        self.stdout.write_all(&self.line).map_err(convert_write_error)
     }
 
     pub(crate) fn flush(&mut self) -> Result<()> {
-        self.0.flush().map_err(convert_write_error)
+        self.stdout.flush().map_err(convert_write_error)
     }
 
     /// Returns once the flushed lines are durable in a file, or have been read from a pipe.
     pub(crate) async fn sync_output(&self) -> Result<()> {
-        let stdout = self.0.get_ref();
+        let stdout = self.stdout.get_ref();
         match FileType::from_raw_mode(fstat(stdout)?.st_mode) {
             FileType::RegularFile => fsync(stdout).context("cannot sync standard output"),
             FileType::Fifo => wait_until_drained(stdout).await,

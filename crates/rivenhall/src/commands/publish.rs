@@ -137,7 +137,7 @@ async fn print_receipts(
     arguments: &Arguments,
     mut outcomes: mpsc::Receiver<(Position, PendingOutcome)>,
 ) -> Result<()> {
-    let mut output = JsonLineWriter::new();
+    let mut output = JsonLineWriter::new()?;
     while let Some((position, outcome)) = output.flush_if_pending(outcomes.recv()).await? {
         let outcome = output.flush_if_pending(outcome).await?;
         let certified = outcome.into_result().map_err(|error| {

@@ -122,7 +122,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 
     // Without a consumer there is nothing to commit, so a signal ends the process as usual.
     let stop_signal = consumer.is_some().then(register_stop_signals).transpose()?;
-    let output = JsonLineWriter::new();
+    let output = JsonLineWriter::new()?;
     let mut printer = Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
     let message_count = arguments.message_count.unwrap_or(u64::MAX);
     tokio::select! {

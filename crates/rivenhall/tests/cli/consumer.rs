@@ -1,10 +1,13 @@
 //! Named consumers: `subscribe --consumer`, `consumer list`, `cursor` and the reload at SIGHUP.
 
+use std::fs::File;
+
 use rustix::process::Signal;
 use serde_json::Value;
+use tokio::process::{Child, Command};
 
 use crate::cluster::{Cluster, Workspace};
-use crate::process::{FAILED, get_column, wait_until};
+use crate::process::{BINARY_PATH, FAILED, get_column, run_with_timeout, wait_until};
 
 pub(crate) const SUBSCRIBE: &str = "subscribe --profile firm-0/client.toml --consumer ledger";
 
@@ -124,4 +127,41 @@ async fn lines_left_in_a_closed_pipe_are_not_committed() {
     subscriber.wait_for_exit().await.expect_success();
     let list = cluster.run("consumer list --json --profile node-0/client.toml").await;
     assert!(list.expect_json_lines()[0]["lag_message_count"].as_u64() > Some(50));
+}
+
+/// Runs `rivenhall ARGUMENTS >> output`.
+fn spawn_appending(workspace: &Workspace, arguments: &str) -> Child {
+    let output = File::options().append(true).open(workspace.get_path("output")).unwrap();
+    let mut command = Command::new(BINARY_PATH);
+    command.args(arguments.split(' ')).current_dir(workspace.get_path(""));
+    command.stdout(output).kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn appending_removes_only_the_partial_line_of_a_killed_process() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", &"x".repeat(1 << 20)).await.expect_success();
+    let subscribe = "subscribe --profile node-0/client.toml";
+    let line = cluster.run(&format!("{subscribe} --count 1")).await.expect_success();
+    let append_line = async |content: &str| {
+        cluster.write_file("output", content);
+        let mut subscriber = spawn_appending(&cluster, &format!("{subscribe} --count 1"));
+        assert!(run_with_timeout(subscriber.wait()).await.unwrap().success());
+        cluster.read_file("output").replace(&line, "LINE ")
+    };
+    for (content, expected) in [
+        ("", "LINE "),
+        (&line[..3], "LINE "),
+        (&line.repeat(2)[..2 * line.len() - 2], "LINE LINE "),
+        (&format!("{line}\0\0\0"), "LINE LINE "),
+        (line.trim_end(), "LINE LINE "),
+        ("other text", "other text\nLINE "),
+    ] {
+        assert_eq!(append_line(content).await, expected);
+    }
+
+    cluster.write_file("output", "");
+    let _running = spawn_appending(&cluster, SUBSCRIBE);
+    wait_until(async || cluster.read_file("output") == line).await;
+    assert_eq!(append_line(&line[..3]).await, "{\"iLINE ");
 }
