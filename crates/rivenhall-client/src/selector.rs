@@ -115,8 +115,8 @@ impl NodeSelector {
         call: &impl Fn(GrpcClient) -> F,
     ) -> Result<T, Error> {
         let mut errors = Vec::new();
-        for _ in 0..self.nodes.len() {
-            match self.call_selected_node(deadline, call).await {
+        for untried_count in (1..=self.nodes.len() as u32).rev() {
+            match self.call_selected_node(deadline, untried_count, call).await {
                 Ok(response) => return Ok(response),
                 Err(error) => errors.push(error),
             }
@@ -142,12 +142,14 @@ impl NodeSelector {
         &mut self,
         call: &impl Fn(GrpcClient) -> F,
     ) -> Result<T, Error> {
-        self.call_selected_node(Instant::now() + CALL_TIMEOUT, call).await
+        self.call_selected_node(Instant::now() + CALL_TIMEOUT, 1, call).await
     }
 
+    /// The node shares the time until `deadline` equally with the other untried nodes.
     async fn call_selected_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &mut self,
         deadline: Instant,
+        untried_count: u32,
         call: &impl Fn(GrpcClient) -> F,
     ) -> Result<T, Error> {
         let endpoint = &self.connector.endpoints()[self.selected_index];
@@ -167,7 +169,8 @@ impl NodeSelector {
             node.connection = Some(connection);
             Ok(response.into_inner())
         };
-        let call_timeout = (deadline - Instant::now()).clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
+        let share = (deadline - Instant::now()) / untried_count;
+        let call_timeout = share.clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
         (timeout(call_timeout, response).await)
             .unwrap_or_else(|_| Err(Error::new_unresponsive(endpoint, call_timeout)))
     }

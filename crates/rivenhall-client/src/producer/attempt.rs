@@ -139,7 +139,7 @@ impl Attempt<'_> {
     /// Doubling keeps a slow cluster from being sent every message once per node.
     fn compute_failover_timeout(&self) -> Duration {
         let factor = 2_u32.saturating_pow(self.progress.stall_count);
-        self.shared.options.failover_timeout.saturating_mul(factor)
+        self.shared.options.compute_failover_timeout(self.node_count).saturating_mul(factor)
     }
 
     fn compute_stall_deadline(&self, start_time: Instant, wait_start_time: Instant) -> Instant {

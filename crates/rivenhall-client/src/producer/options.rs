@@ -69,6 +69,16 @@ impl ProducerOptions {
         validate_range("dependency_timeout", self.dependency_timeout, min_timeout, max_timeout)
     }
 
+    /// One silent node must not use up `timeout`, unless `failover_timeout` is `Duration::MAX`.
+    pub(super) fn compute_failover_timeout(&self, node_count: usize) -> Duration {
+        // Below this, a probe would not get one round trip between continents.
+        let share = (self.timeout / node_count as u32).max(Duration::from_millis(1500));
+        match self.failover_timeout {
+            Duration::MAX => Duration::MAX,
+            failover_timeout => failover_timeout.min(share),
+        }
+    }
+
     /// A dependency that outlasted `timeout` would be unknown instead of refused by name.
     pub(super) fn compute_dependency_timeout(&self, node_count: usize) -> Duration {
         // Left for connecting and for the round trips.

@@ -9,14 +9,18 @@ use futures::future::OptionFuture;
 use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_cursor, proto};
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, Sequence};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep};
 use tonic::{Response, Status, Streaming};
 
 use super::idle::{Progress, wait_until_idle};
 use super::{DeliveredMessage, SubscribeOptions, Update};
+use crate::client::request_status;
 use crate::error::require_response;
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Client, Error, NodeStatus};
+
+/// An idle subscriber requests its node's status once per this many failover timeouts.
+const PROBE_INTERVAL_FACTOR: u32 = 5;
 
 pub(super) struct SubscriptionStream {
     client: Client,
@@ -94,6 +98,7 @@ impl SubscriptionStream {
             let is_usable = |status: &NodeStatus| can_serve(status, &progress.borrow().cursor);
             client.wait_for_ready_node(endpoint.node, failover_timeout, is_usable)
         };
+        let has_other_node = self.selector.node_count() > 1;
         let mut search = pin!(None);
         loop {
             if let Some(cursor) = self.initial_cursor.take_if(|_| response.waiting_for.is_none()) {
@@ -114,22 +119,33 @@ impl SubscriptionStream {
             }
 
             // If no other node is ready either, this one is kept while it has messages to send.
-            let may_fail_over = !is_healthy && self.selector.node_count() > 1;
+            let may_fail_over = !is_healthy && has_other_node;
             if search.is_some() != may_fail_over {
                 search.set(may_fail_over.then(start_search));
             }
-            let timeout = if may_fail_over { failover_timeout } else { Duration::MAX };
-            let deadline = compute_deadline(Instant::now(), timeout);
-            let item = tokio::select! {
+            tokio::select! {
                 biased;
                 Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => return Ok(node),
-                item = timeout_at(deadline, responses.message()) => item,
-            };
-            let item = item.map_err(|_| {
-                Error::Unavailable(format!("{endpoint} is not ready or is behind the cursor"))
-            })?;
-            response = require_response(&endpoint, item)?;
+                item = responses.message() => response = require_response(&endpoint, item)?,
+                () = self.wait_until_stalled(is_healthy), if has_other_node => {
+                    return Err(Error::Unavailable(format!("{endpoint} has stopped sending")));
+                }
+            }
         }
+    }
+
+    /// Runs while the selected node is silent, and returns unless that means it has no message. A
+    /// healthy node's read of its disk or archive may hang.
+    async fn wait_until_stalled(&mut self, mut is_healthy: bool) {
+        let failover_timeout = self.options.failover_timeout;
+        while is_healthy {
+            sleep(failover_timeout.saturating_mul(PROBE_INTERVAL_FACTOR)).await;
+            let status = self.selector.call_without_failover(&request_status).await;
+            let delivered = status.ok().and_then(|status| decode_cursor(&status.delivered).ok());
+            is_healthy =
+                delivered.is_some_and(|delivered| self.options.cursor.includes(&delivered));
+        }
+        sleep(failover_timeout).await;
     }
 
     /// Advances the cursor past `response`.

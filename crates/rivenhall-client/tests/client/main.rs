@@ -10,6 +10,7 @@ mod publishing;
 mod retries;
 mod scripted;
 mod subscriptions;
+mod timeouts;
 
 use std::time::Duration;
 

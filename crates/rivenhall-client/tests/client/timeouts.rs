@@ -1,0 +1,39 @@
+//! One unresponsive node must not use up a timeout while the firm has another.
+
+use std::time::Duration;
+
+use rivenhall_client::SubscribeOptions;
+
+use crate::scripted::ScriptedFirm;
+use crate::subscriptions::create_response;
+use crate::*;
+
+#[tokio::test]
+async fn silent_node_leaves_the_next_one_its_share_of_the_publish_timeout() {
+    let mut firm = ScriptedFirm::start().await;
+    let timeout = Duration::from_secs(6);
+    let options = ProducerOptions { timeout, failover_timeout: timeout, ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    let _silent_call = firm.nodes[0].accept_publish(1..=1).await;
+    firm.nodes[1].accept_publish(1..=1).await.send_receipts(1..=1);
+    assert_eq!(expect_receipt(pending).await.id, parse_id("1:1"));
+}
+
+#[tokio::test]
+async fn subscriber_leaves_a_ready_node_that_does_not_send_what_it_has_delivered() {
+    let mut firm = ScriptedFirm::start().await;
+    let failover_timeout = Duration::from_millis(20);
+    let options = SubscribeOptions { failover_timeout, ..Default::default() };
+    let mut subscriber = firm.client.subscribe(options).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    call.send_response(create_response(2, &[1], 1));
+    run_with_timeout(subscriber.read_message()).await.unwrap();
+    firm.nodes[0].status.send_modify(|status| status.delivered = vec![parse_id("2:1").into()]);
+    tokio::time::sleep(20 * failover_timeout).await;
+    assert!(!call.responses.is_closed(), "the subscriber has left an idle node");
+
+    firm.nodes[0].status.send_modify(|status| status.delivered = vec![parse_id("2:2").into()]);
+    firm.nodes[1].accept_subscribe().await.send_response(create_response(2, &[2], 2));
+    assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), parse_id("2:2"));
+}
