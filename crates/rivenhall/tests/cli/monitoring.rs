@@ -103,9 +103,17 @@ async fn denied_requests_are_logged_once_per_client_and_permission() {
 async fn faults_have_a_reason_and_every_metric_of_an_alert_exists() {
     let workspace = Workspace::generate().await;
     let _nodes = start_nodes(&workspace, "bad_signatures").await;
-    workspace.publish("node-0", "", "order").await.expect_success();
     let fault = r#"rivenhall_member_faults_total{member="3",reason="signature"}"#;
-    let metrics = wait_for_metric(&workspace, fault).await;
+    // The liar forges a small share of its acks, and an idle node sends one only every 5 s.
+    let publish_forever = async {
+        loop {
+            workspace.publish("node-0", "", "order").await.expect_success();
+        }
+    };
+    let metrics = tokio::select! {
+        metrics = wait_for_metric(&workspace, fault) => metrics,
+        never = publish_forever => never,
+    };
     let list_names = |text: &str| {
         let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
         Vec::from_iter(words.filter(|word| word.starts_with("rivenhall_")).map(str::to_owned))
