@@ -1,6 +1,7 @@
 //! Opens authenticated gRPC connections to the nodes of a client profile.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +9,10 @@ use std::{io, iter};
 
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::{Committee, NodeId};
 use rustls::ClientConfig;
 use tokio::io::AsyncBufReadExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::metadata::AsciiMetadataValue;
@@ -22,12 +23,15 @@ use tonic::{Request, Status};
 
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
 use crate::{
-    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, load_toml, tls,
-    transport,
+    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, load_toml,
+    race_addresses, tls, transport,
 };
 
 /// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A caller may give up this early, and each of a host's addresses must have been tried by then.
+const SHORTEST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long a connection may be silent before it is probed with a PING.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -269,20 +273,29 @@ async fn open_tls_stream(
     endpoint: NodeEndpoint,
 ) -> io::Result<TokioIo<TlsStream<ReadAheadSocket>>> {
     let handshake = async {
-        let socket = TcpStream::connect(&endpoint.address).await?;
-        socket.set_nodelay(true)?;
-        let socket = ReadAheadSocket::new(socket);
+        let addresses = lookup_host(&endpoint.address).await?.collect();
         let connector = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
-        let mut stream =
-            connector.connect(tls::get_node_server_name(endpoint.node), socket).await?;
-        // In TLS 1.3 the client's handshake ends before the server checks the client certificate.
-        // Wait for the server's HTTP/2 settings, so that a rejection is reported with its alert.
-        if stream.fill_buf().await?.is_empty() {
-            return Err(io::ErrorKind::ConnectionAborted.into());
-        }
-        Ok(TokioIo::new(stream))
+        let connect = |address| connect_address(&connector, endpoint.node, address);
+        race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await.map(TokioIo::new)
     };
     tokio::time::timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
         Err(io::Error::other(format!("the handshake timed out after {CONNECT_TIMEOUT:?}")))
     })
+}
+
+async fn connect_address(
+    connector: &TlsConnector,
+    node: NodeId,
+    address: SocketAddr,
+) -> io::Result<TlsStream<ReadAheadSocket>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let socket = ReadAheadSocket::new(socket);
+    let mut stream = connector.connect(tls::get_node_server_name(node), socket).await?;
+    // In TLS 1.3 the client's handshake ends before the server checks the client certificate.
+    // Wait for the server's HTTP/2 settings, so that a rejection is reported with its alert.
+    if stream.fill_buf().await?.is_empty() {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    Ok(stream)
 }
