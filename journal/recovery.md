@@ -111,3 +111,7 @@ The next campaign, at d19fc8c, ran 8.4 core-hours, and 1 of about 92,000 seeds f
 faulty, and node 2 gets an empty disk twice while history is being deleted. It stays at 1 of 5 covered peers, writes its last
 record at 7.4 s, and keeps repeating its release. Nodes 1 and 4 have abandoned node 3 and warn that nodes 2 and 3 hold
 digests; no disk is full. That is within f faults, so it is a bug. Its cause is not known, and the seed is not yet in `failed-seeds.txt`.
+
+The cause was in the fetcher. Node 2 stored one branch of chain 3 beyond the window, and its peers had acked the other. The check
+for room also suppressed the request that exposes a fork, although that batch is only compared. A recovering node signs no ack, so no
+peer could notice either. Such requests are now exempt. Each seed also has a timeout now, which names it.

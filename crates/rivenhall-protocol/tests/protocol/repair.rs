@@ -89,6 +89,24 @@ fn r1_fork_is_exposed_even_if_only_one_branch_is_acked() {
     }
 }
 
+/// Node 0 signs no ack while it recovers, so no peer can notice the fork.
+#[test]
+fn r1_fork_is_exposed_by_a_recovering_node_whose_branch_exceeds_the_window() {
+    let fixture = Fixture::with_limits(7, 1, Limits { window_batches: 2, ..Limits::default() });
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes.pop();
+    for node in &mut cluster.nodes[1..] {
+        // No ack of a superseded batch is a vote, so this branch gets no certificate.
+        node.receive_frame(6, &fixture.sign_announcement(6, 1));
+        node.receive_batches(&fixture.create_chain(6, 2, "a"));
+    }
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[0].receive_batches(&fixture.create_chain(6, 3, "b"));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.nodes.iter().all(|node| node.get_member(6).has_equivocated));
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+}
+
 #[test]
 fn r1_healthy_network_needs_no_request() {
     let mut cluster = Cluster::new(&Fixture::new());

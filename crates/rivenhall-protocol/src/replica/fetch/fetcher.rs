@@ -109,6 +109,10 @@ impl Fetcher {
                 fetch.kind == FetchKind::Certificate
                     || select_lanes(peer).contains(view.guess_lane(fetch.chain, fetch.first))
             });
+            // B7: a batch at a stored height is only compared, so it needs no room.
+            if !self.has_room(view, outbox) {
+                offers.retain(|offer| offer.fetch.last <= self.detector.height);
+            }
             drop_silent_offers(&mut offers, router);
             self.send_request(&offers, opened_at, view, router, sources, outbox);
         }
@@ -156,7 +160,20 @@ impl Fetcher {
             .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
     }
 
-    /// Asks the nearest peer, if the chain has room for at least a window.
+    /// Whether the chain and the disk have room for at least a window.
+    fn has_room(&self, view: View, outbox: &Outbox) -> bool {
+        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
+        self.detector.height <= chain.delivered_height() + limits.window_batches
+            && match self.kind {
+                FetchKind::Batches => {
+                    chain.pending_bytes() <= limits.window_bytes
+                        && outbox.space.can_fetch_batches(self.chain, view.state)
+                }
+                FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
+            }
+    }
+
+    /// Asks the nearest peer.
     fn send_request(
         &mut self,
         offers: &[Offer],
@@ -166,17 +183,7 @@ impl Fetcher {
         sources: &mut Sources,
         outbox: &mut Outbox,
     ) {
-        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
-        let has_disk_space = match self.kind {
-            FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
-            FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
-        };
-        if !has_disk_space
-            || self.detector.height > chain.delivered_height() + limits.window_batches
-            || (self.kind == FetchKind::Batches && chain.pending_bytes() > limits.window_bytes)
-        {
-            return;
-        }
+        let chain = view.state.get_chain(self.chain);
         let nearest = sources.acquire_nearest(offers, &self.backoffs, &router.topology, view);
         let Some(Offer { peer, mut fetch }) = nearest else { return };
         let first_needed = fetch.first;
