@@ -70,8 +70,9 @@ pub(super) struct ChainForger {
 }
 
 impl ChainForger {
-    pub(super) fn has_diverged(&self) -> bool {
-        self.has_diverged
+    /// Whether a certificate of this chain may name a batch that the replica lacks.
+    pub(super) fn has_forged_branch(&self) -> bool {
+        self.has_diverged || self.victim_branch.is_some()
     }
 
     /// The tip of the branch that `peer` sees, unless that is the replica's chain.

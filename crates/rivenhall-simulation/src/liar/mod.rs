@@ -11,6 +11,8 @@ mod noise;
 mod recovery;
 mod shards;
 mod snapshots;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -109,12 +111,12 @@ impl Liar {
                 remove_forgeries(statements, context);
             }
             PeerMessage::Certificate(certificate)
-                if certificate.chain() == context.node && chain.has_diverged() =>
+                if certificate.chain() == context.node && chain.has_forged_branch() =>
             {
                 return None;
             }
             PeerMessage::RangeResponse(response)
-                if response.id().chain == context.node && chain.has_diverged() =>
+                if response.id().chain == context.node && chain.has_forged_branch() =>
             {
                 return None;
             }
