@@ -7,11 +7,14 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::config::MAX_DRAWN_NODE_COUNT;
 use crate::coverage::Coverage;
 use crate::runner::run_seeds;
 use crate::world::{SeedOptions, run_seed};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// In wall-clock time. The cost of a run is quadratic in the size of a larger committee.
+const SEED_TIMEOUT: Duration = Duration::from_mins(5);
 const FAILED_SEEDS: &str = include_str!("../failed-seeds.txt");
 
 /// Run the protocol and storage code against simulated faults, and check every promise
@@ -29,6 +32,9 @@ pub struct SimulateArguments {
     /// Start no seed after this time, such as 90s or 8h
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
+    /// Fail a seed that runs for longer than this [default: 5min, and more above 13 nodes]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    seed_timeout: Option<Duration>,
     /// Start no seed after this many have failed
     #[arg(long, value_name = "N", default_value = "100")]
     max_failures: NonZeroUsize,
@@ -77,7 +83,10 @@ pub fn run_simulate(arguments: &SimulateArguments) -> Result<(), SimulateError> 
         )
     };
     let (mut coverage, mut passed_count, mut reported_at) = (Coverage::default(), 0, started_at);
-    for (seed, result) in run_seeds(seeds, thread_count, move |seed| run_seed(seed, options)) {
+    let size_ratio = options.node_count.map_or(1, |it| it.div_ceil(MAX_DRAWN_NODE_COUNT)) as u32;
+    let seed_timeout = arguments.seed_timeout.unwrap_or(SEED_TIMEOUT * size_ratio.pow(2));
+    let run_seed = move |seed| run_seed(seed, options);
+    for (seed, result) in run_seeds(seeds, thread_count, seed_timeout, run_seed) {
         match result {
             Ok(report) => {
                 passed_count += 1;

@@ -9,7 +9,7 @@ use rivenhall_storage::{ArchiveOptions, StoreOptions};
 
 use crate::random::{Draw, MILLISECOND, Random, SECOND};
 
-const MAX_DRAWN_NODE_COUNT: usize = 13;
+pub(crate) const MAX_DRAWN_NODE_COUNT: usize = 13;
 
 #[derive(Debug)]
 pub(crate) struct Config {

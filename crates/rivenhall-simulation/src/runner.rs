@@ -1,15 +1,17 @@
-//! Runs seeds in parallel, and survives those that panic.
+//! Runs seeds in parallel, and survives those that panic or never finish.
 //!
 //! A release build aborts once the panic hook returns. So the hook reports a seed's failure and,
 //! in such a build, blocks that seed's thread for the rest of the process.
 
 use std::cell::OnceCell;
+use std::collections::VecDeque;
 use std::sync::{Once, mpsc};
+use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use crate::world::SeedReport;
 
-/// A failure is the panic's location and message.
+/// A failure is the panic's location and message, or names the timeout.
 pub(crate) type SeedResult = Result<SeedReport, String>;
 
 thread_local! {
@@ -18,17 +20,20 @@ thread_local! {
 }
 
 /// Yields the results in the order of completion. It takes a seed only when a thread is free.
+/// A thread cannot be cancelled, so one that exceeds `seed_timeout` runs on, and no longer counts.
 pub(crate) fn run_seeds(
     mut seeds: impl Iterator<Item = u64>,
     thread_count: usize,
+    seed_timeout: Duration,
     run_seed: impl Fn(u64) -> SeedReport + Copy + Send + 'static,
 ) -> impl Iterator<Item = (u64, SeedResult)> {
     static INSTALL_HOOK: Once = Once::new();
     INSTALL_HOOK.call_once(install_panic_hook);
     let (sender, results) = mpsc::channel();
-    let mut running_count = 0;
+    // Each seed with its start time, oldest first.
+    let mut running = VecDeque::new();
     std::iter::from_fn(move || {
-        for seed in seeds.by_ref().take(thread_count - running_count) {
+        for seed in seeds.by_ref().take(thread_count - running.len()) {
             let sender = sender.clone();
             let run_thread = move || {
                 RUNNING_SEED.with(|cell| {
@@ -40,10 +45,20 @@ pub(crate) fn run_seeds(
             // The name also identifies the seed in the message of a stack overflow.
             let builder = thread::Builder::new().name(format!("seed {seed}"));
             builder.spawn(run_thread).expect("cannot start a thread");
-            running_count += 1;
+            running.push_back((seed, Instant::now()));
         }
-        running_count = running_count.checked_sub(1)?;
-        results.recv().ok()
+        loop {
+            let &(oldest_seed, started_at) = running.front()?;
+            let (seed, result) = results
+                .recv_timeout(seed_timeout.saturating_sub(started_at.elapsed()))
+                .unwrap_or_else(|_| {
+                    (oldest_seed, Err(format!("exceeded the --seed-timeout of {seed_timeout:?}")))
+                });
+            if let Some(index) = running.iter().position(|&(other, _)| other == seed) {
+                running.remove(index);
+                return Some((seed, result));
+            }
+        }
     })
 }
 
@@ -73,12 +88,22 @@ mod tests {
             assert!(seed % 3 != 0, "violation {seed}");
             SeedReport { hash: blake3::hash(&[]), coverage: Coverage::default() }
         };
-        let mut results: Vec<_> = run_seeds(0..10, 2, run_seed).collect();
+        let mut results: Vec<_> = run_seeds(0..10, 2, Duration::MAX, run_seed).collect();
         results.sort_by_key(|(seed, _)| *seed);
         assert_eq!(results.len(), 10);
         for (seed, result) in results {
             let is_reported = result.is_err_and(|it| it.ends_with(&format!("violation {seed}")));
             assert_eq!(is_reported, seed % 3 == 0, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn seed_that_never_finishes_is_reported_and_frees_its_thread() {
+        let run_seed = |_| loop {
+            thread::park();
+        };
+        let results: Vec<_> = run_seeds(7..9, 1, Duration::from_millis(10), run_seed).collect();
+        let expected = Err("exceeded the --seed-timeout of 10ms".to_owned());
+        assert_eq!(results, [(7, expected.clone()), (8, expected)]);
     }
 }
