@@ -23,7 +23,11 @@ pub(crate) struct Workspace {
 
 impl Workspace {
     pub(crate) fn new() -> Self {
-        let ports = reserve_ports(NODE_COUNT * PORTS_PER_NODE).unwrap();
+        Self::with_node_count(NODE_COUNT)
+    }
+
+    pub(crate) fn with_node_count(node_count: usize) -> Self {
+        let ports = reserve_ports(node_count * PORTS_PER_NODE).unwrap();
         Self { directory: TempDir::new().unwrap(), ports }
     }
 

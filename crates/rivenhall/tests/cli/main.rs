@@ -26,3 +26,4 @@ mod subscribe;
 #[path = "../../../rivenhall-storage/tests/storage/sync_failure.rs"]
 mod sync_failure;
 mod syncs;
+mod upgrade;

@@ -1,0 +1,177 @@
+//! Files that a release has written. `tests/released/generate.py` describes both clusters.
+
+use std::process::Command;
+
+use rivenhall_node::provision::PORTS_PER_NODE;
+use serde_json::Value;
+
+use crate::cluster::Workspace;
+use crate::process::{FAILED, Process, REFUSED, get_column};
+
+const FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/4ccb195.tar.xz");
+const FIXTURE_BASE_PORT: usize = 7400;
+
+/// Changes only the ports and the archive's path. The TLS certificates and the replay retention last
+/// until 2126.
+fn extract_cluster(name: &str, node_count: usize) -> Workspace {
+    let workspace = Workspace::with_node_count(node_count);
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--no-same-owner", "--strip-components=1", "--file", FIXTURE_PATH]);
+    assert!(command.arg(name).current_dir(workspace.get_path("")).status().unwrap().success());
+    let node_files = (0..node_count)
+        .flat_map(|node| ["node", "client"].map(|name| format!("node-{node}/{name}.toml")));
+    for name in node_files.chain(["committee.toml".to_owned()]) {
+        let root = workspace.get_path("");
+        let mut text = workspace.read_file(&name).replace("/ROOT/", root.to_str().unwrap());
+        for offset in 0..node_count * PORTS_PER_NODE {
+            let [old, new] = [FIXTURE_BASE_PORT, workspace.base_port().into()]
+                .map(|base_port| format!(":{}\"", base_port + offset));
+            text = text.replace(&old, &new);
+        }
+        workspace.write_file(&name, text);
+    }
+    workspace
+}
+
+async fn start_nodes(workspace: &Workspace, nodes: &[usize]) -> Vec<Process> {
+    let processes = nodes.iter().map(|&node| workspace.spawn_node(node)).collect();
+    for &node in nodes {
+        workspace.wait_for_status(node, "ready", true).await;
+    }
+    processes
+}
+
+fn read_expected(workspace: &Workspace, name: &str) -> Vec<Value> {
+    let text = workspace.read_file(&format!("expected/{name}"));
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn get_text<'a>(document: &'a Value, field: &str) -> &'a str {
+    document[field].as_str().unwrap()
+}
+
+async fn query_node(workspace: &Workspace, node: usize, command: &str) -> Value {
+    let result = workspace.run(&format!("{command} --profile node-{node}/client.toml")).await;
+    serde_json::from_str(&result.expect_success()).unwrap()
+}
+
+/// Each message was published after the delivery of the previous one, so all nodes have one order.
+async fn assert_messages(workspace: &Workspace, node: usize, flags: &str, expected: &[Value]) {
+    let messages = workspace.read_messages(node, flags, expected.len()).await;
+    for (message, expected) in messages.iter().zip(expected) {
+        for (field, value) in expected.as_object().unwrap() {
+            assert_eq!(&message[field], value, "{field} of {} at node {node}", expected["id"]);
+        }
+    }
+}
+
+async fn assert_certificate(workspace: &Workspace, certificate: &Value, message: &Value) {
+    workspace.write_file("certificate.json", certificate.to_string());
+    workspace.write_file("payload", get_text(message, "payload"));
+    let command =
+        "certificate verify --committee committee.toml --payload payload certificate.json";
+    workspace.run(command).await.expect_output(&["valid", get_text(message, "id")]);
+}
+
+/// Checks every message, a cursor, the digest, and both the release's and the node's certificates.
+async fn assert_whole_history(workspace: &Workspace, node: usize) {
+    let messages = read_expected(workspace, "messages.jsonl");
+    assert_messages(workspace, node, "", &messages).await;
+    let flags = format!("--cursor {}", get_text(&messages[20], "cursor"));
+    assert_messages(workspace, node, &flags, &messages[21..]).await;
+    let command = format!("digest --at {}", get_text(messages.last().unwrap(), "cursor"));
+    let expected = &read_expected(workspace, "digest.json")[0];
+    assert_eq!(&query_node(workspace, node, &command).await, expected);
+    for released in read_expected(workspace, "certificates.jsonl") {
+        let id = get_text(&released, "id");
+        let message = messages.iter().find(|message| message["id"] == id).unwrap();
+        assert_certificate(workspace, &released["certificate"], message).await;
+        let served = query_node(workspace, node, &format!("certificate get {id}")).await;
+        assert_certificate(workspace, &served, message).await;
+    }
+}
+
+/// A node that could not read its files would get the same messages from a recovery or a repair.
+async fn assert_intact(workspace: &Workspace, node: usize, recovery_counts: &[u64]) {
+    let status = query_node(workspace, node, "status --json").await;
+    let members = status["members"].as_array().unwrap();
+    assert_eq!(get_column(members, "recovery_count"), recovery_counts, "node {node}");
+    assert_eq!(status["missing_shards"], false, "node {node}");
+    for field in ["damaged_batch_count", "repaired_batch_count"] {
+        assert_eq!(status[field], 0, "{field} of node {node}");
+    }
+}
+
+#[tokio::test]
+async fn released_cluster_keeps_its_messages_consumer_producers_and_evidence() {
+    let workspace = &extract_cluster("default", 4);
+    let command = "evidence verify --committee committee.toml expected/evidence.json";
+    workspace.run(command).await.expect_output(&["valid: node 3"]);
+
+    let _nodes = start_nodes(workspace, &[0, 1, 2]).await;
+    for node in 0..3 {
+        assert_whole_history(workspace, node).await;
+        let evidence = query_node(workspace, node, "evidence export 3").await;
+        workspace.write_file("expected/evidence.json", evidence.to_string());
+        workspace.run(command).await.expect_output(&["valid: node 3"]);
+        assert_intact(workspace, node, &[0, 1, 0, 0]).await;
+    }
+    let messages = read_expected(workspace, "messages.jsonl");
+    let consumer = query_node(workspace, 0, "consumer list --json").await;
+    assert_eq!(consumer["cursor"], messages[11]["cursor"]);
+    let next = query_node(workspace, 0, "subscribe --consumer ledger --count 1").await;
+    assert_eq!(next["id"], messages[12]["id"]);
+
+    let flags = "--subject orders.0 --producer payments-0";
+    let publish = async |flags: &str, payload: &str| {
+        let command = format!("publish --profile node-1/client.toml {flags}");
+        workspace.spawn(&command).finish_with_input(payload).await
+    };
+    let retry = publish(flags, get_text(&messages[0], "payload")).await.expect_json_lines();
+    assert_eq!((&retry[0]["id"], &retry[0]["duplicate"]), (&messages[0]["id"], &true.into()));
+    publish(flags, "other").await.expect_failure(REFUSED, &["SEQUENCE_CONFLICT"]);
+    publish(&format!("{flags} --first-sequence 31"), "next").await.expect_success();
+    let delivered = workspace.read_messages(2, "", messages.len() + 1).await;
+    assert_eq!(delivered[messages.len()]["payload"], "next");
+}
+
+#[tokio::test]
+async fn absent_node_catches_up_from_released_shards() {
+    let workspace = &extract_cluster("compacted", 7);
+    let messages = read_expected(workspace, "messages.jsonl");
+    let (committed, uncommitted) = messages.split_at(messages.len() - 12);
+    let holders = [1, 2, 3, 4, 5];
+    let _holders = start_nodes(workspace, &holders).await;
+    for node in holders {
+        // Node 6 has the first 14 messages, and node 0 stays stopped, so only shards have this one.
+        let id = get_text(&messages[20], "id");
+        let command = format!("certificate get {id} --profile node-{node}/client.toml");
+        workspace.run(&command).await.expect_failure(FAILED, &["deleted"]);
+        let consumer = query_node(workspace, node, "consumer list --json").await;
+        assert_eq!(consumer["cursor"], committed.last().unwrap()["cursor"]);
+        let flags = format!("--cursor {}", get_text(&consumer, "cursor"));
+        assert_messages(workspace, node, &flags, uncommitted).await;
+        assert_intact(workspace, node, &[0; 7]).await;
+    }
+
+    let _absent_node = start_nodes(workspace, &[6]).await;
+    assert_whole_history(workspace, 6).await;
+    assert_intact(workspace, 6, &[0; 7]).await;
+    workspace.publish("node-6", "", "next").await.expect_success();
+}
+
+#[tokio::test]
+async fn released_archive_serves_the_deleted_messages() {
+    let workspace = &extract_cluster("compacted", 7);
+    assert!(!workspace.get_path(format!("node-0/data/{:020}.log", 1)).exists());
+    let _nodes = start_nodes(workspace, &[0, 1, 2, 3, 4]).await;
+    workspace.wait_until_status(0, |status| status["archive"]["owner"] == true).await;
+    assert_whole_history(workspace, 0).await;
+    assert_intact(workspace, 0, &[0; 7]).await;
+
+    let get_chunk_count = |status: &Value| status["archive"]["chunk_count"].as_u64();
+    let chunk_count = get_chunk_count(&query_node(workspace, 0, "status --json").await);
+    workspace.publish("node-0", "", "next").await.expect_success();
+    workspace.wait_until_status(0, |status| get_chunk_count(status) > chunk_count).await;
+}
