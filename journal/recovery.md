@@ -115,3 +115,32 @@ digests; no disk is full. That is within f faults, so it is a bug. Its cause is 
 The cause was in the fetcher. Node 2 stored one branch of chain 3 beyond the window, and its peers had acked the other. The check
 for room also suppressed the request that exposes a fork, although that batch is only compared. A recovering node signs no ack, so no
 peer could notice either. Such requests are now exempt. Each seed also has a timeout now, which names it.
+
+## Covering each chain on its own
+
+That seed was one of a kind. An ack counted only if all its tips were covered in one scan, and was replaced every 3 s, so any
+way to obstruct one chain blocked the node. The escape was to finish with the chain *unreported*. A liar's claim or a second
+disk loss spread that state to an honest sender's chain, whose own recovery then lacked `q` reports for good.
+
+| Option | Result |
+|---|---|
+| Finish without the obstructed chains | Publishing would break P4, and more chains would be unreported. |
+| Allow unreported chains only with proof of a faulty sender | An unackable opening is no proof. |
+| Report a superseded tip by its signed header, without the body | A liar can then make honest nodes report a batch that the honest sender can never fetch. |
+| Forward the opening, so that the peer's tip drops | The sender shows that peer a higher opening first, every time. |
+| **Ask the peer for its tip's ancestor below the opening** | The opening proves that nothing above its parent has a quorum of votes, and that stays true when a later opening revives those batches. So the bound only falls. |
+
+With the last, every honest report can be covered, and deferral, its 5 s timeout and the retargeting are gone. The unreported
+list stays in the encodings, because old certificates are signed over it. A covered chain is now remembered, so the chains
+need not be covered at one time. A node also delivers what its reporters had of forked and superseded chains, which it did not before.
+
+Listing the ways in which a tip can stay out of the log found three more stalls, none of which a seed had reached:
+
+| Stall | Fix |
+|---|---|
+| The node's branch is shorter than the reported one, but fills the window of bytes. The exempt fetch covers only a longer one. | It sends its header to the peer, which needs no room on either side. |
+| The same at a peer whose vote a settling node's tip needs | The same probe, to all peers |
+| A stored opening overstates its parent's incarnation. It keeps out an acked opening that it does not supersede. | It is not stored. |
+
+The price is at small budgets. Deferral also covered a full quota; now superseded batches get a second quota, and liars that
+fill both delay the recovery until the budget is raised. An unlimited exemption would let them fill the disk for good.

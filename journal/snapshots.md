@@ -104,3 +104,10 @@ The last question arose once the simulator let only some peers abandon a node. W
 A lying firm can force one search over all its needed digests for each of its batches. That runs off
 the engine's thread, and delays that batch and whatever depends on it. A liar's request for a late
 position costs a peer one pass over its retained indexes. Neither was measured at scale.
+
+## A false warning of missing shards
+
+What all nodes had released was adopted only while a snapshot was installed, and only as far as the node's own consumers had
+committed. The warning therefore showed until they did, and after a restart before that, until the absent member returned.
+Saving the heights would leave a window after the installation. A node that misses shards now keeps polling for offers
+instead, and the search for missing shards ignores its own consumers.

@@ -58,7 +58,6 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "S1: patch fetched",
     "S2: old disk revealed",
     "S2: old disk that no responder reveals",
-    "S4: chain unreported",
     "S5: recovery completed",
     "fault: old disk",
     "producer: refusal, node unavailable",

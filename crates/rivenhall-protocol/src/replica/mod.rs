@@ -131,7 +131,10 @@ impl Replica {
         self.freshness.handle_message(peer, &message, &self.tally);
         match message {
             PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
-            PeerMessage::Batch(batch) => self.handle_peer_batch(now, peer, &batch),
+            PeerMessage::Batch(batch) => {
+                self.recovery.handle_batch(&batch);
+                self.handle_peer_batch(now, peer, &batch);
+            }
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
                 self.snapshots.handle_own_ack(&ack);
             }

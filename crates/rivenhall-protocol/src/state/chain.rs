@@ -180,6 +180,22 @@ impl Chain {
             && (tip.incarnation < self.acked.incarnation || is_on_branch)
     }
 
+    /// S4: the highest acked tip up to `max_slot`, or the delivered one if that is higher. `None`
+    /// while the acked branch is not stored.
+    pub(crate) fn find_acked_ancestor(&self, max_slot: Slot) -> Option<Tip> {
+        let mut tips = self.pending.iter().map(|batch| batch.header.tip());
+        let ancestor = tips.rfind(|tip| tip.slot() <= max_slot.min(self.acked.slot()));
+        self.contradicted
+            .is_none()
+            .then(|| ancestor.unwrap_or(Tip::from_header(self.delivered_header())))
+    }
+
+    /// The slot of the parent of a stored batch.
+    pub(crate) fn get_parent_slot(&self, batch: &PendingBatch) -> Slot {
+        let parent = self.get_pending(Height(batch.header.height.0 - 1));
+        Tip::from_header(parent.map(|it| &*it.header).or(self.delivered_header())).slot()
+    }
+
     /// B4: the height to which an opening of `incarnation` with `parent_slot` truncates the stored
     /// branch, if it supersedes any of it.
     pub(crate) fn find_truncation(

@@ -22,6 +22,7 @@ pub enum RecoveryRecord {
     /// S5: this node's last batch opens its new incarnation, unless its chain is forked.
     Completion,
     /// S4: the chains on which this node has not covered the superseded tips of a quorum.
+    /// Only the first release ended a recovery with any; a later recovery clears them.
     Unreported(BTreeSet<NodeId>),
 }
 
@@ -137,15 +138,15 @@ impl DurableState {
             })
     }
 
-    /// S5: the adopted tips that are not yet delivered, forked or superseded. This node may have
-    /// delivered them before it lost its disk, so its next message must follow them (P4).
-    pub(crate) fn count_unsettled_tips(&self) -> usize {
+    /// S5: the chains whose adopted tip is not yet delivered, forked or superseded. This node may have
+    /// delivered it before it lost its disk, so its next message must follow it (P4).
+    pub(crate) fn list_unsettled_chains(&self) -> impl Iterator<Item = NodeId> {
         let is_unsettled = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
             chain.delivered_height() < tip.height
                 && chain.evidence.is_none()
                 && tip.incarnation >= self.get_incarnation(node)
         };
         let chains = self.committee.node_ids().zip(&self.chains);
-        chains.zip(&self.recovery.adopted_tips).filter(is_unsettled).count()
+        chains.zip(&self.recovery.adopted_tips).filter(is_unsettled).map(|((node, _), _)| node)
     }
 }

@@ -29,6 +29,7 @@ define_counters! {
     AckFindsReuse => "D2: no ack, number possibly reused",
     AckLacksRequirement => "D5: no ack, requirement not delivered",
     DeliveryLacksRequirement => "D5: no delivery, requirement not delivered",
+    AncestorRequested => "S4: ancestor of a superseded tip requested",
     AckLacksReportedTip => "S5: no ack, opening omits a reported tip",
     FetchUnanswered => "R3: request ends without a response",
     BatchDropped => "R4: batch dropped, too far ahead",

@@ -24,7 +24,7 @@ pub enum Warning {
     DigestsHeld(NodeId),
     #[error(
         "this node's recovery is unfinished on the chain of node {0}, for which it still counts as \
-         a lost disk; do not replace another disk until that node has recovered"
+         a lost disk; restart it with `rivenhall node run --restored` while no other node recovers"
     )]
     UnreportedChain(NodeId),
     #[error("{0}")]

@@ -1,4 +1,4 @@
-//! The peer messages of the start-up check (S2) and of announcements (S3).
+//! The peer messages of the start-up check (S2) and of a recovery (S3 to S5).
 
 use std::sync::Arc;
 
@@ -8,7 +8,8 @@ use crate::crypto::signed::Signed;
 use crate::types::ack::{AckStatement, ReleaseProof};
 use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::{Evidence, SignedHeader};
+use crate::types::header::{Evidence, SignedHeader, Slot, Tip};
+use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +25,20 @@ pub enum RecoveryMessage {
     },
     /// G1: from a node that recovers, and so signs no ack.
     Release(Arc<ReleaseProof>),
+    /// S4, S5: a stored header of a chain that a recovery waits for. The peer compares it with its
+    /// own branch (B7).
+    Probe(SignedHeader),
+    AncestorRequest(AncestorQuery),
+    Ancestor(AncestorQuery, Tip),
+}
+
+/// S4: asks for the peer's highest acked tip of `chain` up to `max_slot`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AncestorQuery {
+    pub chain: NodeId,
+    pub max_slot: Slot,
+    /// Identifies the peer's ack whose tip the answer replaces.
+    pub ack_version: (Incarnation, u64),
 }
 
 /// The newest statements that a node holds from the requester, and the proofs of its
@@ -43,6 +58,13 @@ impl RecoveryMessage {
             Self::Request { .. } => Ok(()),
             Self::Response { statements, .. } => statements.verify(committee),
             Self::Release(proof) => proof.verify(committee),
+            Self::Probe(header) => {
+                header.validate(committee)?;
+                header.verify_signature(committee)
+            }
+            Self::AncestorRequest(query) | Self::Ancestor(query, _) => {
+                committee.check_member(query.chain)
+            }
         }
     }
 }

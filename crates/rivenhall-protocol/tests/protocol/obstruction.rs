@@ -29,22 +29,11 @@ fn sign_dependent_opening(fixture: &Fixture, parent: &Batch, chain: usize) -> Ba
     opening.sign(HeaderFields::clone(&header), &fixture.committee, &create_key(header.sender.0))
 }
 
-/// Node 0 recovers. Node 5 has acked a batch of the liar that node 0 cannot store, because the
-/// liar keeps sending it an opening at that height, with an invented dependency.
-fn recover_beside_unackable_opening(fixture: &Fixture) -> (Cluster, Vec<Batch>) {
-    let chain = fixture.create_chain(LIAR, 2, "a");
-    let opening = sign_dependent_opening(fixture, &chain[0], 1);
-    let mut cluster = Cluster::new(fixture);
-    for node in &mut cluster.nodes[..6] {
-        node.receive_certified_batches(&chain[..1]);
-        node.receive_frame(LIAR, &fixture.sign_announcement(LIAR, 1));
-    }
-    cluster.nodes[5].receive_batches(&chain);
-    run_with_lies(&mut cluster, 6, SECOND, |_, _| {});
-    cluster.nodes[0].restore_disk(0, true);
-    cluster.nodes[0].receive_batches([&chain[0], &opening]);
-    run_with_lies(&mut cluster, 6, 8 * SECOND, |nodes, _| nodes[0].handle_frame(LIAR, &opening));
-    (cluster, chain)
+/// Runs nodes 0 to 5, of which node 0 recovers, until it must have finished.
+fn assert_recovery_ends(cluster: &mut Cluster, send_lies: impl FnMut(&mut [Node], u64)) {
+    run_with_lies(cluster, 6, 8 * SECOND, send_lies);
+    let status = cluster.nodes[0].replica.get_status();
+    assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }
 
 /// The entry for the liar's chain in the newest ack of `node`.
@@ -57,38 +46,134 @@ fn prove_newest_tip(node: &mut Node) -> AckProof {
         .prove_tip(NodeId(LIAR))
 }
 
-#[test]
-fn s4_superseded_tip_that_cannot_be_covered_stalls_no_recovery_and_is_not_reported() {
-    let fixture = Fixture::with_firms(7, 1);
-    let (mut cluster, chain) = recover_beside_unackable_opening(&fixture);
-    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
-    assert_eq!(cluster.nodes[0].get_member(LIAR.into()).delivered_height, Height(1));
-    let warnings = cluster.nodes[0].replica.get_status().warnings;
-    assert_eq!(warnings, [Warning::UnreportedChain(NodeId(LIAR))]);
+/// The liar has announced `incarnation`, only node 5 has acked `chain`, and node 0 has lost its disk.
+fn create_superseded_report(fixture: &Fixture, incarnation: u64, chain: &[Batch]) -> Cluster {
+    let mut cluster = Cluster::new(fixture);
+    for node in &mut cluster.nodes[..6] {
+        node.receive_frame(LIAR, &fixture.sign_announcement(LIAR, incarnation));
+    }
+    cluster.nodes[5].receive_batches(chain);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster
+}
 
-    for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
-        let mut opening = fixture.create_opening(1, &chain[0], [&chain[0]; 5]);
-        opening.acks[0] = prove_newest_tip(&mut node);
-        let fault = fixture.sign_opening(&opening, &chain[0]).decode_frame(&fixture).unwrap_err();
-        assert_eq!(fault, PeerFault::Opening("an ack lists the chain as forked or unreported"));
+/// Node 0 cannot store node 5's tip, because the liar keeps sending it an opening at that height,
+/// with an invented dependency.
+#[test]
+fn s4_superseded_tip_behind_an_unackable_opening_is_covered_by_its_ancestor() {
+    let fixture = Fixture::with_firms(7, 1);
+    let chain = fixture.create_chain(LIAR, 2, "a");
+    let opening = sign_dependent_opening(&fixture, &chain[0], 1);
+    for is_restarted in [false, true] {
+        let mut cluster = create_superseded_report(&fixture, 1, &chain);
+        cluster.nodes[0].receive_batches([&chain[0], &opening]);
+        if is_restarted {
+            let record_count = cluster.nodes[0].log.records.len();
+            cluster.nodes[0].restore_disk(record_count, true);
+        }
+        assert_recovery_ends(&mut cluster, |nodes, _| {
+            if !is_restarted {
+                nodes[0].handle_frame(LIAR, &opening);
+            }
+        });
+        for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
+            let mut opening = fixture.create_opening(1, &chain[0], [&chain[0]; 5]);
+            opening.acks[0] = prove_newest_tip(&mut node);
+            assert_eq!(opening.acks[0].tip, chain[0].header.tip());
+            fixture.sign_opening(&opening, &chain[0]).decode_frame(&fixture).unwrap();
+        }
     }
 }
 
+/// Node 0 may have helped to certify the first batch of node 5's branch, so the opening excuses only
+/// the second.
 #[test]
-fn s4_unreported_chain_is_reported_once_it_is_covered() {
+fn s4_opening_does_not_excuse_the_batches_up_to_its_parent() {
     let fixture = Fixture::with_firms(7, 1);
-    let (mut cluster, chain) = recover_beside_unackable_opening(&fixture);
-    // This opening makes node 0 drop the first one. It names another parent, so nobody stores it.
-    let other_parent = &fixture.create_chain(LIAR, 2, "b")[1];
-    let opening = fixture.create_opening(2, other_parent, [&chain[1]; 5]);
-    cluster.nodes[0].receive_batches([&fixture.sign_opening(&opening, other_parent)]);
-    run_with_lies(&mut cluster, 6, 20 * SECOND, |_, _| {});
+    let chain = fixture.create_chain(LIAR, 2, "a");
+    let mut cluster = create_superseded_report(&fixture, 1, &chain);
+    cluster.nodes[0].receive_batches([&sign_dependent_opening(&fixture, &chain[0], 1)]);
+    cluster.run_with_network(20 * SECOND, |source, destination, message| {
+        let is_withheld = matches!(message, PeerMessage::Batch(_));
+        (source.max(destination) < 6 && !is_withheld).then_some(MILLISECOND)
+    });
+    let phase = Phase::Recovering { covered_count: 4, required_count: 5 };
+    assert_eq!(cluster.nodes[0].replica.phase(), phase);
+    assert_recovery_ends(&mut cluster, |nodes, _| nodes[0].handle_frame(5, &chain[0]));
+}
 
-    let mut opening = fixture.create_opening(2, &chain[1], [&chain[1]; 5]);
-    opening.acks[0] = prove_newest_tip(&mut cluster.nodes[0]);
-    assert_eq!(opening.acks[0].tip, chain[1].header.tip());
-    assert_eq!(cluster.nodes[0].replica.get_status().warnings, []);
-    fixture.sign_opening(&opening, &chain[1]).decode_frame(&fixture).unwrap();
+/// Each opening has another parent, which node 0 can never store.
+#[test]
+fn s4_endless_openings_stall_no_recovery() {
+    let fixture = Fixture::with_firms(7, 1);
+    let [chain, unsent] = ["a", "b"].map(|payload| fixture.create_chain(LIAR, 4, payload));
+    let mut cluster = create_superseded_report(&fixture, 1, &chain);
+    assert_recovery_ends(&mut cluster, |nodes, round| {
+        let parent = &unsent[round as usize % 3];
+        let opening = fixture.create_opening(round, parent, [parent; 5]);
+        nodes[0].handle_frame(LIAR, &fixture.sign_opening(&opening, parent));
+    });
+}
+
+/// Three large batches fill the window of bytes, so a node that stores them fetches no fourth.
+fn create_undeliverable_branch() -> (Fixture, Vec<Batch>) {
+    let fixture =
+        Fixture::with_limits(7, 1, Fixture::with_byte_window().committee.limits().clone());
+    let payload = "x".repeat(60_000);
+    let mut branch: Vec<Batch> = Vec::new();
+    for number in 1..=3 {
+        let first = fixture.draft_first(LIAR).set_dependency(1, 1);
+        let draft = branch.last().map_or(first, |parent| fixture.draft_child(parent));
+        branch.push(draft.add_message(create_message("p", number, &payload)).sign());
+    }
+    (fixture, branch)
+}
+
+#[test]
+fn s4_shorter_branch_that_fills_the_window_is_exposed() {
+    let (fixture, branch) = create_undeliverable_branch();
+    let mut cluster = create_superseded_report(&fixture, 1, &fixture.create_chain(LIAR, 5, "a"));
+    cluster.nodes[0].receive_batches(&branch);
+    assert_recovery_ends(&mut cluster, |_, _| {});
+    assert!(cluster.nodes[0].get_member(LIAR.into()).has_equivocated);
+}
+
+/// The adopted branch needs the vote of node 5, which stores another one and has acked neither.
+#[test]
+fn s5_adopted_branch_that_a_peer_cannot_store_is_exposed() {
+    let (fixture, branch) = create_undeliverable_branch();
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[5].receive_batches(&branch);
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[0].receive_batches(&fixture.create_chain(LIAR, 5, "a"));
+    assert_recovery_ends(&mut cluster, |_, _| {});
+    assert!(cluster.nodes[0].get_member(LIAR.into()).has_equivocated);
+}
+
+/// By its stated parent, the stored opening does not supersede the one that node 5 has acked.
+#[test]
+fn s4_opening_that_overstates_its_parents_incarnation_stalls_no_recovery() {
+    let fixture = Fixture::with_firms(7, 1);
+    let parent = fixture.create_chain(LIAR, 2, "a");
+    let acked = fixture.create_opening(1, &parent[0], [&parent[0]; 5]);
+    let chain = [parent[0].clone(), fixture.sign_opening(&acked, &parent[0])];
+    let mut cluster = create_superseded_report(&fixture, 2, &chain);
+    let mut opening = fixture.create_opening(2, &parent[1], [&parent[1]; 5]);
+    opening.parent_incarnation = Incarnation(1);
+    let opening = fixture.sign_opening(&opening, &parent[1]);
+    cluster.nodes[0].receive_batches(parent.iter().chain([&opening]));
+    assert_recovery_ends(&mut cluster, |nodes, _| nodes[0].handle_frame(LIAR, &opening));
+}
+
+#[test]
+fn s5_opening_with_an_ack_that_does_not_report_the_chain_is_rejected() {
+    let fixture = Fixture::new();
+    let parent = fixture.draft_first(1).sign();
+    let mut opening = fixture.create_opening(1, &parent, [&parent; 3]);
+    let statement = &mut opening.acks[0].statement;
+    fixture.edit_knowledge(statement, |it| it.unreported_chains = vec![NodeId(1)]);
+    let fault = fixture.sign_opening(&opening, &parent).decode_frame(&fixture).unwrap_err();
+    assert_eq!(fault, PeerFault::Opening("an ack lists the chain as forked or unreported"));
 }
 
 /// A recovering node that stores the longer branch could never cover a tip at this opening.

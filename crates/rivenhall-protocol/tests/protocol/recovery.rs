@@ -237,7 +237,7 @@ fn s4_successive_recoveries_do_not_block_an_unfinished_one() {
 
 /// Node 6 lies that it cannot report chain 5, whose sender is recovering. It replies before node 4.
 #[test]
-fn s4_node_waits_for_honest_reports_before_it_leaves_a_chain_unreported() {
+fn s4_node_waits_for_q_reports_of_every_chain_however_late_they_are() {
     let fixture = Fixture::with_firms(10, 1);
     let mut cluster = Cluster::new(&fixture);
     let announcement = fixture.sign_announcement(5, 1);
@@ -248,7 +248,7 @@ fn s4_node_waits_for_honest_reports_before_it_leaves_a_chain_unreported() {
             !absent.contains(&source) && !absent.contains(&destination)
         });
     };
-    for counter in 1000..1003 {
+    for counter in 1000..1020 {
         run_without(&mut cluster, &[4, 5, 6]);
         let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
         let mut ack = fixture.sign_ack(6, counter, &[], &[]);
@@ -257,7 +257,7 @@ fn s4_node_waits_for_honest_reports_before_it_leaves_a_chain_unreported() {
         });
         cluster.nodes[0].receive_frame(6, &ack);
     }
-    let phase = Phase::Recovering { covered_count: 7, required_count: 7 };
+    let phase = Phase::Recovering { covered_count: 6, required_count: 7 };
     assert_eq!(cluster.nodes[0].replica.phase(), phase);
     run_without(&mut cluster, &[5, 6]);
     let status = cluster.nodes[0].replica.get_status();

@@ -145,6 +145,19 @@ fn recovering_node_stores_its_own_batches_beyond_the_quota() {
 }
 
 #[test]
+fn s4_recovering_node_has_a_second_quota_for_superseded_batches() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.restore_disk(0, true);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    node.receive_frame(2, &fixture.sign_announcement(2, 1));
+    for chain in [1, 2] {
+        node.receive_batches(&fixture.create_chain(chain, 40, &"x".repeat(30_000)));
+    }
+    assert_eq!([1, 2].map(|chain| node.get_member(chain).stored_height.0), [9, 9]);
+}
+
+#[test]
 fn quorum_is_not_logged_without_space_and_is_logged_once_there_is_some() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);

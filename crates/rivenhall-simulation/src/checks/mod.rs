@@ -168,7 +168,6 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             coverage.count("S5: recovery completed");
             world.machines[machine].disk_loss = None;
         }
-        Record::Recovery(RecoveryRecord::Unreported(_)) => coverage.count("S4: chain unreported"),
         Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {
             coverage.count("B4: superseded batches dropped");
         }

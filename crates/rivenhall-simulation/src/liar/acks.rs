@@ -135,9 +135,9 @@ pub(super) fn impersonate_ack(ack: &Ack, signer: NodeId, context: &Context) -> A
     sign_ack(signer, u64::MAX, Claims::from_ack(ack), context)
 }
 
-/// The liar's reply to its own announcement: the knowledge of `ack`, and no tip.
-pub(super) fn sign_empty_reply(ack: &Ack, context: &Context) -> Ack {
-    let claims = Claims { tips: vec![Tip::default(); ack.tips.len()], ..Claims::from_ack(ack) };
+/// The liar's reply to its own announcement: the knowledge of `ack`, and `tip` for every chain.
+pub(super) fn sign_own_reply(ack: &Ack, tip: Tip, context: &Context) -> Ack {
+    let claims = Claims { tips: vec![tip; ack.tips.len()], ..Claims::from_ack(ack) };
     sign_ack(context.node, 0, claims, context)
 }
 

@@ -123,6 +123,11 @@ impl Liar {
             PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {
                 return None;
             }
+            PeerMessage::Recovery(RecoveryMessage::Probe(header))
+                if !context.is_honest(header.sender) =>
+            {
+                return None;
+            }
             _ => {}
         }
         Some(message)

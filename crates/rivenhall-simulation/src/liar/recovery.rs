@@ -7,11 +7,11 @@ use std::sync::Arc;
 use rand::RngExt;
 use rivenhall_protocol::{
     Ack, AckProof, Announcement, Batch, Digest, Incarnation, NodeId, Opening, PeerMessage,
-    RecoveryMessage, SignedAnnouncement, Statements,
+    RecoveryMessage, SignedAnnouncement, Statements, Tip,
 };
 
 use super::Behavior;
-use super::acks::sign_empty_reply;
+use super::acks::sign_own_reply;
 use super::chain::{ChainForger, sign_batch};
 use super::context::Context;
 
@@ -71,7 +71,14 @@ impl RecoveryForger {
         attempt.replies.entry(peer).or_insert_with(|| ack.prove_tip(node));
         let quorum = context.committee.quorum();
         if let Some(mut attempt) = self.attempt.take_if(|it| it.replies.len() + 1 == quorum) {
-            attempt.replies.insert(node, sign_empty_reply(ack, context).prove_tip(node));
+            let mut tip = Tip::default();
+            if attempt.behavior == Behavior::BogusOpening && context.rng.random_bool(0.25) {
+                // The opening is otherwise valid, but omits this invented branch.
+                let highest = attempt.replies.values().map(|it| it.tip).max().unwrap_or_default();
+                tip = Tip { digest: Digest(context.rng.random()), ..highest };
+                attempt.behavior = Behavior::ForkByRecovery;
+            }
+            attempt.replies.insert(node, sign_own_reply(ack, tip, context).prove_tip(node));
             self.withheld_opening = attempt.open_incarnation(chain, context);
         }
     }

@@ -122,8 +122,12 @@ impl Maintainer {
             result => result?,
         };
         report.has_more_work |= is_reclaiming;
-        report.missing_ranges = self.list_missing_ranges(&step)?;
-        report.is_missing_shards = self.check_missing_shards(&step, &report.missing_ranges);
+        // G5: a snapshot is stable here only once the consumers have passed it, but no peer needs it.
+        let mut unneeded = step.dispensable.to_vec();
+        raise_heights(&mut unneeded, &request.released_by_all);
+        let search = Step { dispensable: &unneeded, ..step };
+        report.missing_ranges = self.list_missing_ranges(&search)?;
+        report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
         report.disk = self.measure_disk()?;
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);

@@ -104,6 +104,24 @@ fn g5_successive_snapshots_of_all_honest_holders_skip_only_stable_batches() {
 }
 
 #[test]
+fn g5_stable_snapshot_misses_no_shard_before_a_consumer_commits_or_after_a_restart() {
+    let mut cluster = create_seven_nodes(OPTIONS);
+    publish_across_departure(&mut cluster);
+    let file_system = MemoryFileSystem::new();
+    cluster.nodes[RECOVERING.index()].file_system = file_system.clone();
+    cluster.reopen_node(RECOVERING, None);
+    let settings =
+        Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
+    for start_count in 1..=2 {
+        cluster.restart_node(RECOVERING, file_system.clone(), settings.clone());
+        run_for(&mut cluster, 15);
+        let earliest = cluster.nodes[RECOVERING.index()].reader.get_earliest_cursor();
+        assert!(earliest.covers(create_id(0, 20)), "the node has taken no snapshot");
+        assert!(!is_missing_shards(&cluster, RECOVERING), "start {start_count}");
+    }
+}
+
+#[test]
 fn g5_node_that_skips_what_an_abandoned_member_lacks_counts_as_a_lost_disk() {
     let mut cluster = create_seven_nodes(OPTIONS);
     cluster.falsify_offer = |sender, offer| {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use super::lineage::Lineage;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
-use crate::state::{DurableState, RecoveryRecord};
+use crate::state::{Chain, DurableState, RecoveryRecord};
 use crate::types::batch::VerifiedBatch;
 use crate::types::certificate::VerifiedCertificate;
 use crate::types::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::error::PeerFault;
-use crate::types::header::{Evidence, Header};
+use crate::types::header::{Evidence, Header, Tip};
 use crate::types::ids::{Height, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 use crate::types::opening::Opening;
@@ -196,6 +196,7 @@ impl Intake {
             && buffer.batches.get(&height).is_some_and(|it| outbox.space.can_store_batch(it, state))
             && let Some(batch) = buffer.remove(height)
             && chain.is_extended_by(batch.header())
+            && !misstates_parent(&batch, chain)
             && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
         {
             batch.header().validate_link(chain.stored_header())?;
@@ -203,6 +204,12 @@ impl Intake {
         }
         Ok(())
     }
+}
+
+/// S5: such an opening is never acked, and would keep out batches that it does not supersede.
+fn misstates_parent(batch: &VerifiedBatch, chain: &Chain) -> bool {
+    let get_parent = || Tip::from_header(chain.stored_header());
+    batch.opening.as_ref().is_some_and(|it| it.parent_incarnation != get_parent().incarnation)
 }
 
 /// B4: the acks in an opening prove that no earlier incarnation can certify a batch above its

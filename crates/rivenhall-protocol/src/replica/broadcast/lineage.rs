@@ -32,8 +32,14 @@ impl Lineage {
         }
     }
 
-    pub(crate) fn get_highest_incarnation(&self) -> Incarnation {
-        self.openings.first().map_or(Incarnation(0), |(opening, _)| opening.incarnation)
+    /// The incarnation and the parent's slot of each remembered opening, and of each in `chain`.
+    pub(crate) fn list_openings<'a>(
+        &'a self,
+        chain: &'a Chain,
+    ) -> impl Iterator<Item = (Incarnation, Slot)> {
+        let stored = chain.pending_openings().map(|it| (&it.header, chain.get_parent_slot(it)));
+        let remembered = self.openings.iter().map(|(header, parent_slot)| (header, *parent_slot));
+        remembered.chain(stored).map(|(header, parent_slot)| (header.incarnation, parent_slot))
     }
 
     /// Whether `header` is of a lower incarnation than an opening, and above its parent. A still

@@ -8,41 +8,29 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::coverage::{
-    View, is_covered, is_current_reply, is_reply, list_unreported_chains, store_unreported_chains,
-};
+use super::QUERY_INTERVAL;
+use super::coverage::{Report, is_reply};
 use super::exchange::{Exchange, send_message};
 use crate::crypto::signed::{Hashed, Signed};
 use crate::crypto::{Digest, SigningKey};
 use crate::replica::broadcast::intake;
+use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
-use crate::types::header::HeaderFields;
+use crate::types::header::{HeaderFields, Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::{Announcement, SignedAnnouncement};
 use crate::types::opening::Opening;
 use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
-use crate::wire::recovery_message::RecoveryMessage;
+use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
 /// A scan compares every peer's tips with this node's.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(600);
-/// Longer than a repair takes. An ack that is still not covered may be on a dead branch.
-const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a node that could finish with an unreported chain waits for further reports. Only a
-/// fault withholds them for longer.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The ack of one peer that this node catches up with. Under load the newest is always ahead.
-#[derive(Clone, Debug)]
-struct Target {
-    ack: Arc<VerifiedAck>,
-    chosen_at: Duration,
-}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoption {
@@ -54,10 +42,9 @@ pub(super) struct Adoption {
     announcement: Option<SignedAnnouncement>,
     announce_at: Duration,
     scan_at: Duration,
-    targets: BTreeMap<NodeId, Target>,
+    query_at: Duration,
+    reports: BTreeMap<NodeId, Report>,
     covered_count: usize,
-    /// When this node first covered q acks.
-    covered_at: Option<Duration>,
 }
 
 impl Adoption {
@@ -75,39 +62,67 @@ impl Adoption {
         self.covered_count
     }
 
-    /// One ack of each peer that has recorded this node's incarnation. If that is the one to open,
-    /// only covered acks count.
-    pub(super) fn collect_acks(
+    pub(super) fn handle_opening(
+        &mut self,
+        chain: NodeId,
+        incarnation: Incarnation,
+        parent_slot: Slot,
+    ) {
+        self.reports.values_mut().for_each(|it| it.handle_opening(chain, incarnation, parent_slot));
+    }
+
+    pub(super) fn handle_ancestor(&mut self, peer: NodeId, query: AncestorQuery, tip: Tip) {
+        if let Some(report) = self.reports.get_mut(&peer) {
+            report.handle_ancestor(query, tip);
+        }
+    }
+
+    /// S4: asks about every report that is not covered. `lineages` is indexed by chain.
+    pub(super) fn send_queries(
         &mut self,
         now: Duration,
-        view: View,
+        lineages: &[Lineage],
         exchange: &mut Exchange,
-    ) -> Vec<Arc<VerifiedAck>> {
-        self.scan_at = now + SCAN_INTERVAL;
-        let highest = view.state.get_incarnation(view.state.node());
-        self.announcement.take_if(|announcement| announcement.incarnation < highest);
-        let peers = view.state.committee().node_ids();
-        peers.filter_map(|peer| self.find_ack(now, peer, view, exchange)).collect()
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if now < self.query_at {
+            return;
+        }
+        self.query_at = now + QUERY_INTERVAL;
+        // These openings may have arrived before a report, or before a restart.
+        for (chain, lineage) in state.committee().node_ids().zip(lineages) {
+            for (incarnation, parent_slot) in lineage.list_openings(state.get_chain(chain)) {
+                self.handle_opening(chain, incarnation, parent_slot);
+            }
+        }
+        for (&peer, report) in &mut self.reports {
+            if !report.update_coverage(state) {
+                exchange.schedule_request(peer);
+                report.send_queries(state, outbox);
+            }
+        }
     }
 
     pub(super) fn advance(
         &mut self,
         now: Duration,
-        acks: &[Arc<VerifiedAck>],
         key: &SigningKey,
         tally: &Tally,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
+        self.scan_at = now + SCAN_INTERVAL;
+        adopt_tips(state, outbox);
+        let highest = state.get_incarnation(state.node());
+        self.announcement.take_if(|announcement| announcement.incarnation < highest);
+        let peers = state.committee().node_ids();
+        let acks = Vec::from_iter(peers.filter_map(|peer| self.find_ack(peer, tally, state)));
         let quorum = acks.get(..state.committee().quorum());
-        self.covered_count = self.announcement.as_ref().map_or(0, |_| quorum.unwrap_or(acks).len());
+        self.covered_count =
+            self.announcement.as_ref().map_or(0, |_| quorum.unwrap_or(&acks).len());
         if let Some((announcement, quorum)) = self.announcement.clone().zip(quorum) {
-            let unreported = list_unreported_chains(acks, state);
-            if unreported.is_empty() || now >= *self.covered_at.get_or_insert(now) + REPORT_TIMEOUT
-            {
-                store_unreported_chains(unreported, state, outbox);
-                return open_incarnation(announcement, quorum, key, state, outbox);
-            }
+            return open_incarnation(announcement, quorum, key, state, outbox);
         } else if quorum.is_some() || state.get_incarnation(state.node()) == Incarnation(0) {
             self.start_round(now, key, state, outbox);
         }
@@ -136,28 +151,25 @@ impl Adoption {
         self.announce_at = now;
     }
 
+    /// An ack of `peer` that names this node's incarnation and satisfies B8. If that incarnation is
+    /// the one to open, the ack must also be covered.
     fn find_ack(
         &mut self,
-        now: Duration,
         peer: NodeId,
-        view: View,
-        exchange: &mut Exchange,
+        tally: &Tally,
+        state: &DurableState,
     ) -> Option<Arc<VerifiedAck>> {
-        let newest = view.tally.get_newest_ack(peer).filter(|ack| is_reply(ack, view.state))?;
-        let newest = Target { ack: Arc::clone(newest), chosen_at: now };
-        let target = self.targets.entry(peer).or_insert_with(|| newest.clone());
-        let is_sufficient = |it: &&Target| match self.announcement {
-            Some(_) => is_covered(&it.ack, view),
-            None => is_current_reply(&it.ack, view.state),
+        let newest = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state))?;
+        let create_report = || Report::new(Arc::clone(newest), state);
+        let report = self.reports.entry(peer).or_insert_with(create_report);
+        if report.is_outdated(newest, state) {
+            *report = create_report();
+        }
+        let is_sufficient = match self.announcement {
+            Some(_) => report.update_coverage(state),
+            None => state.is_current(&report.ack.statement),
         };
-        if let Some(sufficient) = [&newest, target].into_iter().find(is_sufficient) {
-            return Some(Arc::clone(&sufficient.ack));
-        }
-        if !is_reply(&target.ack, view.state) || now >= target.chosen_at + TARGET_TIMEOUT {
-            *target = newest;
-            exchange.schedule_request(peer);
-        }
-        None
+        is_sufficient.then(|| Arc::clone(&report.ack))
     }
 }
 
@@ -192,7 +204,7 @@ fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
 }
 
 /// S4: moves the tips as an ack would.
-pub(super) fn adopt_tips(state: &mut DurableState, outbox: &mut Outbox) {
+fn adopt_tips(state: &mut DurableState, outbox: &mut Outbox) {
     if state.extend_acked_tips(&mut outbox.counters) {
         let record = RecoveryRecord::Adoption(state.acked_tips().collect());
         outbox.append_record(state, Record::Recovery(record));
@@ -207,6 +219,9 @@ fn open_incarnation(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
+    if !state.unreported_chains().is_empty() {
+        outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported([].into())));
+    }
     if state.own_chain().evidence.is_some() {
         outbox.append_record(state, Record::Recovery(RecoveryRecord::Completion));
         return;

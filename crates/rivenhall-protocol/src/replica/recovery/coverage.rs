@@ -1,25 +1,131 @@
-//! S4: which acks a recovering node has caught up with, and which chains it may report afterwards.
+//! S4: one peer's report, and how far a recovering node has caught up with it.
+//!
+//! Each chain is covered on its own and stays covered, because an acked tip never drops a batch
+//! that can be certified. What a report requires of a chain only shrinks, whatever its sender does.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::replica::broadcast::lineage::Lineage;
-use crate::replica::broadcast::tally::Tally;
+use super::exchange::send_message;
 use crate::replica::outbox::Outbox;
-use crate::replica::retention::space::DiskSpace;
-use crate::state::record::Record;
-use crate::state::{DurableState, RecoveryRecord};
+use crate::state::DurableState;
 use crate::types::ack::VerifiedAck;
-use crate::types::header::Tip;
-use crate::types::ids::NodeId;
+use crate::types::counters::Counter;
+use crate::types::header::{Slot, Tip};
+use crate::types::ids::{Incarnation, NodeId};
+use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
-#[derive(Clone, Copy)]
-pub(super) struct View<'a> {
-    pub(super) tally: &'a Tally,
-    /// Indexed by chain.
-    pub(super) lineages: &'a [Lineage],
-    pub(super) space: &'a DiskSpace,
-    pub(super) state: &'a DurableState,
+#[derive(Clone, Debug)]
+pub(super) struct Report {
+    /// The peer's first reply. Under load its newest ack is always ahead.
+    pub(super) ack: Arc<VerifiedAck>,
+    /// The other senders' chains that this node has not covered yet.
+    uncovered_chains: Vec<NodeId>,
+    /// For the chains whose reported tip is superseded.
+    ancestors: BTreeMap<NodeId, Ancestor>,
+}
+
+/// A superseded tip may be impossible to store, or no longer held by anyone.
+#[derive(Clone, Copy, Debug)]
+struct Ancestor {
+    /// No batch of the reported branch above this slot can be the lowest tip of a certificate.
+    max_slot: Slot,
+    /// The peer's answer for the last queried slot, which replaces the reported tip.
+    tip: Tip,
+}
+
+impl Report {
+    pub(super) fn new(ack: Arc<VerifiedAck>, state: &DurableState) -> Self {
+        let other_chains = state.committee().node_ids().filter(|&chain| chain != state.node());
+        Self { ack, uncovered_chains: other_chains.collect(), ancestors: BTreeMap::new() }
+    }
+
+    /// Whether the peer's `newest` reply must replace this one. An opening needs a signed tip of
+    /// this node's chain, so no ancestor can stand in for that.
+    pub(super) fn is_outdated(&self, newest: &VerifiedAck, state: &DurableState) -> bool {
+        let own_index = state.node().index();
+        !is_reply(&self.ack, state)
+            || self.ack.statement.version().0 != newest.statement.version().0
+            || (self.ack.tips[own_index] != newest.tips[own_index]
+                && !self.is_chain_covered(state.node(), state))
+    }
+
+    /// Returns whether the report counts towards the end of the recovery.
+    pub(super) fn update_coverage(&mut self, state: &DurableState) -> bool {
+        let mut chains = std::mem::take(&mut self.uncovered_chains);
+        chains.retain(|&it| {
+            !(self.is_chain_delivered(it, state) && self.is_chain_covered(it, state))
+        });
+        self.uncovered_chains = chains;
+        self.uncovered_chains.is_empty()
+            && self.is_chain_covered(state.node(), state)
+            && state.is_current(&self.ack.statement)
+    }
+
+    /// P4: this holds also for a forked or superseded chain, whose tip may never be delivered.
+    fn is_chain_delivered(&self, chain: NodeId, state: &DurableState) -> bool {
+        state.get_chain(chain).delivered_height() >= self.ack.progress.delivered[chain.index()]
+    }
+
+    fn is_chain_covered(&self, sender: NodeId, state: &DurableState) -> bool {
+        let chain = state.get_chain(sender);
+        let tips = [self.ack.tips[sender.index()], self.get_ancestor(sender).tip];
+        chain.evidence.is_some()
+            || (self.ack.statement.knowledge.is_reported(sender)
+                && tips.into_iter().any(|tip| chain.covers(tip)))
+    }
+
+    fn get_ancestor(&self, chain: NodeId) -> Ancestor {
+        let tip = self.ack.tips[chain.index()];
+        self.ancestors.get(&chain).copied().unwrap_or(Ancestor { max_slot: tip.slot(), tip })
+    }
+
+    /// B4: the acks in an opening of `incarnation` prove that no lower one has a quorum of votes
+    /// above `parent_slot`.
+    pub(super) fn handle_opening(
+        &mut self,
+        chain: NodeId,
+        incarnation: Incarnation,
+        parent_slot: Slot,
+    ) {
+        let Ancestor { max_slot, tip } = self.get_ancestor(chain);
+        if max_slot.0 < incarnation && max_slot > parent_slot {
+            self.ancestors.insert(chain, Ancestor { max_slot: parent_slot, tip });
+        }
+    }
+
+    /// The answer needs no signature: a liar could have reported any tip in the first place.
+    pub(super) fn handle_ancestor(&mut self, query: AncestorQuery, tip: Tip) {
+        let known = self.get_ancestor(query.chain);
+        if query.ack_version == self.ack.statement.version()
+            && self.uncovered_chains.contains(&query.chain)
+            && tip.slot() < known.tip.slot()
+        {
+            let max_slot = known.max_slot.min(tip.slot());
+            self.ancestors.insert(query.chain, Ancestor { max_slot, tip });
+        }
+    }
+
+    /// For each chain that fetching has not covered, lets the peer find a fork (B7) or name a lower
+    /// tip. Whatever the peer had delivered can be fetched.
+    pub(super) fn send_queries(&self, state: &DurableState, outbox: &mut Outbox) {
+        let (peer, ack_version) = (self.ack.signer(), self.ack.statement.version());
+        for &sender in &self.uncovered_chains {
+            let (chain, Ancestor { max_slot, tip }) =
+                (state.get_chain(sender), self.get_ancestor(sender));
+            if !self.is_chain_delivered(sender, state) {
+                continue;
+            }
+            if let Some(batch) = chain.get_pending(tip.height.min(chain.stored_height())) {
+                send_message(peer, RecoveryMessage::Probe(batch.header.clone()), outbox);
+            }
+            if tip.incarnation < state.get_incarnation(sender) {
+                outbox.counters.increment(Counter::AncestorRequested);
+                let query = AncestorQuery { chain: sender, max_slot, ack_version };
+                send_message(peer, RecoveryMessage::AncestorRequest(query), outbox);
+            }
+        }
+    }
 }
 
 /// S3: whether the signer had recorded this node's incarnation.
@@ -27,92 +133,9 @@ pub(super) fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
     ack.statement.knowledge.get_incarnation(state.node()) == state.get_incarnation(state.node())
 }
 
-/// B8: whether, in addition, the signer is not superseded and this node knows every incarnation
-/// that it does.
-pub(super) fn is_current_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
-    is_reply(ack, state) && state.is_current(&ack.statement)
-}
-
-/// S4: whether `ack` counts towards the end of the recovery.
-pub(super) fn is_covered(ack: &VerifiedAck, view: View) -> bool {
-    let state = view.state;
-    is_current_reply(ack, state)
-        && (ack.statement.knowledge.is_reported(state.node())
-            || state.own_chain().evidence.is_some())
-        && (state.committee().node_ids())
-            .all(|chain| is_tip_covered(ack, chain, state) || is_deferrable(ack, chain, view))
-}
-
-/// S4: whether this node's tip of `sender` covers the ack's, or the chain is forked.
-fn is_tip_covered(ack: &VerifiedAck, sender: NodeId, state: &DurableState) -> bool {
-    let chain = state.get_chain(sender);
-    let tip = ack.tips[sender.index()];
-    chain.evidence.is_some() || (chain.covers(tip) && !ack.statement.knowledge.is_forked(sender))
-}
-
-/// S4: whether the ack's tip of `sender` is superseded, so that this node cannot vote against it,
-/// and may never be covered. What is delivered below it always can be.
-fn is_deferrable(ack: &VerifiedAck, sender: NodeId, view: View) -> bool {
-    let (tip, state) = (ack.tips[sender.index()], view.state);
-    sender != state.node()
-        && tip.incarnation < state.get_incarnation(sender)
-        && ack.progress.delivered[sender.index()] <= state.get_chain(sender).delivered_height()
-        && !ack.statement.knowledge.is_forked(sender)
-        && is_obstructed(tip, sender, view)
-}
-
-/// Whether a higher opening or the disk budget can keep `tip` out of the log. Without either, the
-/// node fetches it like any other, and the sender may be waiting for that report.
-fn is_obstructed(tip: Tip, sender: NodeId, View { lineages, space, state, .. }: View) -> bool {
-    let stored = Tip::from_header(state.get_chain(sender).stored_header());
-    tip.incarnation < stored.incarnation.max(lineages[sender.index()].get_highest_incarnation())
-        || !space.can_fetch_batches(sender, state)
-}
-
-/// S4: the chains that this node cannot report with the current replies `acks`.
-pub(super) fn list_unreported_chains(
-    acks: &[Arc<VerifiedAck>],
-    state: &DurableState,
-) -> BTreeSet<NodeId> {
-    state.committee().node_ids().filter(|&it| !is_reportable(it, acks.iter(), state)).collect()
-}
-
-/// S4: whether this node's acks need not list `sender` as unreported. The opening of a current
-/// incarnation has covered all lower ones.
-fn is_reportable<'a>(
-    sender: NodeId,
-    acks: impl Iterator<Item = &'a Arc<VerifiedAck>>,
-    state: &DurableState,
-) -> bool {
-    let chain = state.get_chain(sender);
-    let covered_acks = acks.filter(|ack| {
-        ack.statement.knowledge.is_reported(sender)
-            && is_tip_covered(ack, sender, state)
-            && is_current_reply(ack, state)
-    });
-    chain.evidence.is_some()
-        || chain.acked_tip().incarnation >= state.get_incarnation(sender)
-        || covered_acks.count() >= state.committee().quorum()
-}
-
-/// S4: finishes what a recovery has deferred.
-pub(super) fn cover_unreported_chains(
-    tally: &Tally,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) {
-    let mut chains = state.unreported_chains().clone();
-    let acks = state.committee().node_ids().filter_map(|peer| tally.get_newest_ack(peer));
-    chains.retain(|&chain| !is_reportable(chain, acks.clone(), state));
-    store_unreported_chains(chains, state, outbox);
-}
-
-pub(super) fn store_unreported_chains(
-    chains: BTreeSet<NodeId>,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) {
-    if chains != *state.unreported_chains() {
-        outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported(chains)));
-    }
+/// This node's answer, if its acked branch still includes every vote that the queried ack did.
+pub(super) fn answer_query(query: AncestorQuery, state: &DurableState) -> Option<Tip> {
+    let is_intact = query.ack_version.0 == state.get_incarnation(state.node())
+        && state.get_knowledge().is_reported(query.chain);
+    state.get_chain(query.chain).find_acked_ancestor(query.max_slot).filter(|_| is_intact)
 }

@@ -5,6 +5,7 @@ mod adoption;
 mod announcers;
 mod coverage;
 mod exchange;
+mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
-use self::coverage::View;
 use self::exchange::Exchange;
+use self::settlement::Settlement;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
 use super::{Replica, intake};
@@ -21,12 +22,16 @@ use crate::crypto::signed::{Hashed, Signed};
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{Ack, AckStatement, Progress, ReleaseProof};
+use crate::types::batch::VerifiedBatch;
 use crate::types::header::{Header, Tip};
 use crate::types::ids::NodeId;
 use crate::types::incarnation::SignedAnnouncement;
 use crate::types::output::{Outgoing, Output, Phase};
 use crate::wire::PeerMessage;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
+
+/// S4, S5: longer than a fetch takes, so that mostly obstructed chains are queried.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 enum Mode {
@@ -43,6 +48,7 @@ pub(super) struct Recovery {
     mode: Mode,
     exchange: Exchange,
     announcers: Announcers,
+    settlement: Settlement,
     /// What each peer has released during its last recovery.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
@@ -54,6 +60,7 @@ impl Recovery {
             mode: Mode::Checking(BTreeSet::new()),
             exchange: Exchange::default(),
             announcers: Announcers::default(),
+            settlement: Settlement::default(),
             peer_releases: BTreeMap::new(),
         }
     }
@@ -80,7 +87,7 @@ impl Recovery {
                 covered_count: adoption.covered_count(),
                 required_count: quorum,
             },
-            Mode::Signing => match state.count_unsettled_tips() {
+            Mode::Signing => match state.list_unsettled_chains().count() {
                 0 => Phase::Active,
                 chain_count => Phase::Settling { chain_count },
             },
@@ -91,13 +98,21 @@ impl Recovery {
     pub(super) fn get_timeout(&self) -> Option<Duration> {
         match &self.mode {
             Mode::Recovering(adoption) => Some(adoption.timeout()),
-            _ => self.exchange.get_timeout(),
+            _ => self.exchange.get_timeout().into_iter().chain(self.settlement.timeout()).min(),
         }
     }
 
     /// A peer that was unreachable during the check may still reveal an old disk, or a clone.
     pub(super) fn handle_connected(&self, peer: NodeId, outbox: &mut Outbox) {
         exchange::send_message(peer, RecoveryMessage::Request { nonce: self.nonce }, outbox);
+    }
+
+    /// S4: a later opening can displace this one before the next query.
+    pub(super) fn handle_batch(&mut self, batch: &VerifiedBatch) {
+        if let (Mode::Recovering(adoption), Some(opening)) = (&mut self.mode, &batch.opening) {
+            let (header, parent_slot) = (batch.header(), opening.get_parent_slot(batch.header()));
+            adoption.handle_opening(header.sender, header.incarnation, parent_slot);
+        }
     }
 
     pub(super) fn handle_message(
@@ -124,6 +139,22 @@ impl Recovery {
             RecoveryMessage::Release(proof) => {
                 if proof.statement.signer == peer {
                     self.peer_releases.insert(peer, proof);
+                }
+            }
+            RecoveryMessage::Probe(header) => {
+                if let Some(evidence) = state.get_chain(header.sender).find_equivocation(&header) {
+                    intake::store_evidence(evidence, state, outbox);
+                }
+            }
+            RecoveryMessage::AncestorRequest(query) => {
+                if let Some(tip) = coverage::answer_query(query, state).filter(|_| self.can_sign())
+                {
+                    exchange::send_message(peer, RecoveryMessage::Ancestor(query, tip), outbox);
+                }
+            }
+            RecoveryMessage::Ancestor(query, tip) => {
+                if let Mode::Recovering(adoption) = &mut self.mode {
+                    adoption.handle_ancestor(peer, query, tip);
                 }
             }
             RecoveryMessage::Request { nonce } => {
@@ -206,7 +237,7 @@ impl Recovery {
 impl Replica {
     pub(super) fn advance_recovery(&mut self, now: Duration) {
         let Self { recovery, key, peers, tally, intake, state, outbox, .. } = self;
-        let Recovery { nonce, mode, exchange, announcers, .. } = recovery;
+        let Recovery { nonce, mode, exchange, announcers, settlement, .. } = recovery;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
             if responders.len() + 1 < state.committee().quorum() {
@@ -221,16 +252,15 @@ impl Replica {
         if let Mode::Recovering(adoption) = mode
             && now >= adoption.timeout()
         {
-            adoption::adopt_tips(state, outbox);
-            let view = View { tally, lineages: intake.lineages(), space: &outbox.space, state };
-            let acks = adoption.collect_acks(now, view, exchange);
-            adoption.advance(now, &acks, key, tally, state, outbox);
-            if !state.is_recovering() {
+            adoption.advance(now, key, tally, state, outbox);
+            if state.is_recovering() {
+                adoption.send_queries(now, intake.lineages(), exchange, state, outbox);
+            } else {
                 *mode = Mode::Signing;
             }
         }
         if matches!(mode, Mode::Signing) {
-            coverage::cover_unreported_chains(tally, state, outbox);
+            settlement.advance(now, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
     }

@@ -235,6 +235,11 @@ impl DiskSpace {
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
+        // S4: no delivery makes room for superseded batches, so a recovery gets a second quota.
+        let is_superseded =
+            state.get_chain(sender).acked_tip().incarnation < state.get_incarnation(sender);
+        let quota_bytes =
+            if is_superseded && state.is_recovering() { 2 * quota_bytes } else { quota_bytes };
         // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
         (sender == state.node() && state.is_recovering())
             || self.is_within_share(sender, state)

@@ -20,9 +20,10 @@ use super::recovery::is_lost_header;
 use crate::state::copies::{Copies, CopySearch};
 use crate::state::record::Record;
 use crate::types::ack::Ack;
+use crate::types::committee::Committee;
 use crate::types::ids::{Height, NodeId};
 use crate::types::output::{Outgoing, Output};
-use crate::types::position::{compute_intersection, is_within};
+use crate::types::position::{compute_intersection, is_within, raise_heights};
 use crate::types::query::Query;
 use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
@@ -63,6 +64,13 @@ impl Snapshots {
 
     pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
         self.selection.raise_signed_release(&ack.progress.released);
+    }
+
+    fn adopt_released_by_all(&mut self, snapshot_position: &[Height], committee: &Committee) {
+        let released = self.selection.find_released_by_all(committee);
+        let mut heights = compute_intersection(&released, snapshot_position);
+        raise_heights(&mut heights, &self.released_by_all);
+        self.released_by_all = heights;
     }
 
     /// Notes that claims may have changed. An idle node has no tick.
@@ -160,9 +168,7 @@ impl Replica {
             if snapshot.headers.iter().any(|header| is_lost_header(header, state)) {
                 recovery.handle_lost_statement(state, outbox);
             }
-            let released = snapshots.selection.find_released_by_all(state.committee());
-            snapshots.released_by_all =
-                compute_intersection(&released, &snapshot.headers.get_position());
+            snapshots.adopt_released_by_all(&snapshot.headers.get_position(), state.committee());
             snapshots.is_installing = true;
             outbox.push_output(Output::Query(Query::InstallSnapshot(snapshot)));
         }
@@ -215,7 +221,12 @@ impl Replica {
             .node_ids()
             .map(|chain| find_proven_height(list_claims(chain), &committee))
             .collect();
-        if is_lagging {
+        // After a restart, only offers can show that no node needs the skipped batches.
+        let report = &self.retention.report;
+        if let Some(floor) = report.snapshot_floor.as_ref().filter(|_| report.is_missing_shards) {
+            self.snapshots.adopt_released_by_all(floor, &committee);
+        }
+        if is_lagging || report.is_missing_shards {
             let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
             self.outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
         } else {
