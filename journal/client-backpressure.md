@@ -54,3 +54,25 @@ publishers got 45 `OVERLOADED` and 18 `NO_QUORUM` refusals, and all 250,000 mess
 A light client's message enters the next batch, but that batch follows up to 28 MiB of the flooder's in the same chain. A
 window that adapts to the measured delay would shorten that. It was not built: it would also shrink when a region
 fails and latency rises, which is when the window is needed.
+
+## Reads that do not return
+
+A call reserved the largest response, 2 MiB, before it read the store. That assumed that a read takes milliseconds. With an
+archive that never answers, 8 replays held a client's 16 MiB and 24 the node's 48 MiB, and receipts and `status` waited behind
+them. Retried publishes, certificates and `CommitCursor` on a stalled disk held it in the same way. A cancelled call left its
+thread behind, so retries also took all 32 permits of the object store, and uploads failed.
+
+| Option | Verdict |
+|---|---|
+| Release the reservation after 250 ms, as for a stalled response | Each round of retries still delays receipts, by 250 ms for every 8 reads |
+| A separate quota for small responses | Live subscribers and replays from the log still wait |
+| Ask whether the data is archived before reading | The floor moves between the question and the read, and a retry's comparison cannot know |
+| Read without the archive first, and repeat under another quota | Chosen. Its cost is one failed look-up per archived response |
+
+A read now holds only a permit of the device that it waits for, and its thread owns that permit. The response is reserved
+afterwards, at its real size. The limit moved from the object store to its callers (24 for clients, 64 for peers), so the
+uploader competes with nobody. The object store has its own runtime, because each timed-out call to a stalled directory keeps a
+blocking thread, and those would have filled the pool that reads the log.
+
+The test replaces a directory's parts with FIFOs. The older test with a server that never answers had failed once without a
+saved log. It passed 96 of 96 runs on the unchanged code, eight at a time on four overloaded cores, so the cause is unknown.

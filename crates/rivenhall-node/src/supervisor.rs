@@ -6,6 +6,7 @@ use std::thread;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -96,11 +97,31 @@ impl Supervisor {
         spawned.map(drop).map_err(|error| NodeError::Thread { name, error })
     }
 
+    /// Starts a Tokio runtime with one thread and a blocking pool of its own. It outlives every
+    /// other task and thread of the node, since those may use its timers and sockets.
+    pub(crate) fn spawn_runtime(&self, name: &'static str) -> Result<Handle> {
+        let to_error = |error| NodeError::Thread { name, error };
+        let runtime = Builder::new_current_thread().thread_name(name).enable_all().build();
+        let (runtime, supervisor) = (runtime.map_err(to_error)?, self.clone());
+        let handle = runtime.handle().clone();
+        let run = move || {
+            runtime.block_on(supervisor.wait_until_stopped());
+            runtime.shutdown_background();
+        };
+        thread::Builder::new().name(name.to_owned()).spawn(run).map_err(to_error)?;
+        Ok(handle)
+    }
+
+    async fn wait_until_stopped(&self) {
+        self.stop_token.cancelled().await;
+        self.tracker.close();
+        self.tracker.wait().await;
+    }
+
     /// Returns the first failure, if any, once every task and thread has released its resources.
     pub(crate) async fn shutdown(&self) -> Result<()> {
         self.stop_token.cancel();
-        self.tracker.close();
-        self.tracker.wait().await;
+        self.wait_until_stopped().await;
         self.first_failure.lock().take().map_or(Ok(()), Err)
     }
 }

@@ -47,6 +47,9 @@ pub enum StorageError {
     /// G1: the requested data is below the retention floor.
     #[error("the requested data is older than what the node retains")]
     Deleted,
+    /// From a reader that must not wait for the archive.
+    #[error("the requested data is in the archive, which is busy")]
+    NotLocal,
     /// The checksums match, so the cause is a defect in the program and not in the disk.
     #[error("log record {index} is invalid: {reason}")]
     InvalidRecord { index: LogIndex, reason: String },

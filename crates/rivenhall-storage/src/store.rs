@@ -127,7 +127,7 @@ pub fn open_store(
         damage: DamageQueue::default(),
         archive: OnceLock::new(),
     });
-    let reader = StoreReader { store: store.clone() };
+    let reader = StoreReader::new(store.clone());
     if !verify_own_batches(&state, &reader)? {
         return open_store(file_system, store.committee.clone(), node, options);
     }

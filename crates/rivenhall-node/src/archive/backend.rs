@@ -11,43 +11,35 @@ use futures::future::try_join_all;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use rivenhall_storage::ArchiveBackend;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-
-/// Each call holds a thread of the blocking pool, which reads from the disk need too. Further calls
-/// fail at once, so that a slow archive cannot occupy its 512 threads.
-const MAX_CONCURRENT_CALLS: usize = 32;
 
 /// Bounds a call to a directory, such as a stalled NFS mount. An HTTP request times out earlier.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Must not be called from an asynchronous task.
+/// Must not be called from an asynchronous task. Clients and peers have separate limits on their
+/// calls, so that neither can delay the other or an upload.
 pub(super) struct ObjectStoreBackend {
     store: Box<dyn ObjectStore>,
     /// That of a `file://` archive.
     directory: Option<PathBuf>,
     runtime: Handle,
     stop_token: CancellationToken,
-    call_permits: Semaphore,
 }
 
 impl ObjectStoreBackend {
     pub(super) fn new(
         store: Box<dyn ObjectStore>,
         directory: Option<PathBuf>,
+        runtime: Handle,
         stop_token: CancellationToken,
     ) -> Self {
-        let call_permits = Semaphore::new(MAX_CONCURRENT_CALLS);
-        Self { store, directory, runtime: Handle::current(), stop_token, call_permits }
+        Self { store, directory, runtime, stop_token }
     }
 
     fn run_call<T, E>(&self, call: impl Future<Output = Result<T, E>>) -> io::Result<T>
     where
         io::Error: From<E>,
     {
-        let _permit = self.call_permits.try_acquire().map_err(|_| {
-            io::Error::other(format!("{MAX_CONCURRENT_CALLS} requests are already waiting"))
-        })?;
         let call = async {
             match tokio::time::timeout(CALL_TIMEOUT, call).await {
                 Ok(result) => Ok(result?),

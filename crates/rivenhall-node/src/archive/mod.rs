@@ -32,6 +32,8 @@ pub(crate) fn start_archiver(
     let backend = ObjectStoreBackend::new(
         config.build_store()?,
         config.get_directory(),
+        // A call to a stalled directory keeps a thread of this runtime's pool beyond its timeout.
+        supervisor.spawn_runtime("archive")?,
         supervisor.stop_token().clone(),
     );
     let archiver =

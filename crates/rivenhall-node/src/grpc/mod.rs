@@ -5,12 +5,14 @@
 //! A call's `requests` and `responses` count against the limits in `quota`.
 
 mod authorization;
+mod certificates;
 mod connection;
 mod consumers;
 mod deliveries;
 mod protobuf;
 mod publish;
 mod quota;
+mod reads;
 mod requests;
 mod responses;
 mod retention;

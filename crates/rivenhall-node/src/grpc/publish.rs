@@ -17,6 +17,7 @@ use tonic::{Code, Status};
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::quota::{Account, Charge, ClientQuotas};
+use super::reads::read_store;
 use super::requests::{EncodedRequest, RequestReceiver};
 use super::responses::ResponseSender;
 use super::service::NodeService;
@@ -104,8 +105,7 @@ impl PublishStream {
                 None => {}
                 Some(SessionEvent::Certified(receipts)) => self.unsent_receipts = receipts.into(),
                 Some(SessionEvent::Compare(comparison)) => {
-                    let _reservation = responses.reserve_bytes(self.service.get_read_bytes()).await;
-                    self.compare_retry(comparison).await?;
+                    self.compare_retry(comparison, &responses).await?;
                 }
                 Some(SessionEvent::Refused(refusal)) => {
                     self.end_before(refusal.first_number, None);
@@ -176,16 +176,11 @@ impl PublishStream {
     }
 
     async fn send_receipts(&mut self, responses: &ResponseSender) -> Result<(), Status> {
-        while let Some(first) = self.unsent_receipts.front() {
-            let size_bytes = if self.needs_certificate(first) {
-                self.service.get_read_bytes()
-            } else {
-                self.unsent_receipts.len().min(MAX_RECEIPTS_PER_RESPONSE) * RECEIPT_BYTES
-            };
-            let reservation = responses.reserve_bytes(size_bytes).await;
-            let receipts = self.take_receipts().await?;
-            let result = Some(PublishResult::Certified(proto::ReceiptBatch { receipts }));
-            responses.send_message(reservation, &PublishResponse { result });
+        while !self.unsent_receipts.is_empty() {
+            let sent_count = self.send_receipt_batch(responses).await?;
+            let end_number = self.unsent_receipts[0].producer_sequence + sent_count as u64;
+            self.unsent_receipts.drain(..sent_count);
+            self.resolve_before(end_number);
         }
         // An idle stream keeps no buffer.
         self.unsent_receipts.shrink_to_fit();
@@ -243,9 +238,13 @@ impl PublishStream {
         self.session.report_overflow(producer, first_number).await
     }
 
-    async fn compare_retry(&mut self, comparison: Comparison) -> Result<(), Status> {
+    async fn compare_retry(
+        &mut self,
+        comparison: Comparison,
+        responses: &ResponseSender,
+    ) -> Result<(), Status> {
         let resolve = move |store: &StoreReader| store.resolve_comparison(&comparison);
-        let (receipts, refusal) = self.service.read_store(resolve).await?;
+        let ((receipts, refusal), _) = read_store(&self.service, responses, resolve).await?;
         match refusal {
             Some(refusal) => {
                 self.end_before(refusal.first_number, Some(Ok(encode_refusal(refusal))))
@@ -270,23 +269,25 @@ impl PublishStream {
         });
     }
 
-    /// Encodes as many of the unsent receipts as fit in one response, and at least one.
-    async fn take_receipts(&mut self) -> Result<Vec<proto::Receipt>, Status> {
+    /// Sends as many of the unsent receipts as fit in one response, and returns how many.
+    async fn send_receipt_batch(&self, responses: &ResponseSender) -> Result<usize, Status> {
         let include_certificates = self.needs_certificate(&self.unsent_receipts[0]);
-        let mut receipts = Vec::new();
         let candidates = (self.unsent_receipts.iter().copied().take(MAX_RECEIPTS_PER_RESPONSE))
-            .take_while(|receipt| self.needs_certificate(receipt) == include_certificates)
-            .collect::<Vec<_>>();
-        if include_certificates {
-            receipts =
-                self.service.read_store(|store| attach_certificates(store, candidates)).await?;
+            .take_while(|receipt| self.needs_certificate(receipt) == include_certificates);
+        let (reservation, receipts) = if include_certificates {
+            let candidates = Vec::from_iter(candidates.take(MAX_CERTIFICATES_PER_RESPONSE));
+            let read = move |store: &StoreReader| attach_certificates(store, &candidates);
+            let (receipts, _permit) = read_store(&self.service, responses, read).await?;
+            let size_bytes = receipts.iter().map(Message::encoded_len).sum();
+            (responses.reserve_bytes(size_bytes).await, receipts)
         } else {
-            receipts.extend(candidates.into_iter().map(proto::Receipt::from));
-        }
-        let end_number = self.unsent_receipts[0].producer_sequence + receipts.len() as u64;
-        self.unsent_receipts.drain(..receipts.len());
-        self.resolve_before(end_number);
-        Ok(receipts)
+            let size_bytes = candidates.clone().count() * RECEIPT_BYTES;
+            (responses.reserve_bytes(size_bytes).await, candidates.map(Into::into).collect())
+        };
+        let sent_count = receipts.len();
+        let result = Some(PublishResult::Certified(proto::ReceiptBatch { receipts }));
+        responses.send_message(reservation, &PublishResponse { result });
+        Ok(sent_count)
     }
 
     fn needs_certificate(&self, receipt: &Receipt) -> bool {
@@ -312,17 +313,16 @@ impl PublishStream {
 async fn send_refusal(service: &NodeService, responses: &ResponseSender, refusal: proto::Refusal) {
     *service.engine.metrics.refusal_counts.lock().entry(refusal.reason()).or_default() += 1;
     let result = Some(PublishResult::Refused(refusal));
-    responses.send_small_message(&PublishResponse { result }).await;
+    responses.reserve_and_send(&PublishResponse { result }).await;
 }
 
 /// Encodes the leading `receipts` that are adjacent in one batch, with their certificates.
 fn attach_certificates(
     store: &StoreReader,
-    receipts: Vec<Receipt>,
+    receipts: &[Receipt],
 ) -> Result<Vec<proto::Receipt>, StorageError> {
     let first = receipts[0].id;
     let adjacent_count = (receipts.iter().zip(first.sequence.0..))
-        .take(MAX_CERTIFICATES_PER_RESPONSE)
         .take_while(|(receipt, sequence)| {
             receipt.id.sender == first.sender && receipt.id.sequence.0 == *sequence
         })
@@ -331,7 +331,7 @@ fn attach_certificates(
     assert!(!certificates.is_empty(), "a delivery is stored before its receipt (B5)");
     let mut encoded_receipts = Vec::new();
     let mut size_bytes = 0;
-    for (receipt, certificate) in receipts.into_iter().zip(certificates) {
+    for (&receipt, certificate) in receipts.iter().zip(certificates) {
         let receipt = proto::Receipt { certificate: certificate.encode().into(), ..receipt.into() };
         size_bytes += receipt.encoded_len();
         encoded_receipts.push(receipt);

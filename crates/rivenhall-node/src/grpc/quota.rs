@@ -28,7 +28,12 @@ const MAX_STALLED_BYTES: usize = 48 << 20;
 
 /// Responses that are being built or sent. Those take milliseconds, so a call waits for its turn.
 const MAX_ACTIVE_BYTES: usize = 48 << 20;
-const MAX_CLIENT_ACTIVE_BYTES: usize = MAX_ACTIVE_BYTES / 3;
+
+/// Reads of the log that run or wait to be sent. Each takes a thread and the memory of a response.
+const MAX_LOG_READS: usize = 12;
+
+/// The same for the archive, whose reads can take minutes and therefore hold nothing else.
+const MAX_ARCHIVE_READS: usize = 24;
 
 /// A quota as the node, a client or a call sees it.
 #[derive(Clone)]
@@ -79,10 +84,47 @@ impl Drop for Charge {
     }
 }
 
+/// A quota for which calls wait in order, as one client sees it. The client gets at most a third.
+pub(super) struct Pool {
+    client_capacity: usize,
+    client: Arc<Semaphore>,
+    node: Arc<Semaphore>,
+}
+
+impl Pool {
+    fn new(capacity: usize) -> Self {
+        let (client_capacity, node) = (capacity / 3, Semaphore::new(capacity).into());
+        Self { client_capacity, client: Semaphore::new(client_capacity).into(), node }
+    }
+
+    fn open_share(&self) -> Self {
+        let Self { client_capacity, ref node, .. } = *self;
+        Self { client_capacity, client: Semaphore::new(client_capacity).into(), node: node.clone() }
+    }
+
+    /// A client queues for its own share first, so few of its calls are ahead of another's.
+    pub(super) async fn acquire(&self, amount: usize) -> Permit {
+        let count = amount.min(self.client_capacity) as u32;
+        let client_permit = self.client.clone().acquire_many_owned(count).await;
+        let node_permit = self.node.clone().acquire_many_owned(count).await;
+        Permit([client_permit, node_permit].map(|permit| permit.expect("it is never closed")))
+    }
+}
+
+pub(super) struct Permit([OwnedSemaphorePermit; 2]);
+
+impl Permit {
+    pub(super) fn shrink_to(&mut self, amount: usize) {
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(amount)));
+        }
+    }
+}
+
 pub(super) struct NodeQuotas {
-    /// In the order of the accounts of [`ClientQuotas`].
+    /// Both are in the order of the fields of [`ClientQuotas`].
     accounts: [Account; 4],
-    active_bytes: Arc<Semaphore>,
+    pools: [Pool; 3],
     name_hasher: RandomState,
     clients: Mutex<HashMap<ClientId, Weak<ClientQuotas>>>,
 }
@@ -94,8 +136,9 @@ pub(super) struct ClientQuotas {
     pub(super) unread_bytes: Account,
     pub(super) unresolved_bytes: Account,
     pub(super) stalled_bytes: Account,
-    client_active_bytes: Arc<Semaphore>,
-    node_active_bytes: Arc<Semaphore>,
+    pub(super) active_bytes: Pool,
+    pub(super) log_reads: Pool,
+    pub(super) archive_reads: Pool,
 }
 
 impl NodeQuotas {
@@ -103,7 +146,7 @@ impl NodeQuotas {
         Self {
             accounts: [MAX_CALLS, MAX_UNREAD_BYTES, MAX_UNRESOLVED_BYTES, MAX_STALLED_BYTES]
                 .map(Account::new),
-            active_bytes: Semaphore::new(MAX_ACTIVE_BYTES).into(),
+            pools: [MAX_ACTIVE_BYTES, MAX_LOG_READS, MAX_ARCHIVE_READS].map(Pool::new),
             name_hasher: RandomState::new(),
             clients: Mutex::default(),
         }
@@ -117,38 +160,20 @@ impl NodeQuotas {
         }
         let [calls, unread_bytes, unresolved_bytes, stalled_bytes] =
             self.accounts.each_ref().map(Account::open_subaccount);
+        let [active_bytes, log_reads, archive_reads] = self.pools.each_ref().map(Pool::open_share);
         let client = Arc::new(ClientQuotas {
             id,
             calls,
             unread_bytes,
             unresolved_bytes,
             stalled_bytes,
-            client_active_bytes: Semaphore::new(MAX_CLIENT_ACTIVE_BYTES).into(),
-            node_active_bytes: self.active_bytes.clone(),
+            active_bytes,
+            log_reads,
+            archive_reads,
         });
         clients.retain(|_, client| client.strong_count() > 0);
         clients.insert(id, Arc::downgrade(&client));
         client
-    }
-}
-
-impl ClientQuotas {
-    /// A client queues for its own share first, so few of its calls are ahead of another's.
-    pub(super) async fn acquire_active_bytes(&self, size_bytes: usize) -> ActiveBytes {
-        let count = size_bytes.min(MAX_CLIENT_ACTIVE_BYTES) as u32;
-        let client_permit = self.client_active_bytes.clone().acquire_many_owned(count).await;
-        let node_permit = self.node_active_bytes.clone().acquire_many_owned(count).await;
-        ActiveBytes([client_permit, node_permit].map(|permit| permit.expect("it is never closed")))
-    }
-}
-
-pub(super) struct ActiveBytes([OwnedSemaphorePermit; 2]);
-
-impl ActiveBytes {
-    pub(super) fn shrink_to(&mut self, size_bytes: usize) {
-        for permit in &mut self.0 {
-            drop(permit.split(permit.num_permits().saturating_sub(size_bytes)));
-        }
     }
 }
 

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::{HeaderMap, Response, header};
 
-use super::quota::{ActiveBytes, ClientQuotas};
+use super::quota::{ClientQuotas, Permit};
 use super::requests::PREFIX_BYTES;
 
 /// A call builds one response while the previous one is being written.
@@ -97,7 +97,7 @@ pub(super) fn send_rejection(mut response: SendResponse<Bytes>, status: Status) 
 /// Sending never fails: once the stream is closed, [`Responder::run_handler`] drops the handler.
 pub(super) struct ResponseSender {
     stream: Arc<Mutex<SendStream<Bytes>>>,
-    client: Arc<ClientQuotas>,
+    pub(super) client: Arc<ClientQuotas>,
     slots: Arc<Semaphore>,
     /// Bounded by `slots`.
     writes: mpsc::UnboundedSender<Write>,
@@ -108,7 +108,7 @@ pub(super) struct ResponseSender {
 /// The right to build and send one response.
 pub(super) struct Reservation {
     slot: OwnedSemaphorePermit,
-    active_bytes: ActiveBytes,
+    active_bytes: Permit,
 }
 
 impl ResponseSender {
@@ -138,9 +138,14 @@ impl ResponseSender {
         window_bytes
     }
 
+    /// Waits until a reservation no longer depends on the client reading this call's responses.
+    pub(super) async fn wait_for_slot(&self) {
+        drop(self.slots.acquire().await);
+    }
+
     pub(super) async fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
-        Reservation { slot, active_bytes: self.client.acquire_active_bytes(size_bytes).await }
+        Reservation { slot, active_bytes: self.client.active_bytes.acquire(size_bytes).await }
     }
 
     pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {
@@ -149,8 +154,8 @@ impl ResponseSender {
         self.send_frame(reservation, frame.into());
     }
 
-    /// For a message that takes next to no memory while it waits for a reservation.
-    pub(super) async fn send_small_message(&self, message: &impl Message) {
+    /// While it waits for a reservation, `message` must be small or be covered by a read's permit.
+    pub(super) async fn reserve_and_send(&self, message: &impl Message) {
         self.send_message(self.reserve_bytes(message.encoded_len()).await, message);
     }
 
@@ -187,7 +192,7 @@ impl AsRef<[u8]> for WriteBuffer {
 
 struct Write {
     size_bytes: usize,
-    active_bytes: ActiveBytes,
+    active_bytes: Permit,
     done: oneshot::Receiver<()>,
 }
 

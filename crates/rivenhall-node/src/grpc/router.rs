@@ -1,4 +1,4 @@
-//! Passes each call to its handler: Publish and Subscribe directly, and all others through tonic.
+//! Passes each call to its handler: directly if it reads the store, and otherwise through tonic.
 //!
 //! tonic keeps a buffer as large as a stream's largest message for as long as the stream is open,
 //! which no quota could bound, so the two long-lived calls do not use it.
@@ -20,6 +20,7 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 
 use super::authorization::Caller;
+use super::certificates::send_certificate;
 use super::publish::PublishStream;
 use super::requests::RequestReceiver;
 use super::responses::{Reservation, Responder, ResponseSender};
@@ -59,10 +60,14 @@ impl Router {
                 drop(head);
                 self.serve_subscription(requests, responder, &caller).await;
             }
+            Method::GetCertificate => {
+                let service = &self.service;
+                let serve = |sender| Box::pin(send_certificate(service, &caller, requests, sender));
+                responder.run_handler(serve).await;
+            }
             _ => {
-                responder
-                    .run_handler(|sender| Box::pin(self.serve_unary(head, requests, sender)))
-                    .await
+                let serve = |sender| Box::pin(self.serve_unary(method, head, requests, sender));
+                responder.run_handler(serve).await;
             }
         }
     }
@@ -123,14 +128,19 @@ impl Router {
 
     async fn serve_unary(
         &self,
+        method: Method,
         head: Parts,
         requests: RequestReceiver,
         sender: ResponseSender,
     ) -> Result<(), Status> {
         let request = requests.receive_only_request().await?;
-        let reservation = sender.reserve_bytes(self.service.get_read_bytes()).await;
+        let reservation = match method {
+            // These wait for the disk, and their responses are empty.
+            Method::CommitCursor | Method::SetAbandoned => None,
+            _ => Some(sender.reserve_bytes(self.service.get_max_response_bytes()).await),
+        };
         let body = Body::new(Full::new(request.frame.clone()));
-        self.call_tonic(Request::from_parts(head, body), sender, Some(reservation)).await
+        self.call_tonic(Request::from_parts(head, body), sender, reservation).await
     }
 
     /// `reservation` is for the first response.

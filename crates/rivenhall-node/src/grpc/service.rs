@@ -1,27 +1,18 @@
 //! What the handlers of all calls share, and the unary calls.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
-use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MessageCertificate, MessageId, NodeId,
-    Phase,
-};
-use rivenhall_storage::{StorageError, StoreReader};
+use rivenhall_protocol::{Committee, Cursor, EquivocationProof, InvalidInput, NodeId, Phase};
+use rivenhall_storage::StoreReader;
 use tonic::{Request, Response, Status};
-use tracing::error;
 
 use super::authorization::Caller;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::monitor::Monitor;
 use crate::supervisor::Supervisor;
-
-/// Longer than an idle node's maintenance interval, and shorter than a client's call timeout.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
-const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct NodeService {
@@ -34,44 +25,13 @@ pub(super) struct NodeService {
 }
 
 impl NodeService {
-    /// Runs `read`, which may wait for the disk, on a blocking thread.
-    pub(super) async fn read_store<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
-    ) -> Result<T, Status> {
-        let store = self.store.clone();
-        let result = self.supervisor.spawn_blocking(move || read(&store)).await;
-        result.map_err(|error| Status::internal(error.to_string()))?.map_err(|error| {
-            if let StorageError::Deleted = error {
-                return retention::create_deleted_status(self);
-            }
-            error!(%error, "cannot read the log for a client");
-            Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
-        })
-    }
-
-    /// What a call reserves before it reads the store: the largest response that it can build.
-    pub(super) fn get_read_bytes(&self) -> usize {
+    /// What a call reserves before it builds a response of unknown size.
+    pub(super) fn get_max_response_bytes(&self) -> usize {
         TARGET_RESPONSE_BYTES + self.committee.limits().max_payload_bytes
     }
 
-    /// Clients try each node once for a certificate, so this waits for the repair of damage (S1).
-    async fn load_certificate(&self, id: MessageId) -> Result<Option<MessageCertificate>, Status> {
-        let deadline = Instant::now() + REPAIR_TIMEOUT;
-        loop {
-            let read = self.read_store(move |store| match store.get_certificate(id) {
-                Err(error) if error.is_damage() && Instant::now() < deadline => Ok(None),
-                result => result.map(Some),
-            });
-            match read.await? {
-                Some(certificate) => return Ok(certificate),
-                None => tokio::time::sleep(REPAIR_POLL_INTERVAL).await,
-            }
-        }
-    }
-
     /// S2: until it is active, the node may lack what it delivered before it lost its disk.
-    async fn check_active_phase(&self) -> Result<(), Status> {
+    pub(super) async fn check_active_phase(&self) -> Result<(), Status> {
         match self.engine.get_status().await?.phase {
             Phase::Active => Ok(()),
             phase => Err(Status::unavailable(phase.to_string())),
@@ -151,29 +111,6 @@ impl BroadcastService for NodeService {
             serde_json::to_string(&EquivocationProof::new(evidence, &self.committee))
                 .map_err(|error| Status::internal(error.to_string()))?;
         Ok(Response::new(proto::GetEvidenceResponse { evidence_json }))
-    }
-
-    async fn get_certificate(
-        &self,
-        request: Request<proto::GetCertificateRequest>,
-    ) -> Result<Response<proto::GetCertificateResponse>, Status> {
-        let id = request.get_ref().id.ok_or_else(|| Status::invalid_argument("id is required"))?;
-        let id = MessageId::try_from(id).map_err(reject_input)?;
-        Cursor::from_iter([id]).validate(&self.committee).map_err(reject_input)?;
-        let Some(certificate) = self.load_certificate(id).await? else {
-            self.check_active_phase().await?;
-            let count = self.store.get_delivered_cursor().get(id.sender);
-            return Err(Status::not_found(format!(
-                "node {} has not delivered message {id}; it has {count} messages of sender {}",
-                self.node, id.sender
-            )));
-        };
-        Caller::from_extensions(request.extensions()).check_certificate(&certificate)?;
-        Ok(Response::new(proto::GetCertificateResponse {
-            certificate: certificate.encode().into(),
-            certificate_json: serde_json::to_string(&certificate)
-                .map_err(|error| Status::internal(error.to_string()))?,
-        }))
     }
 }
 

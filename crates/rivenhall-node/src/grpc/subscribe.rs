@@ -7,13 +7,14 @@ use std::sync::Arc;
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
 use rivenhall_protocol::{Committee, Cursor, InvalidInput, MessageId};
-use rivenhall_storage::Subscription;
+use rivenhall_storage::{StoreReader, Subscription};
 use tokio::sync::watch;
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
+use super::reads::read_store;
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
@@ -98,12 +99,9 @@ impl SubscribeStream {
             let response = SubscribeResponse { batches, waiting_for, ready };
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
             if response.batches.is_empty() && !is_finished && self.cursor < delivered {
-                let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
-                let reservation = responses.reserve_bytes(self.service.get_read_bytes()).await;
-                let frame = self.read_deliveries(response, max_bytes).await?;
-                responses.send_frame(reservation, frame.into());
+                self.send_deliveries(response, &mut responses).await?;
             } else if !is_reported {
-                responses.send_small_message(&response).await;
+                responses.reserve_and_send(&response).await;
             } else if is_finished {
                 return Ok(());
             } else {
@@ -116,41 +114,44 @@ impl SubscribeStream {
         }
     }
 
-    /// Encodes `response` with the next deliveries. A subscriber that keeps up is served from memory,
+    /// Sends `response` with the next deliveries. A subscriber that keeps up is served from memory,
     /// without a change of thread.
-    async fn read_deliveries(
+    async fn send_deliveries(
         &mut self,
         response: SubscribeResponse,
-        max_bytes: usize,
-    ) -> Result<Vec<u8>, Status> {
+        responses: &mut ResponseSender,
+    ) -> Result<(), Status> {
+        let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
         if let Some(subscription) = &mut self.subscription {
+            let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
             let mut builder = ResponseBuilder::new(&self.view, max_bytes);
             subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch));
             if !builder.is_empty() {
                 self.cursor.merge(subscription.cursor());
-                return Ok(builder.encode_frame(&response));
+                responses.send_frame(reservation, builder.encode_frame(&response).into());
+                return Ok(());
             }
         }
-        let (cursor, subscription) = (self.cursor.clone(), self.subscription.take());
+        let (cursor, mut opened) = (self.cursor.clone(), self.subscription.take());
         let (view, until) = (self.view.clone(), self.until.clone());
-        let read = self.service.read_store(move |store| {
-            let mut subscription = match subscription {
-                Some(subscription) => subscription,
-                None => store
-                    .subscribe_until(cursor, until.as_ref())?
-                    .expect("the store has delivered the cursor"),
-            };
+        let read = move |store: &StoreReader| {
+            if opened.is_none() {
+                opened = store.subscribe_until(cursor.clone(), until.as_ref())?;
+            }
+            let subscription = opened.as_mut().expect("the store has delivered the cursor");
+            subscription.set_reader(store.clone());
             let mut builder = ResponseBuilder::new(&view, max_bytes);
             match subscription.visit_batches(&mut |batch| builder.append_batch(batch)) {
                 Err(error) if builder.is_empty() => Err(error),
                 // The next response starts at a batch that failed, and reports the error.
-                _ => Ok((subscription, builder.encode_frame(&response))),
+                _ => Ok((opened.take().expect("it is open"), builder.encode_frame(&response))),
             }
-        });
-        let (subscription, frame) = read.await?;
+        };
+        let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
-        Ok(frame)
+        responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
+        Ok(())
     }
 }
 

@@ -41,6 +41,10 @@ const INPUT_QUEUE_LENGTH: usize = 1024;
 /// When a large committee starts, more simultaneous handshakes would all time out and be repeated.
 const MAX_DIAL_COUNT: usize = 64;
 
+/// Beyond this many reads for peers, a read does not wait for the archive. An archive that does not
+/// answer then cannot occupy the blocking pool.
+const MAX_ARCHIVE_READS: usize = 64;
+
 /// The transport's input to the engine. Events have their own channel, because the engine stops
 /// reading messages while its disk is backlogged.
 pub(crate) struct PeerInputs {
@@ -80,6 +84,7 @@ struct Transport {
     started_at: Instant,
     dial_permits: Semaphore,
     store: StoreReader,
+    archive_permits: Arc<Semaphore>,
     read_failure_limiter: Mutex<LogLimiter>,
     events: mpsc::Sender<PeerEvent>,
     messages: mpsc::Sender<ReceivedMessage>,
@@ -107,6 +112,7 @@ pub(crate) fn start_transport(
         started_at: Instant::now(),
         dial_permits: Semaphore::new(MAX_DIAL_COUNT),
         store,
+        archive_permits: Semaphore::new(MAX_ARCHIVE_READS).into(),
         read_failure_limiter: Mutex::default(),
         events,
         messages,

@@ -113,8 +113,12 @@ async fn load_messages(
         }
         _ => None,
     };
-    let store = transport.store.clone();
-    let load = transport.supervisor.spawn_blocking(move || store.load_outgoing(outgoing));
+    let permit = transport.archive_permits.clone().try_acquire_owned();
+    let store = if permit.is_ok() { transport.store.clone() } else { transport.store.to_local() };
+    let load = transport.supervisor.spawn_blocking(move || {
+        let _permit = permit;
+        store.load_outgoing(outgoing)
+    });
     let Ok(result) = load.await else {
         transport.supervisor.report_failure(NodeError::Panicked("store read"));
         return Err(ConnectionError::Stopping);

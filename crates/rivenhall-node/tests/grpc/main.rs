@@ -7,5 +7,6 @@ mod invalid_input;
 mod permissions;
 mod publish;
 mod shutdown;
+mod stalled_archive;
 mod streams;
 mod subscribe;

@@ -110,7 +110,7 @@ impl Maintainer {
         }
         let step = Step {
             request,
-            reader: &StoreReader { store: self.store.clone() },
+            reader: &StoreReader::new(self.store.clone()),
             stable: &self.stable.clone(),
             peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
@@ -150,7 +150,7 @@ impl Maintainer {
         if disk.used_bytes <= disk.capacity_bytes || self.spares.remove_spare(&self.store)? {
             return Ok(());
         }
-        let (reader, stable) = (&StoreReader { store: self.store.clone() }, &self.stable.clone());
+        let (reader, stable) = (&StoreReader::new(self.store.clone()), &self.stable.clone());
         let step = Step {
             request: last_request,
             reader,

@@ -74,7 +74,7 @@ impl StoreReader {
         chain: NodeId,
         is_reached: impl Fn(ChainProgress) -> bool,
     ) -> Result<StoredDelivery<'_>> {
-        let (chunk, delivery) = self.store.get_archive()?.find_delivery(chain, is_reached)?;
+        let (chunk, delivery) = self.get_archive()?.find_delivery(chain, is_reached)?;
         Ok(self.open_delivery_in(Some(chunk), delivery))
     }
 

@@ -19,6 +19,7 @@ pub(crate) use self::delivery::StoredDelivery;
 use self::delivery::{Extent, decode_raw_batch};
 pub(crate) use self::extract::Extract;
 pub use self::subscription::{BatchVisitor, Subscription};
+use crate::archive::Archive;
 use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::index::{IndexedDelivery, SegmentIndex};
@@ -34,9 +35,24 @@ const MAX_DELIVERIES_PER_QUERY: usize = 256;
 #[derive(Clone)]
 pub struct StoreReader {
     pub(crate) store: Arc<Store>,
+    is_local: bool,
 }
 
 impl StoreReader {
+    pub(crate) fn new(store: Arc<Store>) -> Self {
+        Self { store, is_local: false }
+    }
+
+    /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
+    pub fn to_local(&self) -> Self {
+        Self { store: self.store.clone(), is_local: true }
+    }
+
+    fn get_archive(&self) -> Result<&Archive> {
+        let archive = self.store.get_archive()?;
+        if self.is_local { Err(StorageError::NotLocal) } else { Ok(archive) }
+    }
+
     /// Covers every message whose delivery is durable.
     pub fn get_delivered_cursor(&self) -> Cursor {
         self.store.catalog.read().progress.to_cursor()

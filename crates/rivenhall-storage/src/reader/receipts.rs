@@ -107,12 +107,10 @@ impl StoreReader {
                 return Ok(true);
             }
         }
-        match self.store.archive.get() {
-            Some(archive) if self.get_floor_cursor() != Cursor::default() => {
-                archive.search_runs(key, &numbers, |chunk, runs| visit_runs(Some(chunk), runs))
-            }
-            _ => Ok(false),
+        if self.store.archive.get().is_none() || self.get_floor_cursor() == Cursor::default() {
+            return Ok(false);
         }
+        self.get_archive()?.search_runs(key, &numbers, |chunk, runs| visit_runs(Some(chunk), runs))
     }
 }
 

@@ -118,6 +118,11 @@ impl Subscription {
         &self.cursor
     }
 
+    /// Continues with `reader`, which must be of the same store.
+    pub fn set_reader(&mut self, reader: StoreReader) {
+        self.reader = reader;
+    }
+
     /// Returns the next batches, stopping once their bodies reach `max_bytes`. The result is empty
     /// only if the subscription is current. An error skips nothing.
     pub fn read_next(&mut self, max_bytes: usize) -> Result<Vec<DeliveredBatch>> {
@@ -172,7 +177,7 @@ impl Subscription {
         {
             Some(index) => (Source::Log, index),
             None => {
-                let (archive, floor) = (reader.store.get_archive()?, reader.get_floor_cursor());
+                let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
                 (Source::Archive(archive.plan_replay(cursor, floor, add_links)?), LogIndex(0))
             }
         };
@@ -229,7 +234,7 @@ impl Subscription {
     /// Returns false if `visit` ended the read.
     fn read_chunk(&mut self, mut replay: Replay, visit: &mut impl BatchVisitor) -> Result<bool> {
         let number = replay.numbers.next().ok_or(StorageError::Deleted)?;
-        let archive = self.reader.store.get_archive()?;
+        let archive = self.reader.get_archive()?;
         let chunk = archive.load_chunk(number)?;
         if archive.is_outdated(&replay) {
             self.source = Source::Unknown;

@@ -1,0 +1,66 @@
+//! Clients' reads of the store, which wait for the disk or the archive on a blocking thread.
+//!
+//! A read holds only a permit of the device that it waits for. An archive that does not answer
+//! therefore delays no read of the log, and neither delays a response that needs no read.
+
+use std::time::Duration;
+
+use rivenhall_storage::{StorageError, StoreReader};
+use tokio::time::timeout;
+use tonic::Status;
+use tracing::error;
+
+use super::quota::Permit;
+use super::responses::ResponseSender;
+use super::retention::create_deleted_status;
+use super::service::NodeService;
+
+/// After this wait for earlier reads of the archive, another node is likely to answer sooner.
+const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) trait Read<T>:
+    FnMut(&StoreReader) -> Result<T, StorageError> + Send + 'static
+{
+}
+
+impl<T, F: FnMut(&StoreReader) -> Result<T, StorageError> + Send + 'static> Read<T> for F {}
+
+/// Runs `read`, and repeats it with access to the archive if it needs that. The permit stands for
+/// the result's memory, so keep it until the response has a reservation.
+pub(super) async fn read_store<T: Send + 'static>(
+    service: &NodeService,
+    responses: &ResponseSender,
+    read: impl Read<T>,
+) -> Result<(T, Permit), Status> {
+    responses.wait_for_slot().await;
+    let permit = responses.client.log_reads.acquire(1).await;
+    let (mut result, read) = run_read(service, service.store.to_local(), permit, read).await?;
+    if let Err(StorageError::NotLocal) = result
+        && let Ok(permit) =
+            timeout(ARCHIVE_QUEUE_TIMEOUT, responses.client.archive_reads.acquire(1)).await
+    {
+        (result, _) = run_read(service, service.store.clone(), permit, read).await?;
+    }
+    result.map_err(|error| {
+        if let StorageError::Deleted = error {
+            return create_deleted_status(service);
+        }
+        error!(%error, "cannot read the log for a client");
+        Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
+    })
+}
+
+/// The thread owns `permit`, because it continues after its call is cancelled.
+async fn run_read<T: Send + 'static, R: Read<T>>(
+    service: &NodeService,
+    store: StoreReader,
+    permit: Permit,
+    mut read: R,
+) -> Result<(Result<(T, Permit), StorageError>, R), Status> {
+    let run = move || (read(&store).map(|value| (value, permit)), read);
+    service
+        .supervisor
+        .spawn_blocking(run)
+        .await
+        .map_err(|error| Status::internal(error.to_string()))
+}
