@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use rivenhall_client::{Error, Failure, FailureReason, PublishError};
 
-use crate::input::OversizedPayload;
+use crate::input::InvalidPayload;
 use crate::output::{OutputClosed, print_diagnostic};
 
 const FAILED: u8 = 1;
@@ -43,7 +43,7 @@ pub(crate) fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(PublishError::Refused(failure)) if is_profile_rejected(failure) => FAILED,
         Some(PublishError::Refused(_)) => REFUSED,
         Some(PublishError::Unknown(_)) => UNKNOWN,
-        None if error.is::<OversizedPayload>() => REFUSED,
+        None if error.is::<InvalidPayload>() => REFUSED,
         None => FAILED,
     })
 }

@@ -7,20 +7,31 @@ use anyhow::{Result, ensure};
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const CRLF: &[u8] = b"\r\n";
 
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the payload is too large: it exceeds the committee's limit of max_payload_bytes = \
-     {max_payload_bytes}; split it into smaller messages"
-)]
-pub(crate) struct OversizedPayload {
-    max_payload_bytes: usize,
+/// Input that is not published, since a certified message cannot be withdrawn.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum InvalidPayload {
+    #[error(
+        "the payload is too large: it exceeds the committee's limit of max_payload_bytes = \
+         {max_payload_bytes}; split it into smaller messages"
+    )]
+    Oversized { max_payload_bytes: usize },
+    #[error(
+        "--lines expects UTF-8 text, but found byte {byte:#04x} at offset {offset}; if the input \
+         is UTF-16 or in another encoding, save it as UTF-8, or omit --lines to send it unchanged"
+    )]
+    Encoding { byte: u8, offset: usize },
+    #[error(
+        "--lines expects LF or CRLF line endings, but found a lone CR at offset {offset}; convert \
+         the line endings, or omit --lines to send the input unchanged"
+    )]
+    LineEnding { offset: usize },
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Framing {
     /// The whole stream is one payload, byte for byte.
     Whole,
-    /// Each non-empty line is one payload, without its line ending or a byte-order mark.
+    /// Each non-empty line of UTF-8 is one payload, without its line ending or a byte-order mark.
     Lines,
 }
 
@@ -49,9 +60,15 @@ impl<R: BufRead> PayloadReader<R> {
             Framing::Whole => self.read_whole()?,
             Framing::Lines => self.read_nonempty_line()?,
         };
-        let size_bytes = payload.as_ref().map_or(0, Vec::len);
-        ensure!(size_bytes <= max_payload_bytes, OversizedPayload { max_payload_bytes });
-        Ok(payload)
+        let Some(payload) = payload else { return Ok(None) };
+        ensure!(
+            payload.len() <= max_payload_bytes,
+            InvalidPayload::Oversized { max_payload_bytes }
+        );
+        if self.framing == Framing::Lines {
+            validate_line(&payload)?;
+        }
+        Ok(Some(payload))
     }
 
     fn read_whole(&mut self) -> Result<Option<Vec<u8>>> {
@@ -85,6 +102,16 @@ impl<R: BufRead> PayloadReader<R> {
     }
 }
 
+fn validate_line(line: &[u8]) -> Result<(), InvalidPayload> {
+    let reject_byte = |offset| InvalidPayload::Encoding { byte: line[offset], offset };
+    let text = str::from_utf8(line).map_err(|error| reject_byte(error.valid_up_to()))?;
+    // ASCII characters in UTF-16 or UTF-32 are valid UTF-8, with NUL bytes between them.
+    if let Some(offset) = text.find('\0') {
+        return Err(reject_byte(offset));
+    }
+    text.find('\r').map_or(Ok(()), |offset| Err(InvalidPayload::LineEnding { offset }))
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{BufReader, repeat};
@@ -92,6 +119,8 @@ mod tests {
     use super::*;
 
     const MAX_PAYLOAD_BYTES: usize = 8;
+    const OVERSIZED: InvalidPayload =
+        InvalidPayload::Oversized { max_payload_bytes: MAX_PAYLOAD_BYTES };
 
     fn read_all(source: impl BufRead, framing: Framing) -> Result<Vec<String>> {
         let mut reader = PayloadReader::new(source, framing, MAX_PAYLOAD_BYTES);
@@ -102,9 +131,28 @@ mod tests {
 
     #[test]
     fn lines_lose_only_their_ending_and_the_byte_order_mark() {
-        let input = "\u{feff}12345678\r\n\r\n\n \na\rb\n\u{feff}c\nlast";
+        let input = "\u{feff}12345678\r\n\r\n\n \na\té\n\u{feff}c\nlast";
         let payloads = read_all(input.as_bytes(), Framing::Lines).unwrap();
-        assert_eq!(payloads, ["12345678", " ", "a\rb", "\u{feff}c", "last"]);
+        assert_eq!(payloads, ["12345678", " ", "a\té", "\u{feff}c", "last"]);
+    }
+
+    #[test]
+    fn other_encodings_and_line_endings_are_refused_at_the_first_line() {
+        use InvalidPayload::{Encoding, LineEnding};
+        for (input, expected) in [
+            (b"\xff\xfea\0\r\0\n\0".as_slice(), Encoding { byte: 0xff, offset: 0 }),
+            (b"\xfe\xff\0a\0\n", Encoding { byte: 0xfe, offset: 0 }),
+            (b"a\0\r\0\n\0", Encoding { byte: 0, offset: 1 }),
+            (b"\n\0a\0\n\0", Encoding { byte: 0, offset: 0 }),
+            (b"\0\0\0a\0\0\0\n", Encoding { byte: 0, offset: 0 }),
+            (b"caf\xe9\n", Encoding { byte: 0xe9, offset: 3 }),
+            (b"a\rb\r", LineEnding { offset: 1 }),
+        ] {
+            let read_first =
+                |framing| PayloadReader::new(input, framing, MAX_PAYLOAD_BYTES).read_payload();
+            assert_eq!(read_first(Framing::Lines).unwrap_err().downcast_ref(), Some(&expected));
+            assert_eq!(read_first(Framing::Whole).unwrap().unwrap(), input);
+        }
     }
 
     #[test]
@@ -121,11 +169,11 @@ mod tests {
                 for excess_bytes in 1..8 {
                     let input = [prefix, &"x".repeat(MAX_PAYLOAD_BYTES + excess_bytes), suffix];
                     let error = read_all(input.concat().as_bytes(), framing).unwrap_err();
-                    assert!(error.is::<OversizedPayload>(), "{input:?}");
+                    assert_eq!(error.downcast_ref(), Some(&OVERSIZED), "{input:?}");
                 }
             }
             let error = read_all(BufReader::new(repeat(b'x')), framing).unwrap_err();
-            assert!(error.is::<OversizedPayload>());
+            assert_eq!(error.downcast_ref(), Some(&OVERSIZED));
         }
     }
 }

@@ -57,7 +57,7 @@ pub(crate) struct Arguments {
     /// How long to retry without a receipt [default: 30s, and 5s for --after and --requires]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     timeout: Option<Duration>,
-    /// Send each non-empty line as one message, as it arrives
+    /// Send each non-empty line of UTF-8 text as one message, as it arrives
     #[arg(long)]
     lines: bool,
     /// Each file is one message, byte for byte; - is standard input

@@ -163,6 +163,16 @@ async fn oversized_payload_is_refused_after_earlier_receipts() {
 }
 
 #[tokio::test]
+async fn lines_of_a_utf16_file_are_refused() {
+    let cluster = Cluster::start().await;
+    let code_units = "\u{feff}pay 1\r\npay 2\r\n".encode_utf16();
+    cluster.write_file("orders.txt", Vec::from_iter(code_units.flat_map(u16::to_le_bytes)));
+    let result = cluster.publish("node-0", "--lines orders.txt", "").await;
+    result.expect_failure(REFUSED, &["line 1 of orders.txt", "UTF-16", "save it as UTF-8"]);
+    assert_eq!(cluster.publish("node-0", "", "order").await.expect_json_lines()[0]["id"], "0:1");
+}
+
+#[tokio::test]
 async fn invalid_arguments_name_the_flag_and_its_value() {
     let workspace = Workspace::new();
     for flag_and_value in [
