@@ -24,6 +24,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [scale](scale.md) | Compressed acks in the log, a failed trial with 1,000 nodes, and the limits at 10,000 |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
+| [number-checks](number-checks.md) | A quorum check per stream, then a lease, and a delayed receipt at a handover |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |

@@ -117,6 +117,8 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
     };
     let fetch = Fetch::new(FetchKind::Batches, LIAR, Height(5), Height(8));
     let id = RangeId { chain: LIAR, number: 0 };
+    let round = CheckRound::default();
+    let producer: ProducerName = "payments".parse().expect("the name is valid");
     [
         PeerMessage::Fetch(fetch),
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
@@ -128,6 +130,11 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             stored_height: Height(0),
             buffered: HeightMask::default(),
         }])),
+        PeerMessage::NumberCheck(NumberCheck::Request {
+            round,
+            producers: vec![(SessionId(1), producer.to_key())],
+        }),
+        PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),
         request_chunk(SnapshotPart::Producers { offset: 0 }),

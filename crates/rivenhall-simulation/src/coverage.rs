@@ -36,6 +36,8 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "D4: refusal, limit reached",
     "D5: refusal, `after` not delivered",
     "D5: refusal, requirement not delivered",
+    "D6: publish of a number that has a receipt",
+    "D6: refusal, number unconfirmed",
     "G1: read below the floor",
     "G1: records carried",
     "G1: segment deleted",

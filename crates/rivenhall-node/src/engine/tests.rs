@@ -71,7 +71,9 @@ impl Fixture {
     }
 
     async fn submit_message(&self, session: &mut Session, number: u64, after: Cursor) {
-        let (producer, timeout) = ("payments".parse().unwrap(), Duration::from_secs(3600));
+        // A named producer would need an answer from the peers (D6).
+        let (producer, timeout) =
+            (ProducerName::new_unnamed(1, [0; 16]), Duration::from_secs(3600));
         let mut builder =
             SubmissionBuilder::new(&self.committee, NODE, producer, number, after, timeout)
                 .unwrap();

@@ -351,7 +351,9 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::DiskFull { .. } => (Code::DiskFull, Some(DISK_FULL_RETRY_DELAY_MS)),
         RefusalReason::MissingMessage(_) => (Code::MissingMessage, None),
         RefusalReason::MissingRequirement(_) => (Code::MissingRequirement, None),
-        RefusalReason::Recovering(_) => (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS)),
+        RefusalReason::Recovering(_) | RefusalReason::NumberUnconfirmed => {
+            (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS))
+        }
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),

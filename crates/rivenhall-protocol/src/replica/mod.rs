@@ -50,6 +50,7 @@ use crate::types::output::{Outgoing, Output, SessionId};
 use crate::types::query::Answer;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
+use crate::wire::number_check::NumberCheck;
 
 /// A node that signs nothing may have no work until its next input.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -93,7 +94,7 @@ impl Replica {
             outbox: Outbox::new(&state),
             peers: Peers::new(committee.size()),
             intake: Intake::new(committee),
-            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
+            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
             tally: Tally::new(committee),
             router: Router::new(topology.clone(), committee.limits(), settings.uses_detours),
             pacer: Pacer::new(settings, committee.size()),
@@ -146,6 +147,17 @@ impl Replica {
             }
             PeerMessage::Recovery(message) => {
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
+            }
+            PeerMessage::NumberCheck(NumberCheck::Request { round, producers }) => {
+                // D6: a node that cannot sign yet may have forgotten acks (S2).
+                if self.recovery.can_sign() {
+                    let get_number = |producer| state.get_sibling_number(peer, producer);
+                    let response = NumberCheck::new_response(round, &producers, get_number);
+                    outbox.send_immediately(peer, PeerMessage::NumberCheck(response));
+                }
+            }
+            PeerMessage::NumberCheck(NumberCheck::Response { round, numbers }) => {
+                self.batcher.handle_check_response(peer, round, numbers, state);
             }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
@@ -277,6 +289,7 @@ impl Replica {
             self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
         }
+        self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.advance_snapshots(now);
         self.run_repair(now, Repair::advance);
         self.advance_relay(now);

@@ -218,6 +218,11 @@ impl Chain {
         self.pending.iter().skip(self.certified.len())
     }
 
+    /// The producer's highest number in this chain's delivered batches.
+    pub(crate) fn get_delivered_number(&self, producer: ProducerKey) -> u64 {
+        self.producers.get_highest_number(producer)
+    }
+
     /// The producer's highest number in this chain up to the acked tip.
     pub(super) fn get_acked_number(&self, producer: ProducerKey) -> u64 {
         let pending_number = self.acked_numbers.get(&producer).copied();

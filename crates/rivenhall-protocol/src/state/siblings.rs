@@ -9,7 +9,7 @@ use crate::state::copies::{Copies, CopySearch, Overlap, find_overlaps};
 use crate::state::producers::Horizon;
 use crate::types::header::get_producer_expiry;
 use crate::types::ids::{Height, NodeId, Sequence};
-use crate::types::names::ProducerName;
+use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::outline::Outline;
 use crate::types::warning::{LimitKind, LimitUsage};
 
@@ -42,6 +42,21 @@ impl DurableState {
             .any(|run| run.first_number <= chain.get_acked_number(run.producer));
         self.get_pending_mut(sender, height).findings.is_reuse_found = is_reuse_found;
         !is_reuse_found
+    }
+
+    /// D6: the producer's highest number that this node has acked on the chains of the siblings of
+    /// `node`. A forked or superseded batch counts only once delivered, which it may never be.
+    pub(crate) fn get_sibling_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
+        let get_number = |sibling| {
+            let chain = self.get_chain(sibling);
+            let is_superseded = chain.acked_tip().incarnation < self.get_incarnation(sibling);
+            if chain.evidence.is_some() || is_superseded {
+                chain.get_delivered_number(producer)
+            } else {
+                chain.get_acked_number(producer)
+            }
+        };
+        self.committee.list_siblings(node).map(get_number).fold(0, u64::max)
     }
 
     /// D3: whether all delivered copies of the batch's messages are known. Otherwise a search is

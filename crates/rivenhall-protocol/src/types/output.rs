@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::crypto::Digest;
 use crate::types::consumer::CommitId;
 use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
@@ -61,7 +63,7 @@ impl FetchResponse {
 
 /// One publish stream: one producer, consecutive numbers. The driver chooses the IDs and never
 /// reuses one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
 /// One application. All of its sessions together get one share of the node's window.
@@ -132,6 +134,11 @@ pub enum RefusalReason {
          deleted and so too old to compare with this one"
     )]
     TooOldToCompare { producer: ProducerName, number: u64 },
+    #[error(
+        "the node is behind or cut off, and cannot confirm that no other node of its firm has used \
+         this producer sequence; retry, or use another node"
+    )]
+    NumberUnconfirmed,
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
     ProducerExpired { expiry_unix_ms: u64 },
     #[error("{0}")]

@@ -3,6 +3,7 @@
 
 pub(crate) mod codec;
 pub(crate) mod feed;
+pub(crate) mod number_check;
 pub(crate) mod recovery_message;
 pub(crate) mod snapshot_message;
 pub(crate) mod tip_dictionary;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::codec::Encoded;
 use self::feed::RelayRequest;
+use self::number_check::NumberCheck;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
 use crate::crypto::verifier::SignatureBatch;
@@ -45,6 +47,7 @@ pub enum PeerMessage {
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
     RelayRequest(RelayRequest),
+    NumberCheck(NumberCheck),
 }
 
 /// A message as a transport receives it.
@@ -105,6 +108,7 @@ enum Frame<'a> {
     Range(Cow<'a, RangeProof>),
     Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
     RelayRequest(RelayRequest),
+    NumberCheck(NumberCheck),
 }
 
 impl Frame<'_> {
@@ -148,6 +152,7 @@ impl PeerMessage {
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
+            Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -228,6 +233,7 @@ impl PeerMessage {
                 message.verify(committee)?;
                 Self::Recovery(message)
             }
+            Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {

@@ -2,6 +2,7 @@
 
 mod acking;
 mod certificates;
+mod clearance;
 mod compact_acks;
 mod consumers;
 mod decoding;

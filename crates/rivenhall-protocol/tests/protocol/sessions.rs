@@ -71,6 +71,8 @@ fn d1_delivered_numbers_are_compared_before_the_session_continues() {
         node.replica.resume_session(SessionId(1));
         node.run_for(10 * MILLISECOND);
         certify_own_batches(&mut node);
+        // D7: node 1 sends no ack.
+        node.run_for(SECOND);
         assert_eq!(node.take_events(1), [create_receipts(&[(3, 1)])]);
     }
 }

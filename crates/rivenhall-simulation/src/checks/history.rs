@@ -7,6 +7,7 @@ use rivenhall_protocol::{
     Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Tip, VerifiedBatch,
 };
 
+use super::numbers::UsedNumbers;
 use crate::describe::describe_batch;
 
 /// The rule of a kind of statement, its signer and incarnation, and its height or counter.
@@ -36,6 +37,7 @@ pub(crate) struct History {
     pub(super) statements: BTreeMap<StatementSlot, Digest>,
     /// By fingerprint, the `after` of every message that a producer has created.
     pub(crate) after_cursors: BTreeMap<Digest, Cursor>,
+    pub(super) used_numbers: UsedNumbers,
 }
 
 pub(crate) struct KnownBatch {
@@ -67,6 +69,7 @@ impl History {
             has_skipped_unreleased: false,
             statements: BTreeMap::new(),
             after_cursors: BTreeMap::new(),
+            used_numbers: UsedNumbers::default(),
             committee,
         }
     }

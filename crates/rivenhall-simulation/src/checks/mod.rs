@@ -13,6 +13,7 @@ mod freshness;
 mod history;
 mod log_model;
 mod memory;
+mod numbers;
 mod progress;
 mod recovery;
 mod retention;
@@ -27,6 +28,7 @@ pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt,
 pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
+pub(crate) use self::numbers::{record_receipt, record_submission};
 pub(crate) use self::progress::start_progress_check;
 pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{check_deletion, check_expiry, check_maintenance};
@@ -138,6 +140,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             if batch.header().sender == log.node() && !log.replayed_state.is_recovering() {
                 batches::check_own_batch(history, log, batch);
                 coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
+                numbers::check_sent_numbers(world, batch);
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {

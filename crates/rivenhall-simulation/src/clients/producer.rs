@@ -277,6 +277,12 @@ fn submit_messages(world: &mut World, index: usize) {
     }
     let Some(submission) = builder.finish() else { return };
     let submission = submission.with_client(ClientId(index as u64 % 3));
+    for number in numbers.clone() {
+        let producer = &world.producers[index];
+        let (name, fingerprint) =
+            (producer.name.clone(), producer.get_instruction(number).fingerprint);
+        checks::record_submission(world, process.machine, name, number, fingerprint);
+    }
     trace!(world, "producer {index} submits {numbers:?} to machine {}", process.machine);
     world.schedule_task(process, Duration::ZERO, move |world| {
         world.pass_input(process, |replica, _| replica.handle_submission(session, submission));
@@ -330,7 +336,9 @@ fn handle_receipt(world: &mut World, index: usize, machine: usize, receipt: &Rec
     producer.receipt_cursor.advance(receipt.id);
     producer.resolve_number(number);
     let fingerprint = producer.get_instruction(number).fingerprint;
+    let name = producer.name.clone();
     checks::check_receipt(world, machine, receipt, fingerprint);
+    checks::record_receipt(world, machine, name, receipt);
 }
 
 fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refusal) {
@@ -367,6 +375,7 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
         RefusalReason::LimitReached(_) => "D4: refusal, limit reached",
         RefusalReason::MissingMessage(_) => "D5: refusal, `after` not delivered",
         RefusalReason::MissingRequirement(_) => "D5: refusal, requirement not delivered",
+        RefusalReason::NumberUnconfirmed => "D6: refusal, number unconfirmed",
         RefusalReason::Overloaded => "P7: refusal, overloaded",
         _ => "producer: refusal, node unavailable",
     };

@@ -53,7 +53,7 @@ define_behaviors! {
     /// Names incarnations that were never announced, and omits those that were.
     FalseIncarnations,
     /// Tells a node that checks its disk or recovers that it holds and has acked nothing, or that a
-    /// chain is forked.
+    /// chain is forked. Reports the lowest or highest possible number in a number check.
     FalseReplies,
     /// Opens new incarnations on the lowest tips that it can collect, and so sends one height under
     /// two incarnations.

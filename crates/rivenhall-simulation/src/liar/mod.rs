@@ -18,8 +18,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, NodeId, PeerMessage, RangeResponse, RecoveryMessage, SigningKey,
+    Committee, Encoded, FetchKind, NodeId, NumberCheck, PeerMessage, RangeResponse,
+    RecoveryMessage, SigningKey,
 };
 
 use self::acks::AckForger;
@@ -163,6 +165,14 @@ impl Liar {
             {
                 let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
                 context.send_frame(peer, PeerMessage::Recovery(response).encode());
+            }
+            PeerMessage::NumberCheck(NumberCheck::Response { round, mut numbers })
+                if context.should_lie(Behavior::FalseReplies) =>
+            {
+                let false_number = if context.rng.random() { 0 } else { u64::MAX };
+                numbers.iter_mut().for_each(|(_, number)| *number = false_number);
+                let response = NumberCheck::Response { round, numbers };
+                context.send_frame(peer, PeerMessage::NumberCheck(response).encode());
             }
             PeerMessage::RangeResponse(response) if context.should_lie(Behavior::WrongShards) => {
                 shards::send_wrong_shard(peer, response, context);

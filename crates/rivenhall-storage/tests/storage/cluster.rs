@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica, Sequence,
-    SessionId, Settings, SigningKey, SnapshotMessage, SnapshotOffer, SubmissionBuilder,
+    CheckRound, Committee, Cursor, Limits, Member, MessageId, NodeId, NumberCheck, Outgoing,
+    Output, PeerMessage, Replica, Sequence, SessionId, Settings, SigningKey, SnapshotMessage,
+    SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
     ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StoreOptions,
@@ -50,6 +51,7 @@ pub(crate) struct Node {
     pub(crate) reader: StoreReader,
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
+    unchecked_sessions: Vec<SessionId>,
 }
 
 pub(crate) struct Cluster {
@@ -149,7 +151,8 @@ impl Cluster {
             self.published.advance(MessageId { sender: node, sequence });
         }
         self.session_count += 1;
-        let replica = &mut self.nodes[node.index()].replica;
+        let Node { replica, unchecked_sessions, .. } = &mut self.nodes[node.index()];
+        unchecked_sessions.push(SessionId(self.session_count));
         replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
     }
 
@@ -235,12 +238,13 @@ impl Cluster {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
         for (sender, node) in self.committee.node_ids().zip(&mut self.nodes) {
-            node.replica.advance(self.now);
+            node.advance_replica(self.now);
             node.commit_records();
             // An error is in the status.
             let _ = node.archiver.as_mut().map(|archiver| archiver.run_step(self.now));
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
+                    Output::Send(_, Outgoing::Message(PeerMessage::NumberCheck(_))) => continue,
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => {
                         (list_peers(&self.committee, sender).collect(), outgoing)
@@ -317,7 +321,24 @@ impl Node {
             reader,
             file_system,
             groups: Vec::new(),
+            unchecked_sessions: Vec::new(),
         }
+    }
+
+    /// D6: the checks of new sessions pass at once, so that a test can create copies at any time.
+    pub(crate) fn advance_replica(&mut self, now: Duration) {
+        self.replica.advance(now);
+        if self.unchecked_sessions.is_empty() {
+            return;
+        }
+        let numbers = self.unchecked_sessions.drain(..).map(|session| (session, 0)).collect();
+        let response =
+            NumberCheck::Response { round: CheckRound { nonce: 0, index: u64::MAX }, numbers };
+        let state = self.replica.durable_state();
+        for peer in list_peers(state.committee(), state.node()) {
+            self.replica.handle_message(now, peer, PeerMessage::NumberCheck(response.clone()));
+        }
+        self.replica.advance(now);
     }
 
     pub(crate) fn write_checkpoint(&mut self) {

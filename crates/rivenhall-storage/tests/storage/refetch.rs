@@ -112,7 +112,7 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
         Cluster::new(StoreOptions { batch_cache_bytes: 0, ..StoreOptions::default() });
     cluster.run_until_ready();
     cluster.publish(NODE, "payments", 1..=1, |_| b"unsent".to_vec());
-    cluster.nodes[0].replica.advance(cluster.now);
+    cluster.nodes[0].advance_replica(cluster.now);
     cluster.isolate_node(NODE);
     cluster.run_idle_steps();
     let node = &mut cluster.nodes[0];
@@ -122,7 +122,7 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
     node.file_system.flip_bit(FIRST_SEGMENT, 8 * offset as u64).unwrap();
 
     cluster.now += Duration::from_secs(2);
-    node.replica.advance(cluster.now);
+    node.advance_replica(cluster.now);
     let request = std::iter::from_fn(|| node.replica.poll_output()).find_map(|output| {
         if let Output::Maintain(request) = output { Some(request) } else { None }
     });

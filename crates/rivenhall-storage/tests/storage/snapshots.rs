@@ -55,7 +55,7 @@ fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
 /// Cuts `SIBLING` off with an unsent copy of numbers 1 and 2, and returns the copy's IDs.
 fn isolate_sibling_with_copy(cluster: &mut Cluster) -> Cursor {
     cluster.publish(SIBLING, "payments", 1..=2, create_payload);
-    cluster.nodes[SIBLING.index()].replica.advance(cluster.now);
+    cluster.nodes[SIBLING.index()].advance_replica(cluster.now);
     cluster.isolate_node(SIBLING);
     std::mem::take(&mut cluster.published)
 }

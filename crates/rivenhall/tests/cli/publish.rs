@@ -72,6 +72,42 @@ async fn other_content_under_a_used_number_is_a_sequence_conflict() {
     assert_eq!(get_column(&messages, "payload"), ["a", "b", "c", "other"]);
 }
 
+/// Gives node 0, which must not be running, much to catch up on before the next message of node 1.
+async fn publish_backlog(cluster: &Cluster) {
+    let input = ("x".repeat(MAX_PAYLOAD_BYTES / 4) + "\n").repeat(400);
+    cluster.publish("node-1", "--lines", &input).await.expect_success();
+}
+
+#[tokio::test]
+async fn restarted_node_refuses_a_number_that_its_sibling_has_used() {
+    let cluster = Cluster::start().await;
+    cluster.kill_node(0).await;
+    publish_backlog(&cluster).await;
+    cluster.publish("node-1", "--producer p --lines", "a\nb\nc").await.expect_success();
+    cluster.kill_node(1).await;
+
+    let _node = cluster.spawn_node(0);
+    let result = cluster.publish("node-0", "--producer p --lines", "a\nother").await;
+    result.expect_failure(REFUSED, &["line 2", "SEQUENCE_CONFLICT"]);
+}
+
+#[tokio::test]
+async fn open_stream_of_a_paused_node_refuses_a_number_that_its_sibling_has_used() {
+    let cluster = Cluster::start().await;
+    let mut publisher = cluster.spawn_publisher("node-0", "--producer p --lines");
+    publisher.write_input("a\n").await;
+    publisher.read_line().await;
+    cluster.wait_for_status(1, "delivered_count", 1).await;
+    send_signal(cluster.node_pids[0], Signal::STOP);
+    publish_backlog(&cluster).await;
+    cluster.publish("node-1", "--producer p --first-sequence 2", "b").await.expect_success();
+
+    publisher.write_input("other\n").await;
+    send_signal(cluster.node_pids[0], Signal::CONT);
+    let result = publisher.finish_with_input("").await;
+    result.expect_failure(REFUSED, &["line 2", "SEQUENCE_CONFLICT"]);
+}
+
 #[tokio::test]
 async fn racing_nodes_of_one_firm_deliver_each_message_once() {
     let cluster = Cluster::start().await;

@@ -60,7 +60,7 @@ impl Replica {
                 has_progressed |= has_moved;
             }
         }
-        self.batcher.issue_receipts(self.state.own_chain().delivered_height(), &mut self.outbox);
+        self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
     }
 
     fn advance_chain(&mut self, now: Duration, sender: NodeId) {

@@ -1,4 +1,4 @@
-//! Decides which submitted messages enter this node's next batch (D1, D5).
+//! Decides which submitted messages enter this node's next batch (D1, D5, D6).
 //!
 //! A [`Draft`] borrows the state from its first decision until it is sealed, so no delivery can
 //! come between a message's admission and the choice of the batch's dependencies.
@@ -109,7 +109,8 @@ impl<'a> Draft<'a> {
         self.get_reached_number(self.state.own_firm(), producer) + 1
     }
 
-    pub(crate) fn decide(&mut self, submission: &mut Submission) -> Decision {
+    /// `is_cleared` says whether D6 allows the submission's first number.
+    pub(crate) fn decide(&mut self, submission: &mut Submission, is_cleared: bool) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
         // S2: the log may lack the producer's numbers.
         if let Some(reason @ RefusalReason::Recovering(_)) = &self.outage {
@@ -138,6 +139,9 @@ impl<'a> Draft<'a> {
         // The predecessor may be on its way from another node of the firm.
         if *first_number > next_number {
             return Decision::Wait(RefusalReason::SequenceGap);
+        }
+        if !is_cleared {
+            return Decision::Wait(RefusalReason::NumberUnconfirmed);
         }
         match self.count_admissible(submission) {
             (0, Some(reason)) => Decision::Wait(reason),

@@ -8,19 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Draft;
+use super::clearance::{CheckSender, Clearance};
+use super::handover::Handovers;
 use super::session::{Pause, Session};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
+use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
-use crate::types::ids::Height;
+use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerName;
-use crate::types::output::{
-    ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
-};
+use crate::types::output::{ClientId, Outgoing, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
+use crate::wire::number_check::CheckRound;
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
 /// batch. They are then released before their segment is deleted.
@@ -65,6 +67,9 @@ pub(crate) struct Batcher {
     /// The highest finish time that has been served.
     virtual_time: u64,
     wait_list: WaitList,
+    has_siblings: bool,
+    check_sender: CheckSender,
+    handovers: Handovers,
     had_outage: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
@@ -75,12 +80,21 @@ pub(crate) struct Batcher {
     is_striping: bool,
     drafted_at: Duration,
     next_draft_at: Duration,
+    /// Whether the draft at `drafted_at` became a batch.
+    has_sent_draft: bool,
     empty_batch_at: Option<Duration>,
 }
 
 impl Batcher {
-    pub(crate) fn new(max_queued_bytes: usize, is_striping: bool) -> Self {
-        Self { max_queued_bytes, is_striping, ..Self::default() }
+    pub(crate) fn new(
+        max_queued_bytes: usize,
+        is_striping: bool,
+        nonce: u128,
+        state: &DurableState,
+    ) -> Self {
+        let has_siblings = state.committee().get_firm_of(state.node()).len() > 1;
+        let check_sender = CheckSender::new(nonce);
+        Self { max_queued_bytes, is_striping, has_siblings, check_sender, ..Self::default() }
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -89,7 +103,10 @@ impl Batcher {
 
     pub(crate) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
         let has_room = self.queued_bytes < self.max_queued_bytes;
-        self.sessions.entry(id).or_insert_with(|| (submission.client, Session::default()));
+        self.sessions.entry(id).or_insert_with(|| {
+            let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
+            (submission.client, Session::new(clearance))
+        });
         self.update_session(id, |session| session.push_submission(submission, has_room));
     }
 
@@ -111,6 +128,40 @@ impl Batcher {
             self.queued_bytes -= session.queued_bytes();
             self.run_queue.retain(|turn| turn.session != id);
             self.wait_list.remove(id);
+            self.handovers.remove(id);
+        }
+    }
+
+    /// D6
+    pub(crate) fn handle_check_response(
+        &mut self,
+        peer: NodeId,
+        round: CheckRound,
+        numbers: Vec<(SessionId, u64)>,
+        state: &DurableState,
+    ) {
+        if !self.check_sender.accept_response(peer, round) {
+            return;
+        }
+        let passed = numbers.into_iter().filter_map(|(id, number)| {
+            let clearance = self.sessions.get_mut(&id)?.1.clearance.as_mut()?;
+            clearance.handle_claim(peer, round, number, state).then_some(id)
+        });
+        let ids = BTreeSet::from_iter(passed);
+        // A draft that only started checks does not count against the batch interval.
+        if !ids.is_empty() && !self.has_sent_draft {
+            self.next_draft_at = self.drafted_at;
+        }
+        self.wake_sessions(ids);
+    }
+
+    fn renew_clearances(&mut self, now: Duration) {
+        let clearances = (self.sessions.iter_mut())
+            .filter_map(|(&id, (_, session))| Some((id, session.clearance.as_mut()?)));
+        if self.check_sender.renew_clearances(now, clearances) {
+            // A sibling's batch that a session waits for may be forked or superseded by now.
+            let waiting = self.sessions.iter().filter(|(_, (_, it))| it.is_awaiting_clearance());
+            self.wake_sessions(waiting.map(|(&id, _)| id).collect());
         }
     }
 
@@ -142,12 +193,27 @@ impl Batcher {
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            self.get_draft_timeout(),
+            self.check_sender.get_timeout(),
+            self.handovers.get_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn get_draft_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
         let due_times = [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline()];
         Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
     }
 
-    pub(crate) fn issue_receipts(&mut self, delivered_height: Height, outbox: &mut Outbox) {
+    pub(crate) fn issue_receipts(
+        &mut self,
+        now: Duration,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let delivered_height = state.own_chain().delivered_height();
         while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
             self.admissions.pop_front_if(|admission| admission.height <= delivered_height)
         {
@@ -157,9 +223,23 @@ impl Batcher {
             };
             if let Some((_, session)) = self.sessions.get_mut(&id) {
                 session.handle_certified(receipts.len());
-                outbox.push_output(Output::Session(id, SessionEvent::Certified(receipts)));
+                let producer = session.clearance.as_ref().map(Clearance::producer);
+                let event = SessionEvent::Certified(receipts);
+                self.handovers.push_event(now, id, producer, event, state, outbox);
             }
         }
+    }
+
+    /// Ends a step: sends its checks (D6), and the events that need not wait any longer (D7).
+    pub(crate) fn flush_outputs(
+        &mut self,
+        now: Duration,
+        tally: &Tally,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        self.check_sender.send_requests(now, state, outbox);
+        self.handovers.release_events(now, tally, outbox);
     }
 
     /// Makes the next batch due with the next ack, so that both share their writes.
@@ -184,6 +264,7 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
+        self.renew_clearances(now);
         // D4, G4: empty batches release the fingerprints that cause these outages.
         let may_send = matches!(
             outage,
@@ -192,10 +273,10 @@ impl Batcher {
         let is_empty_batch_needed = may_send && state.is_holding_firm_state();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
-        if self.get_timeout().is_none_or(|timeout| now < timeout) {
+        if self.get_draft_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        (self.drafted_at, self.next_draft_at) = (now, now + interval);
+        (self.drafted_at, self.next_draft_at, self.has_sent_draft) = (now, now + interval, false);
         let split_bytes = self.choose_split_bytes(state);
         loop {
             let mut draft = Draft::new(state, outage.clone());
@@ -218,7 +299,7 @@ impl Batcher {
             let lane = Lane::from_header(header);
             let index = outbox.append_record(state, Record::Batch(batch));
             outbox.push_own_message(lane, Outgoing::Batch(index));
-            self.empty_batch_at = None;
+            (self.empty_batch_at, self.has_sent_draft) = (None, true);
             if !is_full {
                 return;
             }
@@ -264,9 +345,15 @@ impl Batcher {
         let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
         match session.fill_draft(now, draft, &mut receipts) {
-            Some(Pause::Event(event)) => outbox.push_output(Output::Session(id, event)),
+            Some(Pause::Event(event)) => {
+                let producer = session.clearance.as_ref().map(Clearance::producer);
+                self.handovers.push_event(now, id, producer, event, draft.state(), outbox);
+            }
             Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
             None => {}
+        }
+        if let Some(clearance) = &mut session.clearance {
+            self.check_sender.request_clearance(now, id, clearance);
         }
         let size_bytes = old_bytes - session.queued_bytes();
         self.queued_bytes -= size_bytes;

@@ -2,5 +2,7 @@
 
 pub(super) mod admission;
 pub(super) mod batcher;
+mod clearance;
+mod handover;
 pub(super) mod session;
 pub(super) mod wait_list;

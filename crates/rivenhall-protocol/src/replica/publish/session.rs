@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::admission::{Decision, Draft};
+use super::clearance::Clearance;
 use super::wait_list::{Wait, Watermark};
 use crate::state::DurableState;
 use crate::types::committee::Limits;
@@ -14,6 +15,10 @@ use crate::types::submission::Submission;
 /// How long a session may wait for room in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// D6: how long a session may wait for its clearance. It is below the clients' failover timeout, so
+/// that the outcome is a refusal and not unknown.
+const CLEARANCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
@@ -43,14 +48,25 @@ pub(crate) struct Session {
     queued_bytes: usize,
     /// The first message that the node had no room for. It is refused once the queue drains.
     overflow: Option<(ProducerName, u64)>,
-    /// When the first queued message began to wait for a dependency, and for room in a batch.
+    /// When the first queued message began to wait for a dependency, its clearance, and room.
     dependency_wait_start: Option<Duration>,
+    clearance_wait_start: Option<Duration>,
     room_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
+    /// `None` unless the producer is named and the node has siblings.
+    pub(super) clearance: Option<Clearance>,
 }
 
 impl Session {
+    pub(super) fn new(clearance: Option<Clearance>) -> Self {
+        Self { clearance, ..Self::default() }
+    }
+
+    pub(crate) fn is_awaiting_clearance(&self) -> bool {
+        self.mode == Mode::Waiting && self.clearance_wait_start.is_some()
+    }
+
     pub(crate) fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }
@@ -71,6 +87,9 @@ impl Session {
         }
         if has_room {
             self.queued_bytes += submission.size_bytes();
+            if let Some(clearance) = &mut self.clearance {
+                clearance.handle_queued(&submission);
+            }
             self.queue.push_back(submission);
         } else {
             self.mark_overflow(submission.producer, submission.first_number);
@@ -111,7 +130,9 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            let reason = match draft.decide(submission) {
+            let is_cleared =
+                self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
+            let reason = match draft.decide(submission, is_cleared) {
                 Decision::Admit(admitted) => {
                     self.in_flight_count += admitted.len();
                     receipts.extend(admitted);
@@ -132,6 +153,9 @@ impl Session {
                 Decision::Wait(reason) => {
                     let (waiting_since, timeout) = match reason {
                         RefusalReason::Overloaded => (&mut self.room_wait_start, OVERLOAD_TIMEOUT),
+                        RefusalReason::NumberUnconfirmed => {
+                            (&mut self.clearance_wait_start, CLEARANCE_TIMEOUT)
+                        }
                         _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
                     };
                     let deadline = waiting_since.get_or_insert(now).saturating_add(timeout);
@@ -157,6 +181,7 @@ impl Session {
     fn start_comparison(&mut self, draft: &Draft) -> Comparison {
         let (producer, first_number) = (self.queue[0].producer.clone(), self.queue[0].first_number);
         let mut fingerprints = Vec::new();
+        self.mode = Mode::Comparing;
         while fingerprints.len() < TARGET_COMPARISON_MESSAGES
             && let Some(submission) = self.queue.front_mut()
             && let count @ 1.. = draft.count_delivered(submission)
@@ -165,7 +190,6 @@ impl Session {
             fingerprints.extend(submission.take_prefix(count).1);
             self.finish_prefix(size_bytes);
         }
-        self.mode = Mode::Comparing;
         Comparison {
             next_number: draft.get_next_number(&producer),
             producer,
@@ -177,8 +201,12 @@ impl Session {
     /// Accounts for messages that left the first submission, which had `old_size_bytes`.
     fn finish_prefix(&mut self, old_size_bytes: usize) {
         self.queued_bytes -= old_size_bytes - self.queue[0].size_bytes();
+        if let Some(clearance) = &mut self.clearance {
+            clearance.handle_dequeued(self.queue[0].first_number, self.mode != Mode::Comparing);
+        }
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
-        (self.dependency_wait_start, self.room_wait_start) = (None, None);
+        (self.dependency_wait_start, self.clearance_wait_start, self.room_wait_start) =
+            (None, None, None);
     }
 
     fn refuse(
@@ -187,8 +215,8 @@ impl Session {
         reason: RefusalReason,
         draft: &Draft,
     ) -> Pause {
-        *self =
-            Self { mode: Mode::Refused, in_flight_count: self.in_flight_count, ..Self::default() };
+        let (in_flight_count, clearance) = (self.in_flight_count, self.clearance.take());
+        *self = Self { mode: Mode::Refused, in_flight_count, ..Self::new(clearance) };
         let next_number = draft.get_next_number(&producer);
         Pause::Event(SessionEvent::Refused(Refusal { first_number, next_number, reason }))
     }
@@ -208,6 +236,10 @@ fn find_dependency(
         ),
         RefusalReason::SequenceGap => {
             (get_own_watermark(submission, state), submission.first_number - 1)
+        }
+        // A sibling's message may have the number. The batcher wakes the session for a response.
+        RefusalReason::NumberUnconfirmed => {
+            (get_own_watermark(submission, state), submission.first_number)
         }
         _ => return None,
     })

@@ -20,7 +20,8 @@ impl Cluster {
 
     pub(crate) fn with_settings(fixture: &Fixture, settings: &Settings) -> Self {
         let create_node = |id: NodeId| Node::with_settings(fixture, id.0, settings.clone());
-        let nodes = fixture.committee.node_ids().map(create_node).collect();
+        let mut nodes = Vec::from_iter(fixture.committee.node_ids().map(create_node));
+        nodes.iter_mut().for_each(|node| node.has_scripted_checks = false);
         Self { nodes, frames: BTreeMap::new(), now: Duration::ZERO }
     }
 

@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
+    /// D6: whether the harness answers number checks, as peers that have acked nothing.
+    pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
     pub(crate) maintenance_request: Option<MaintenanceRequest>,
@@ -60,6 +62,7 @@ impl Node {
             replica: Replica::new(state, create_key(id), settings.clone(), 0),
             nonce: 0,
             is_twin: false,
+            has_scripted_checks: true,
             log: Log::default(),
             sent: Vec::new(),
             is_disk_stalled: false,
@@ -105,6 +108,16 @@ impl Node {
         }
         while let Some(output) = self.replica.poll_output() {
             let (recipient, outgoing) = match output {
+                Output::Send(
+                    peer,
+                    Outgoing::Message(PeerMessage::NumberCheck(NumberCheck::Request {
+                        round,
+                        producers,
+                    })),
+                ) if self.has_scripted_checks => {
+                    let response = NumberCheck::new_response(round, &producers, |_| 0);
+                    return self.handle_frame(peer.0, &PeerMessage::NumberCheck(response));
+                }
                 Output::Send(peer, outgoing) => (Some(peer), outgoing),
                 Output::Broadcast(outgoing) => (None, outgoing),
                 Output::Committed(id) => {
