@@ -6,11 +6,13 @@ use std::time::Duration;
 use clap::Parser;
 use rivenhall_protocol::{NodeId, Settings};
 use rivenhall_simulation::liar::{Behavior, Coalition};
-use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
+use rivenhall_simulation::{
+    CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99,
+};
 use serde::Deserialize;
 
 /// What 64 nodes use.
-const INTERVAL: Duration = Duration::from_millis(10);
+const INTERVAL: Duration = Duration::from_millis(20);
 const FAULT_START: Duration = Duration::from_millis(1500);
 
 #[derive(Parser)]
@@ -51,6 +53,9 @@ struct Arguments {
     /// The ingress of a node that is not slow, in percent of the load
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
     capacity_percent: Option<u32>,
+    /// Limit CPU instead of bandwidth: 100 percent are this many cores
+    #[arg(long)]
+    cores: Option<f64>,
     /// Cut these two regions off from each other after 1.5 s
     #[arg(long, num_args = 2, conflicts_with = "outage_seconds")]
     cut_regions: Vec<String>,
@@ -169,6 +174,9 @@ fn limit_ingresses(run: &mut LatencyRun, arguments: &Arguments) {
     let load_bytes_per_second =
         run.payload_sizes.iter().sum::<usize>() as f64 / INTERVAL.as_secs_f64();
     let mut add_limit = |node, starts_at, percent| {
+        if let Some(core_count) = arguments.cores.map(|it| it * f64::from(percent) / 100.0) {
+            return run.cpu_limits.push(CpuLimit { node: NodeId(node), starts_at, core_count });
+        }
         let bytes_per_second = (load_bytes_per_second * f64::from(percent) / 100.0).ceil() as u32;
         run.ingress_limits.push(IngressLimit { node: NodeId(node), starts_at, bytes_per_second });
     };

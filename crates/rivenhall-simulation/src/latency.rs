@@ -1,7 +1,8 @@
 //! A run without random faults that measures, in simulated time, the latency and traffic of
 //! honest senders.
 //!
-//! Only a [`TcpModel`] and an [`IngressLimit`] bound bandwidth, and computation takes no time.
+//! Only a [`TcpModel`] and an [`IngressLimit`] bound bandwidth, and only a [`CpuLimit`] makes
+//! computation take time.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -44,6 +45,7 @@ pub struct LatencyRun {
     pub outage: Outage,
     pub tcp_model: Option<TcpModel>,
     pub ingress_limits: Vec<IngressLimit>,
+    pub cpu_limits: Vec<CpuLimit>,
     pub duration: Duration,
 }
 
@@ -62,6 +64,15 @@ pub struct IngressLimit {
     /// Since the start of the load.
     pub starts_at: Duration,
     pub bytes_per_second: u32,
+}
+
+/// The cores that a node's machine can use, until its next limit starts.
+#[derive(Clone, Copy)]
+pub struct CpuLimit {
+    pub node: NodeId,
+    /// Since the start of the load.
+    pub starts_at: Duration,
+    pub core_count: f64,
 }
 
 pub struct Measurement {
@@ -141,7 +152,13 @@ impl LatencyRun {
         for &IngressLimit { node, starts_at, bytes_per_second } in &self.ingress_limits {
             world.schedule(LOAD_START + starts_at, move |world| {
                 let ingress = world.network.ingresses.entry(node.index()).or_default();
-                ingress.bytes_per_second = bytes_per_second;
+                ingress.bytes_per_second = Some(bytes_per_second);
+            });
+        }
+        for &CpuLimit { node, starts_at, core_count } in &self.cpu_limits {
+            world.schedule(LOAD_START + starts_at, move |world| {
+                let ingress = world.network.ingresses.entry(node.index()).or_default();
+                ingress.cpu.core_count = Some(core_count);
             });
         }
         world

@@ -9,6 +9,7 @@ mod clients;
 mod command;
 mod config;
 mod coverage;
+mod cpu;
 mod describe;
 mod faults;
 mod ingress;
@@ -25,7 +26,9 @@ mod world;
 
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
-pub use latency::{Completion, IngressLimit, LatencyRun, Measurement, Outage, compute_p99};
+pub use latency::{
+    Completion, CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, compute_p99,
+};
 pub use network::Traffic;
 pub use tcp::TcpModel;
 pub use world::{SeedOptions, SeedReport, run_seed};

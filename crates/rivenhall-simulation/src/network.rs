@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rivenhall_protocol::{
     Encoded, NodeId, Outgoing, PeerFault, PeerMessage, RangeResponse, Record, RecoveryMessage,
+    format_nodes,
 };
 
 use crate::checks;
@@ -155,25 +156,31 @@ pub(crate) fn send_outgoing(
     peer: Option<NodeId>,
     outgoing: Outgoing,
 ) {
-    if let (Some(peer), Outgoing::Message(PeerMessage::Batch(_))) = (peer, &outgoing)
-        && let Some(ingress) = world.network.ingresses.get(&peer.index())
-        && ingress.is_connection_full(source.machine)
-    {
-        return;
-    }
+    let recipients = Vec::from_iter(world.committee.node_ids().filter(|&node| {
+        peer.is_none_or(|peer| peer == node)
+            && world.get_process(source).peers[node.index()].is_some()
+            && !ingress::defer_outgoing(world, source, node, &outgoing)
+    }));
+    write_outgoing(world, source, &recipients, outgoing);
+}
+
+pub(crate) fn write_outgoing(
+    world: &mut World,
+    source: ProcessId,
+    recipients: &[NodeId],
+    outgoing: Outgoing,
+) {
     for message in load_messages(world, source, outgoing) {
         trace!(
             world,
             "machine {} sends to {}: {}",
             source.machine,
-            peer.map_or("all".into(), |peer| peer.to_string()),
+            format_nodes(recipients),
             describe_message(&message)
         );
         checks::check_message(world, source.machine, &message);
-        for node in world.committee.node_ids().filter(|&node| peer.is_none_or(|it| it == node)) {
-            if world.get_process(source).peers[node.index()].is_some() {
-                liars::filter_outgoing(world, source, node, message.clone());
-            }
+        for &node in recipients {
+            liars::filter_outgoing(world, source, node, message.clone());
         }
     }
 }
@@ -220,6 +227,9 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     let node = world.machines[source.machine].node;
     let is_cross_region = regions.get(node.index()) != regions.get(peer.index());
     traffic.count_frame(&frame, is_cross_region);
+    if let Some(ingress) = world.network.ingresses.get_mut(&source.machine) {
+        ingress.cpu.charge_sent_frame(world.now, &frame);
+    }
     traffic.write_count +=
         usize::from(std::mem::replace(&mut link.written_at, world.now) < world.now);
     let sent_at = world.network.tcp_model.filter(|_| is_cross_region).map_or(world.now, |model| {

@@ -31,6 +31,7 @@ pub(crate) struct Process {
     pub(crate) received_acks: checks::ReceivedAcks,
     pub(crate) paused_until: Duration,
     pub(crate) is_committing: bool,
+    commit_started_at: Duration,
     /// The replica's clock shows this plus the time since `started_at`.
     pub(crate) clock_offset: Duration,
     pub(crate) started_at: Duration,
@@ -57,6 +58,7 @@ impl Process {
             received_acks: Default::default(),
             paused_until: Duration::ZERO,
             is_committing: false,
+            commit_started_at: now,
             clock_offset: Duration::ZERO,
             started_at: now,
             next_step_at: Duration::MAX,
@@ -141,12 +143,13 @@ fn run_step(world: &mut World, id: ProcessId) {
     if !world.is_running(id) {
         return;
     }
-    start_commit(world, id);
+    let timeout = start_commit(world, id).map_or(timeout, |delay| delay.min(timeout));
     while let Some(output) = world.get_process(id).replica.poll_output() {
         route_output(world, id, output);
     }
-    // The resolution of the production timer.
-    schedule_step(world, id, timeout + MILLISECOND);
+    let backlog = world.network.ingresses.get(&id.machine).map(|it| it.cpu.get_backlog(now));
+    // The production timer has a resolution of a millisecond.
+    schedule_step(world, id, timeout + MILLISECOND + backlog.unwrap_or_default());
 }
 
 fn route_output(world: &mut World, id: ProcessId, output: Output) {
@@ -169,20 +172,21 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
     }
 }
 
-/// Group commit: the records stay in the replica until the previous commit has ended.
-fn start_commit(world: &mut World, id: ProcessId) {
+/// Group commit: the records stay in the replica until the previous commit has ended and the commit
+/// interval has passed. Returns what remains of that interval.
+fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
+    let now = world.now;
     let process = world.get_process(id);
-    if process.is_committing {
-        return;
+    let interval = process.replica.get_commit_interval().filter(|_| !process.is_committing)?;
+    if now < process.commit_started_at + interval {
+        return Some(process.commit_started_at + interval - now);
     }
     let records: Vec<_> = std::iter::from_fn(|| process.replica.poll_record()).collect();
-    if records.is_empty() {
-        return;
-    }
-    process.is_committing = true;
+    (process.is_committing, process.commit_started_at) = (true, now);
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
     let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
     world.schedule_task(id, stall + sync_time, move |world| finish_commit(world, id, records));
+    None
 }
 
 /// Without `records`, this repeats a commit that found the file system full.

@@ -16,7 +16,6 @@ use super::Transport;
 use super::connection::Connection;
 use super::error::ConnectionError;
 use super::frame::{FrameHeader, FrameWriter};
-use super::send_queue::QueuedMessage;
 use super::tls::PeerStream;
 use crate::error::NodeError;
 
@@ -67,7 +66,7 @@ async fn write_live_frames(
     for header in pong.into_iter().chain(frames.heartbeat) {
         stream.push_frame(header, Encoded::default());
     }
-    for outgoing in frames.messages.into_iter().filter_map(QueuedMessage::into_outgoing) {
+    for outgoing in frames.messages.into_messages() {
         if let Outgoing::Message(PeerMessage::Ack(ack)) = &outgoing
             && connection.transport.config.interceptor.is_none()
         {

@@ -40,6 +40,13 @@ pub enum Outgoing {
     Range(RangeRequest),
 }
 
+impl Outgoing {
+    /// Whether a peer has requested this. A driver sends everything else first.
+    pub fn is_response(&self) -> bool {
+        matches!(self, Self::Response(_) | Self::Range(_))
+    }
+}
+
 /// The answer to `request`, which storage turns into messages.
 ///
 /// - [`FetchKind::Batches`](crate::FetchKind): the delivered batches
