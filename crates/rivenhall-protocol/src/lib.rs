@@ -75,6 +75,6 @@ pub use wire::snapshot_message::{
 };
 pub use wire::tip_dictionary::TipDictionary;
 pub use wire::{
-    Fetch, FetchKind, HeightMask, PeerMessage, UnverifiedMessage, WIRE_VERSION, encode_ack,
-    encode_batch, encode_certificate, encode_range, encode_shard,
+    Fetch, FetchKind, HeightMask, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage,
+    WIRE_VERSION, encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
 };

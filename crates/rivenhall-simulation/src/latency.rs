@@ -100,6 +100,28 @@ pub fn compute_p99<'a>(completions: impl IntoIterator<Item = &'a Completion>) ->
 }
 
 impl LatencyRun {
+    /// Every node sends one batch and one ack per `interval`. `regions` has each node's region.
+    pub fn with_regions(
+        regions: &[usize],
+        get_round_trip_ms: impl Fn(usize, usize) -> u64,
+        interval: Duration,
+    ) -> Self {
+        let list_round_trips = |&source| {
+            regions.iter().map(|&it| Duration::from_millis(get_round_trip_ms(source, it))).collect()
+        };
+        Self {
+            settings: Settings {
+                batch_interval: Some(interval),
+                ack_interval: Some(interval),
+                regions: regions.iter().map(usize::to_string).collect(),
+                ..Settings::default()
+            },
+            round_trips: regions.iter().map(list_round_trips).collect(),
+            message_interval: interval,
+            ..Self::default()
+        }
+    }
+
     /// Panics if a promise is broken, or an honest sender's message does not complete.
     pub fn measure_load(&self) -> Measurement {
         let world = &mut self.create_world();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{NodeId, Settings};
+use rivenhall_protocol::NodeId;
 use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, compute_p99};
 
 const NODE_COUNT: u16 = 9;
@@ -14,10 +14,7 @@ const DURATION_SECONDS: u64 = 7;
 const CAPACITY_PERCENTAGES: [(u64, u32); 2] = [(1, 40), (2, 130)];
 
 fn create_run(slow_nodes: &[u16]) -> LatencyRun {
-    let regions = (0..NODE_COUNT).map(|node| node / REGION_SIZE);
-    let list_round_trips = |source| {
-        regions.clone().map(|it| Duration::from_millis(if it == source { 2 } else { 80 })).collect()
-    };
+    let regions = Vec::from_iter((0..NODE_COUNT).map(|node| usize::from(node / REGION_SIZE)));
     let list_limits = |&node| {
         CAPACITY_PERCENTAGES.map(|(second, percentage)| IngressLimit {
             node: NodeId(node),
@@ -26,18 +23,14 @@ fn create_run(slow_nodes: &[u16]) -> LatencyRun {
         })
     };
     LatencyRun {
-        settings: Settings {
-            batch_interval: Some(INTERVAL),
-            ack_interval: Some(INTERVAL),
-            regions: regions.clone().map(|region| region.to_string()).collect(),
-            ..Settings::default()
-        },
-        round_trips: regions.clone().map(list_round_trips).collect(),
-        message_interval: INTERVAL,
         payload_sizes: vec![(INTERVAL * LOAD_BYTES_PER_SECOND).as_secs() as usize],
         ingress_limits: slow_nodes.iter().flat_map(list_limits).collect(),
         duration: Duration::from_secs(DURATION_SECONDS),
-        ..LatencyRun::default()
+        ..LatencyRun::with_regions(
+            &regions,
+            |source, it| if it == source { 2 } else { 80 },
+            INTERVAL,
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{NodeId, Settings};
+use rivenhall_protocol::NodeId;
 use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
 
 /// Sao Paulo, Oregon, Singapore and Sydney. Node i is in region i modulo 4.
@@ -14,23 +14,12 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const MAX_COPY_COUNT: f64 = 3.0 * 9.0 / 7.0;
 
 fn create_run(duration_seconds: u64, loss_probability: f64) -> LatencyRun {
-    let regions = (0..NODE_COUNT).map(|node| usize::from(node % 4));
-    let list_round_trips = |source: usize| {
-        regions.clone().map(|it| Duration::from_millis(ROUND_TRIPS_MS[source][it])).collect()
-    };
+    let regions = Vec::from_iter((0..NODE_COUNT).map(|node| usize::from(node % 4)));
     LatencyRun {
-        settings: Settings {
-            batch_interval: Some(INTERVAL),
-            ack_interval: Some(INTERVAL),
-            regions: regions.clone().map(|region| region.to_string()).collect(),
-            ..Settings::default()
-        },
-        round_trips: regions.clone().map(list_round_trips).collect(),
-        message_interval: INTERVAL,
         payload_sizes: vec![20_000],
         tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability }),
         duration: Duration::from_secs(duration_seconds),
-        ..LatencyRun::default()
+        ..LatencyRun::with_regions(&regions, |source, it| ROUND_TRIPS_MS[source][it], INTERVAL)
     }
 }
 

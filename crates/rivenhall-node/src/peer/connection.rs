@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{NodeId, RangeRequest};
+use rivenhall_protocol::{MAX_REQUESTS_PER_PEER, NodeId, Refetched};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -31,8 +31,8 @@ pub(super) async fn run_connection(
     stream: PeerStream,
 ) -> ConnectionError {
     let live = Arc::<LiveQueue>::default();
-    // An honest peer has at most one fetch per chain and kind outstanding.
-    let max_request_count = 2 * transport.config.committee.size() + RangeRequest::MAX_PER_PEER;
+    // A damaged batch takes one request for its body, and one for its certificate.
+    let max_request_count = MAX_REQUESTS_PER_PEER + 2 * Refetched::MAX_COUNT;
     let (response_sender, responses) = mpsc::channel(max_request_count);
     let sender = PeerSender::new(transport.config.node, live.clone(), response_sender);
     transport.send_event(PeerEvent::Connected(peer, sender)).await;

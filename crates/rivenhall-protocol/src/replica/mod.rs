@@ -18,7 +18,9 @@ mod retention;
 mod snapshots;
 mod status;
 mod usage;
+mod view;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::broadcast::acker::Acker;
@@ -27,33 +29,49 @@ use self::broadcast::pacer::Pacer;
 pub use self::broadcast::pacer::Settings;
 use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
-use self::fetch::refetch::Refetcher;
-use self::fetch::{Repair, View};
+use self::fetch::Fetcher;
 use self::freshness::FreshnessTracker;
 pub use self::freshness::{Freshness, Staleness};
 use self::outbox::Outbox;
-use self::peers::Peers;
+use self::peers::{Peers, Topology};
 use self::publish::batcher::Batcher;
 use self::recovery::Recovery;
-use self::relay::{Forwarder, Router, Topology};
+use self::relay::{Forwarder, Router};
 use self::retention::Retention;
 use self::snapshots::Snapshots;
 pub use self::usage::BufferUsage;
+use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::types::batch::VerifiedBatch;
 use crate::types::counters::{Counter, Counters};
 use crate::types::expiry_clock::ExpiryClock;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::output::{Outgoing, Output, SessionId};
 use crate::types::query::Answer;
+use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 use crate::wire::number_check::NumberCheck;
 
 /// A node that signs nothing may have no work until its next input.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A macro, so that the fields that a [`View`] does not read can be borrowed mutably beside it.
+macro_rules! create_view {
+    ($replica:expr, $now:expr) => {
+        View {
+            now: $now,
+            ack_interval: $replica.pacer.ack_interval(),
+            state: &$replica.state,
+            intake: &$replica.intake,
+            tally: &$replica.tally,
+            peers: &$replica.peers,
+        }
+    };
+}
 
 #[derive(Clone, Debug)]
 pub struct Replica {
@@ -66,10 +84,9 @@ pub struct Replica {
     tally: Tally,
     batcher: Batcher,
     acker: Acker,
-    repair: Repair,
+    fetcher: Fetcher,
     router: Router,
     forwarder: Forwarder,
-    refetcher: Refetcher,
     recovery: Recovery,
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
@@ -92,16 +109,15 @@ impl Replica {
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining),
             outbox: Outbox::new(&state),
-            peers: Peers::new(committee.size()),
+            peers: Peers::new(topology.clone(), committee),
             intake: Intake::new(committee),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
             tally: Tally::new(committee),
-            router: Router::new(topology.clone(), committee.limits(), settings.uses_detours),
+            router: Router::new(&topology, settings.uses_detours),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
-            repair: Repair::new(committee.node_ids(), &topology),
+            fetcher: Fetcher::new(committee),
             forwarder: Forwarder::new(topology),
-            refetcher: Refetcher::default(),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
             freshness: FreshnessTracker::default(),
@@ -126,10 +142,11 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
-        self.repair.activate();
+        self.fetcher.activate();
         self.snapshots.activate(now);
-        self.refetcher.handle_message(&message);
         self.freshness.handle_message(peer, &message, &self.tally);
+        self.fetcher.refetcher.handle_message(&message);
+        self.peers.handle_message(now, peer);
         match message {
             PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
             PeerMessage::Batch(batch) => {
@@ -139,9 +156,17 @@ impl Replica {
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
                 self.snapshots.handle_own_ack(&ack);
             }
-            PeerMessage::Ack(ack) => self.handle_peer_ack(now, peer, &ack),
+            PeerMessage::Ack(ack) => {
+                self.recovery.handle_peer_ack(&ack, state);
+                let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
+                if is_new {
+                    self.peers.handle_new_ack(now, ack.signer());
+                    self.forwarder.forward_ack(now, peer, &ack, outbox);
+                }
+                self.router.handle_ack(now, peer, &ack, is_new);
+            }
             PeerMessage::RelayRequest(request) => {
-                self.router.handle_overload_level(peer, request.overload_level);
+                self.peers[peer].overload_level = request.overload_level;
                 let Self { forwarder, intake, tally, .. } = self;
                 forwarder.handle_request(peer, request, intake, tally, state, outbox);
             }
@@ -171,14 +196,33 @@ impl Replica {
                 outbox.push_output(Output::Send(peer, Outgoing::Response(response)));
             }
             PeerMessage::FetchDone(request) => {
-                self.run_repair(now, |repair, view, router, outbox| {
-                    repair.handle_done(peer, request, view, router, outbox);
-                })
+                self.fetcher.handle_done(peer, request, create_view!(self, now), outbox);
             }
             PeerMessage::RangeRequest(request) => {
                 outbox.push_output(Output::Send(peer, Outgoing::Range(request)));
             }
-            PeerMessage::RangeResponse(response) => self.handle_range_response(now, peer, response),
+            PeerMessage::RangeResponse(RangeResponse::Shard(shard, _)) if shard.holder != peer => {
+                self.handle_fault(peer, "shard");
+            }
+            PeerMessage::RangeResponse(response) => {
+                self.fetcher.handle_range_response(peer, response, create_view!(self, now));
+            }
+        }
+    }
+
+    fn handle_peer_batch(&mut self, now: Duration, peer: NodeId, batch: &Arc<VerifiedBatch>) {
+        let header = batch.header();
+        let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
+        self.tally.insert_delivered(header.sender, &header.dependencies);
+        self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
+        self.store_batches(header.sender);
+        let is_new =
+            !was_held && self.intake.holds_height(header.sender, header.height, &self.state);
+        if is_new {
+            self.forwarder.forward_batch(peer, batch, &self.tally, &self.state, &mut self.outbox);
+        }
+        if self.router.handle_batch(peer, header, is_new, create_view!(self, now)) {
+            self.peers.handle_pushed_batch(now, peer, header.body_bytes);
         }
     }
 
@@ -189,7 +233,7 @@ impl Replica {
         self.freshness.handle_connected(peer);
         self.router.handle_connected(peer);
         self.forwarder.handle_connected(peer);
-        self.repair.activate();
+        self.fetcher.activate();
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
         self.recovery.handle_connected(peer, &mut self.outbox);
@@ -210,7 +254,7 @@ impl Replica {
 
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
-        self.router.handle_queue_delay(peer, queue_delay, self.peers.get_bounded_round_trip(peer));
+        self.peers.handle_queue_delay(peer, queue_delay);
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
@@ -225,7 +269,10 @@ impl Replica {
             Answer::Attest(attestation) => self.handle_attestation(now, attestation),
             Answer::StoreOutlines { is_stored } => self.handle_outlines_stored(is_stored),
             Answer::InstallSnapshot(skips) => self.handle_snapshot_installed(skips),
-            Answer::Rebuild(outcome) => self.handle_rebuild_outcome(now, outcome),
+            Answer::Rebuild(outcome) => {
+                outcome.liars.iter().for_each(|&liar| self.handle_fault(liar, "shard"));
+                self.fetcher.handle_rebuild_outcome(now, outcome, &mut self.outbox);
+            }
         }
     }
 
@@ -291,34 +338,45 @@ impl Replica {
         }
         self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.advance_snapshots(now);
-        self.run_repair(now, Repair::advance);
-        self.advance_relay(now);
-        self.refetcher.advance(now, self.state.committee().limits(), &self.peers, &mut self.outbox);
+        self.advance_dissemination(now);
         self.request_maintenance(now);
         self.freshness.advance(now, &self.tally, &self.state, self.outbox.durable_index());
-        let repair = self.repair.get_timeout(self.pacer.ack_interval());
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
-            repair,
+            self.fetcher.get_timeout(self.pacer.ack_interval()),
             acker,
             self.batcher.get_timeout(),
             self.router.get_timeout(),
             self.forwarder.get_timeout(),
             self.recovery.get_timeout(),
             self.retention.get_timeout(),
-            self.refetcher.get_timeout(),
+            self.peers.get_timeout(),
             self.snapshots.get_timeout(),
             Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
     }
 
+    fn advance_dissemination(&mut self, now: Duration) {
+        let outbox = &mut self.outbox;
+        let has_checked = self.peers.advance(now, self.pacer.ack_interval(), &self.tally, outbox);
+        let view = create_view!(self, now);
+        if has_checked {
+            self.router.update_routes(view, outbox);
+        }
+        for (peer, fetch) in self.fetcher.advance(view, outbox) {
+            self.router.handle_fetch(peer, fetch, view, outbox);
+        }
+        self.router.advance(self.fetcher.is_following(), view, outbox);
+        self.forwarder.advance(view, outbox);
+    }
+
     /// Returns whether it signed an ack.
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.find_outage();
         let Self { key, state, outbox, pacer, tally, .. } = self;
-        if self.router.topology.has_relays() && pacer.batch_interval() == pacer.ack_interval() {
+        if self.peers.topology.has_relays() && pacer.batch_interval() == pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer.ack_interval());
         }
         self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
@@ -384,18 +442,5 @@ impl Replica {
             self.outbox.counters.increment(Counter::LinkRejected);
             self.handle_fault(sender, "parent");
         }
-    }
-
-    fn run_repair(
-        &mut self,
-        now: Duration,
-        step: impl FnOnce(&mut Repair, View, &mut Router, &mut Outbox),
-    ) {
-        let Self { state, intake, tally, peers, pacer, .. } = self;
-        let is_congested = self.router.congestion.is_congested();
-        let is_lossy = self.router.loss.is_lossy();
-        let ack_interval = pacer.ack_interval();
-        let view = View { now, ack_interval, is_congested, is_lossy, state, intake, tally, peers };
-        step(&mut self.repair, view, &mut self.router, &mut self.outbox);
     }
 }

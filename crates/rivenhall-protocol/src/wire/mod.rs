@@ -33,6 +33,9 @@ use crate::types::range::{Range, RangeId, RangeProof, RangeRequest, RangeRespons
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 3;
 
+/// How many requests for gaps and ranges a node has outstanding at one peer.
+pub const MAX_REQUESTS_PER_PEER: usize = 16;
+
 /// A message that has passed every check that needs no state.
 #[derive(Clone, Debug)]
 pub enum PeerMessage {

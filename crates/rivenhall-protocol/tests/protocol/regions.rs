@@ -172,7 +172,8 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
     let is_request = |_, message: &PeerMessage| {
         matches!(message, PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_))
     };
-    load.publish_batches(10, |link, message| {
+    // These take 2 s, which is more than the lag at which a node starts to follow.
+    load.publish_batches(40, |link, message| {
         is_request(link, message) || (link.1 == 3 && matches!(message, PeerMessage::Batch(_)))
     });
     assert_eq!(load.publish_batches(4, is_request).list_cross_region_links(), [].into());
@@ -183,13 +184,13 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
 }
 
 #[test]
-fn r6_at_most_a_quarter_of_a_region_is_relieved_of_relaying() {
+fn r6_at_most_a_quarter_of_a_region_is_excluded_from_relaying() {
     let regions = (0..8).map(|node| (node / 4).to_string()).collect();
     let settings = Settings { regions, ..Settings::default() };
     let mut cluster = Cluster::with_settings(&Fixture::with_firms(8, 1), &settings);
     cluster.run_for(7 * SECOND);
     let node = &mut cluster.nodes[0];
-    for (peer, overload_level) in [(1, 1), (2, 3), (3, 2)] {
+    for (peer, overload_level) in [(1, 2), (2, 4), (3, 2)] {
         let request = RelayRequest { selections: Vec::new(), overload_level };
         node.handle_frame(peer, &PeerMessage::RelayRequest(request));
     }

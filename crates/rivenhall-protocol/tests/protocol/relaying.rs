@@ -99,6 +99,27 @@ fn r6_relay_that_forwards_late_is_replaced() {
     }
 }
 
+#[test]
+fn r6_peer_that_answers_fetches_and_ignores_its_lease_is_replaced() {
+    for liar in [1, 2] {
+        let cluster = &mut Cluster::new(&Fixture::new());
+        let mut last_fetch_number = 0;
+        for number in 1..=200 {
+            cluster.nodes[3].submit_numbers(1, number..=number, "a");
+            cluster.run_with_network(2 * DELAY, |source, destination, message| {
+                match (source, destination, message) {
+                    (3, 0, _) => return None,
+                    (0, _, PeerMessage::RelayRequest(_)) if destination == liar => return None,
+                    (0, _, PeerMessage::Fetch(_)) => last_fetch_number = number,
+                    _ => {}
+                }
+                Some(DELAY)
+            });
+        }
+        assert!((1..50).contains(&last_fetch_number), "a fetch for message {last_fetch_number}");
+    }
+}
+
 /// A relay would add 25 MB/s to a link that is late because it is full.
 #[test]
 fn r6_chain_that_is_queued_for_this_node_is_not_requested_again() {

@@ -1,12 +1,15 @@
 //! Stores, certifies and delivers batches. A step visits only the chains that might move.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::replica::Replica;
 use crate::state::record::Record;
 use crate::types::committee::Committee;
+use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
+use crate::wire::PeerMessage;
 
 /// The chains that have changed since their last visit, or hold a batch that is blocked.
 #[derive(Clone, Debug)]
@@ -49,7 +52,7 @@ impl Replica {
         let mut has_progressed = !self.snapshots.is_installing;
         while std::mem::take(&mut has_progressed) {
             let mut chains = std::mem::take(&mut self.outbox.work_list.0);
-            chains.extend(self.repair.bulk.list_chains());
+            chains.extend(self.fetcher.ranges.list_chains());
             for sender in chains {
                 let last_index = self.state.last_index();
                 self.advance_chain(now, sender);
@@ -71,6 +74,33 @@ impl Replica {
         while let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters) {
             self.batcher.handle_delivery(&delivery, &self.state);
             self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
+        }
+    }
+
+    /// R5: passes downloaded ranges to the intake, so that B5 and D3 apply as to live batches. What
+    /// the chain has no capacity for stays in memory.
+    fn store_ranges(&mut self, now: Duration, chain: NodeId) {
+        for range in self.fetcher.ranges.list_ranges(chain) {
+            let last_height = range.last_header().height;
+            // Outrunning maintenance would take the space that compaction works in.
+            if self.is_awaiting_space()
+                || self.is_backlogged()
+                || last_height > self.state.get_max_pending_height(chain)
+            {
+                return;
+            }
+            if self.state.get_chain(chain).certified_height() < last_height {
+                self.outbox.counters.increment(Counter::RangeUsed);
+                let certificate = Arc::new(range.build_certificate());
+                self.handle_message(now, chain, PeerMessage::Certificate(certificate));
+            }
+            for batch in range.batches() {
+                if batch.header().height == self.state.get_chain(chain).stored_height().next()
+                    && self.outbox.space.can_store_ahead(chain, &self.state)
+                {
+                    self.handle_message(now, chain, PeerMessage::Batch(Arc::clone(batch)));
+                }
+            }
         }
     }
 

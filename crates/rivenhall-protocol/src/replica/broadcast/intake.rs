@@ -116,12 +116,6 @@ impl Intake {
             || self.buffers[sender.index()].batches.contains_key(&height)
     }
 
-    /// Whether the buffer of `sender` exceeds its share, while half of the reserve is in use.
-    pub(crate) fn is_half_full(&self, sender: NodeId) -> bool {
-        self.count_excess_bytes(&self.buffers[sender.index()]) > 0
-            && self.count_reserved_bytes() > self.get_reserve_bytes() / 2
-    }
-
     fn count_excess_bytes(&self, buffer: &ReorderBuffer) -> usize {
         buffer.size_bytes.saturating_sub(self.max_buffer_bytes)
     }

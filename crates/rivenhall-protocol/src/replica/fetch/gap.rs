@@ -1,116 +1,407 @@
-//! When a gap between peers' claims and this node's data is due for repair.
+//! R1 to R3: the gap between peers' claims and this node's batches or certificates of one chain.
 //!
-//! Claims are normally a little ahead of what has arrived, so a gap is repaired only once it
+//! Claims are normally a little ahead of what has arrived, so a live node fetches a gap only once it
 //! stops closing or grows old.
 
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::time::Duration;
 
-use super::{Offer, View};
+use super::follower::Follower;
+use super::scheduler::{REQUEST_TIMEOUT, Scheduler, Subject};
+use crate::replica::broadcast::tally::select_height;
+use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
+use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
-use crate::wire::FetchKind;
+use crate::types::output::FetchResponse;
+use crate::wire::{Fetch, FetchKind, HeightMask, PeerMessage};
 
-/// An urgent gap is repaired once it has not shrunk for this long, plus a few ack intervals.
-/// That is above the jitter of a WAN path and of a sync.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(40);
-const STALL_TIMEOUT_INTERVALS: u32 = 3;
-/// Any gap is repaired once it is this much older still: three of the longest round trips.
+/// How much longer a gap waits if nothing depends on it yet: three of the longest round trips.
 const AGE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for batches that may be queued for this node. It exceeds the time to drain the queues
-/// at a quarter of 100 MB/s, and bounds the delay from liars that fake congestion.
-const CONGESTED_AGE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Only whole batches count as progress, so a gap in large batches gets the time to transfer one at
-/// this rate. A saturated node would otherwise fetch what is already queued for it.
+/// Only whole batches count as progress, so large ones get the time for a transfer at this rate.
 const MIN_BYTES_PER_SECOND: u32 = 12 << 20;
+/// A gap of this size is a backlog, and no sign of a late feed.
+const MIN_BULK_BYTES: usize = 2 << 20;
+const MIN_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// Comparing every peer's tip with the stored branch costs a cache miss for each, so it happens
+/// once in this many stall timeouts.
+const FORK_CHECK_STALL_TIMEOUTS: u32 = 2;
 
-pub(crate) fn get_stall_timeout(view: View) -> Duration {
-    STALL_TIMEOUT + view.ack_interval * STALL_TIMEOUT_INTERVALS
+/// What one peer claims to have.
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    peer: NodeId,
+    first: Height,
+    last: Height,
 }
 
-/// Follows one kind of data of one chain.
-#[derive(Clone, Debug, Default)]
-pub(super) struct GapDetector {
-    /// The height up to which this node has the data.
-    pub(super) height: Height,
-    /// When `height` last rose, a gap opened or a request was sent.
-    pub(super) progressed_at: Duration,
-    gap: Option<Gap>,
+#[derive(Clone, Copy, Debug)]
+struct Gap {
+    /// The gap closes at this height, even if the claims have risen since.
+    target: Height,
+    opened_at: Duration,
+    /// This node's height, and since when it has had that.
+    height: Height,
+    progressed_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct LastRequest {
+    peer: NodeId,
+    sent_at: Duration,
+    /// After this long without progress, another peer is asked as well.
+    timeout: Duration,
+}
+
+/// The last request to one peer.
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    fetch: Fetch,
+    /// The first height that this node needs; above `fetch.first` if the request probes for a fork.
+    first_needed: Height,
+    sent_at: Duration,
+    /// The chain's stored bytes at that time.
+    stored_bytes: u64,
+    /// Consecutive requests without progress. A request counts until its response shows some.
+    failure_count: u32,
+}
+
+impl Attempt {
+    /// R3: a claim that its peer does not back up costs one request, with backoff.
+    fn allows_retry(&self, now: Duration) -> bool {
+        let Some(exponent) = self.failure_count.checked_sub(1) else { return true };
+        now >= self.sent_at + MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(16)))
+    }
 }
 
 #[derive(Clone, Debug)]
-struct Gap {
-    target: Height,
-    opened_at: Duration,
-    is_due: bool,
+pub(super) struct GapFetcher {
+    chain: NodeId,
+    kind: FetchKind,
+    gap: Option<Gap>,
+    attempts: BTreeMap<NodeId, Attempt>,
+    last_request: Option<LastRequest>,
+    next_fork_check_at: Duration,
+    has_checked_forks: bool,
 }
 
-impl GapDetector {
-    pub(super) fn update_height(&mut self, height: Height, now: Duration) {
-        if height > self.height {
-            self.progressed_at = now;
+impl GapFetcher {
+    pub(super) fn new(chain: NodeId, kind: FetchKind) -> Self {
+        Self {
+            chain,
+            kind,
+            gap: None,
+            attempts: BTreeMap::new(),
+            last_request: None,
+            next_fork_check_at: Duration::ZERO,
+            has_checked_forks: false,
         }
-        self.height = height;
     }
 
-    /// Returns when the gap opened, if it is due for repair.
-    pub(super) fn update_gap(
+    pub(super) fn is_active(&self) -> bool {
+        self.gap.is_some() || !self.has_checked_forks
+    }
+
+    /// Sends a request if one is due, unless a download of ranges covers the gap. Returns the
+    /// request, up to the gap's target, if a feed is proven to be late.
+    pub(super) fn advance(
         &mut self,
-        chain: NodeId,
-        kind: FetchKind,
-        offers: &[Offer],
-        is_pulling: bool,
+        is_covered: bool,
+        follower: &Follower,
+        scheduler: &mut Scheduler,
         view: View,
-    ) -> Option<Duration> {
-        self.gap.take_if(|gap| offers.is_empty() || gap.target <= self.height);
-        if offers.is_empty() {
+        outbox: &mut Outbox,
+    ) -> Option<(NodeId, Fetch)> {
+        let mut offers = self.list_offers(view);
+        let (gap, is_proven) = self.update_gap(&offers, view)?;
+        let step = follower.get_step(self.chain);
+        let is_due = match step {
+            Some(step) => gap.height < step.due_height && !self.is_awaiting_batches(view),
+            None => view.now >= self.compute_due_time(gap, is_proven, view),
+        };
+        if self.is_awaiting_response(gap, scheduler, view) || !is_due || is_covered {
             return None;
         }
-        // R3: only a height that f + 1 peers claim sets a target, because one of them is honest.
-        let mut heights: Vec<_> = offers.iter().map(|offer| offer.fetch.last).collect();
-        heights.sort_unstable();
-        let max_faulty = view.state.committee().max_faulty();
-        let proven_height = heights.into_iter().nth_back(max_faulty).unwrap_or_default();
-        let gap = self.gap.get_or_insert_with(|| {
-            self.progressed_at = view.now;
-            Gap {
-                target: proven_height.max(self.height.next()),
-                opened_at: view.now,
-                is_due: false,
-            }
-        });
+        let target = step.map_or(gap.target, |step| step.last_height);
+        let buffered =
+            view.intake.list_buffered(self.chain).filter(|it| it.header().height <= target);
+        let missing_count = target.count_above(gap.height).saturating_sub(buffered.count());
+        let size_bytes = self.estimate_response_bytes(missing_count, view);
+        let is_bulk = follower.is_following() || size_bytes >= MIN_BULK_BYTES;
+        // The last peer has not answered, or its lease has not helped (R6).
+        if let Some(last) =
+            self.last_request.take().filter(|it| view.now < it.sent_at + AGE_TIMEOUT)
+            && (scheduler.has_request(last.peer, self.subject())
+                || (!is_bulk && last.sent_at < gap.opened_at))
+        {
+            scheduler.record_delay(last.peer, view.peers.get_failure_timeout(), view.now);
+        }
 
+        // A follower's gaps are its own, and not its region's.
+        let age = if follower.is_following() { Duration::MAX } else { view.now - gap.opened_at };
+        self.select_offers(&mut offers, age, view, outbox);
+        let budgeted_bytes = if is_bulk && is_proven { size_bytes } else { 0 };
+        let candidates = offers.iter().map(|offer| offer.peer);
+        let peer = scheduler.start_request(self.subject(), budgeted_bytes, candidates, view)?;
+        let mut offer = offers.into_iter().find(|offer| offer.peer == peer)?;
+        // Later batches are not due yet, or are queued for this node.
+        if self.kind == FetchKind::Batches && (step.is_some() || view.peers.is_congested()) {
+            offer.last = offer.last.min(target);
+        }
+        let fetch = self.send_request(offer, age, view, outbox);
+        let timeout = view.peers[peer].round_trip.unwrap_or_default()
+            + compute_wait_time(size_bytes, view)
+            + AGE_TIMEOUT * u32::from(is_bulk);
+        self.last_request = Some(LastRequest { peer, sent_at: view.now, timeout });
+
+        // A batch delays others only once it is certified, and then f + 1 honest nodes have acked
+        // it. A certificate may have formed at a single one.
+        let is_late = match self.kind {
+            FetchKind::Batches => is_proven,
+            FetchKind::Certificate => gap.height < view.state.get_chain(self.chain).stored_height(),
+        };
+        (is_late && !is_bulk).then_some((peer, Fetch { last: fetch.last.min(target), ..fetch }))
+    }
+
+    fn subject(&self) -> Subject {
+        Subject::Gap(self.chain, self.kind)
+    }
+
+    fn is_awaiting_response(&self, gap: Gap, scheduler: &mut Scheduler, view: View) -> bool {
+        let Some(LastRequest { peer, timeout, .. }) = self.last_request else { return false };
+        if gap.height <= self.attempts[&peer].fetch.last {
+            scheduler.record_progress(peer, self.subject(), gap.progressed_at);
+        }
+        scheduler
+            .get_progress_time(peer, self.subject())
+            .is_some_and(|time| view.now < time + timeout)
+    }
+
+    /// The height up to which this node has the data.
+    fn get_height(&self, view: View) -> Height {
+        let chain = view.state.get_chain(self.chain);
+        match self.kind {
+            FetchKind::Batches => chain.stored_height(),
+            FetchKind::Certificate => chain.certified_height(),
+        }
+    }
+
+    fn list_offers(&mut self, view: View) -> Vec<Offer> {
+        let (claims, height) = (view.tally.get_claims(self.chain), self.get_height(view));
+        let is_higher = |heights: &[Height]| heights.iter().any(|&it| it > height);
+        self.has_checked_forks = view.now >= self.next_fork_check_at;
+        if !(self.has_checked_forks
+            || is_higher(&claims.delivered)
+            || (self.kind == FetchKind::Batches && is_higher(&claims.acked)))
+        {
+            return Vec::new();
+        }
+        let offers: Vec<_> =
+            view.peers.connected_ids().filter_map(|peer| self.find_offer(peer, view)).collect();
+        if self.has_checked_forks && offers.iter().all(|offer| offer.first > height) {
+            self.next_fork_check_at =
+                view.now + view.peers.stall_timeout() * FORK_CHECK_STALL_TIMEOUTS;
+        }
+        offers
+    }
+
+    fn find_offer(&self, peer: NodeId, view: View) -> Option<Offer> {
+        let (claims, next_height) =
+            (view.tally.get_claims(self.chain), self.get_height(view).next());
+        let (acked, delivered) = (claims.acked[peer.index()], claims.delivered[peer.index()]);
+        let (first, last) = match self.kind {
+            FetchKind::Certificate => (next_height, delivered),
+            FetchKind::Batches if view.state.has_every_batch(self.chain) => return None,
+            FetchKind::Batches if self.has_other_branch(peer, acked, view) => (acked, acked),
+            FetchKind::Batches => (next_height, acked.max(delivered)),
+        };
+        (first <= last).then_some(Offer { peer, first, last })
+    }
+
+    /// Whether `peer` acked another batch at `height` than the stored one. Fetching that batch
+    /// exposes the fork (B7). Of two nodes on different branches, the higher one notices.
+    fn has_other_branch(&self, peer: NodeId, height: Height, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        self.has_checked_forks
+            && chain.evidence.is_none()
+            && (chain.get_pending(height).zip(view.tally.get_newest_ack(peer)))
+                .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
+    }
+
+    /// Returns the open gap, and whether `f + 1` peers claim its next height.
+    fn update_gap(&mut self, offers: &[Offer], view: View) -> Option<(Gap, bool)> {
+        let (height, now) = (self.get_height(view), view.now);
+        self.gap.take_if(|gap| offers.is_empty() || gap.target <= height);
+        offers.first()?;
+        // R3: only such a height sets a target, because one of those peers is honest.
+        let min_count = view.state.committee().max_faulty() + 1;
+        let heights = offers.iter().map(|offer| offer.last).chain(repeat_n(height, min_count));
+        let proven_height = select_height(heights, min_count);
+        let target = proven_height.max(height.next());
+        let gap =
+            self.gap.get_or_insert(Gap { target, opened_at: now, height, progressed_at: now });
+        if std::mem::replace(&mut gap.height, height) < height {
+            gap.progressed_at = now;
+        }
+        Some((*gap, proven_height > height))
+    }
+
+    fn compute_due_time(&self, gap: Gap, is_proven: bool, view: View) -> Duration {
         // A stripe that is lost in its sender's region has few claims, but later batches wait for
         // it. What a peer has delivered, its next batch depends on.
-        let delivered = &view.tally.get_claims(chain).delivered;
-        let is_urgent = proven_height > self.height
-            || view.find_last_missing(chain, kind).is_some()
-            || offers.iter().any(|offer| delivered[offer.peer.index()] > self.height);
-        let header =
-            view.state.get_chain(chain).stored_header().filter(|_| kind == FetchKind::Batches);
-        let body_bytes = header.map_or(0, |header| header.body_bytes);
-        let transfer_time = Duration::from_secs(body_bytes.into()) / MIN_BYTES_PER_SECOND;
-        let may_be_queued = view.is_congested && !is_pulling;
-        let (can_wait, age_timeout) = match kind {
-            FetchKind::Batches if may_be_queued => (true, CONGESTED_AGE_TIMEOUT),
-            FetchKind::Batches => (false, AGE_TIMEOUT),
-            FetchKind::Certificate => {
-                (may_be_queued || lacks_only_batches(chain, view), AGE_TIMEOUT)
-            }
+        let is_urgent = is_proven
+            || self.find_last_missing(view).is_some()
+            || view.tally.get_claims(self.chain).delivered.iter().any(|&it| it > gap.height);
+        let start = if is_urgent && !self.is_awaiting_batches(view) {
+            gap.progressed_at.min(gap.opened_at + view.peers.get_lateness_timeout())
+        } else {
+            gap.opened_at + AGE_TIMEOUT
         };
-        let is_stalled = view.now >= self.progressed_at + get_stall_timeout(view) + transfer_time;
-        // Congestion also interrupts the repair of a long gap.
-        gap.is_due = !can_wait && (gap.is_due || (is_urgent && (is_stalled || is_pulling)));
-        let is_old = view.now >= gap.opened_at + get_stall_timeout(view) + age_timeout;
-        (gap.is_due || is_old).then_some(gap.opened_at)
+        start + compute_wait_time(self.estimate_response_bytes(1, view), view)
+    }
+
+    /// Whether the next batch is missing, and this node has its certificate or the acks for one.
+    /// Another certificate would cost q signature verifications and deliver nothing.
+    fn is_awaiting_batches(&self, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        let (stored_height, certified_height) = (chain.stored_height(), chain.certified_height());
+        let ackers =
+            view.tally.get_claims(self.chain).acked.iter().filter(|&&it| it > stored_height);
+        self.kind == FetchKind::Certificate
+            && certified_height >= stored_height
+            && (certified_height > stored_height
+                || ackers.count() >= view.state.committee().quorum())
+    }
+
+    /// The highest batch that is missing below one that has arrived.
+    fn find_last_missing(&self, view: View) -> Option<Height> {
+        (self.kind == FetchKind::Batches)
+            .then(|| view.intake.find_last_missing(self.chain, view.state))?
+    }
+
+    fn estimate_response_bytes(&self, batch_count: usize, view: View) -> usize {
+        let body_count = if self.kind == FetchKind::Batches { batch_count } else { 0 };
+        body_count
+            .saturating_mul(view.guess_body_bytes(self.chain) as usize)
+            .min(FetchResponse::MAX_BYTES)
+    }
+
+    /// Keeps the offers that may be requested now, for a gap of this `age`.
+    fn select_offers(&self, offers: &mut Vec<Offer>, age: Duration, view: View, outbox: &Outbox) {
+        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
+        let has_capacity = self.get_height(view)
+            <= chain.delivered_height() + limits.window_batches
+            && match self.kind {
+                FetchKind::Batches if chain.pending_bytes() > limits.window_bytes => false,
+                FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
+                FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
+            };
+        offers.retain(|offer| {
+            // The batch of another branch is only compared, so it needs no capacity.
+            (has_capacity || offer.last <= self.get_height(view))
+                && self.attempts.get(&offer.peer).is_none_or(|it| it.allows_retry(view.now))
+                && self.is_turn_due(offer.peer, offer.first, age, view)
+        });
+    }
+
+    /// R6: a gap is usually the whole region's. So its nodes ask other regions for a batch in turn,
+    /// in the order of the relays of its lane.
+    fn is_turn_due(&self, peer: NodeId, height: Height, age: Duration, view: View) -> bool {
+        let (peers, topology) = (view.peers, &view.peers.topology);
+        if self.kind == FetchKind::Certificate || topology.is_local(peer) {
+            return true;
+        }
+        let relays = topology.list_relays(self.chain, view.guess_lane(self.chain, height));
+        let predecessors = relays.filter(|&it| topology.is_local(it) && peers.can_relay(it));
+        let turn_duration = peers.get_bounded_round_trip(peer) + peers.get_failure_timeout();
+        age >= turn_duration * predecessors.count() as u32
+    }
+
+    fn send_request(
+        &mut self,
+        offer: Offer,
+        age: Duration,
+        view: View,
+        outbox: &mut Outbox,
+    ) -> Fetch {
+        let Offer { peer, first: first_needed, last } = offer;
+        let chain = view.state.get_chain(self.chain);
+        let failure_count = self.attempts.get(&peer).map_or(0, |attempt| attempt.failure_count);
+        let last = last.min(view.state.get_max_pending_height(self.chain));
+        let mut fetch = Fetch::new(self.kind, self.chain, first_needed, last);
+        if self.kind == FetchKind::Batches {
+            // R1: a request may have failed because the peer's batches extend another branch. If
+            // this node has not acked its own, the peer cannot notice. Only every second request
+            // probes for that, because the probed batch alone may fill a response.
+            if failure_count % 2 == 1
+                && chain.stored_height() > chain.certified_height()
+                && chain.evidence.is_none()
+            {
+                outbox.counters.increment(Counter::ForkProbed);
+                fetch.first = first_needed.min(chain.stored_height());
+            }
+            self.exclude_batches(&mut fetch, peer, age, view);
+        }
+        let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
+        let failure_count = failure_count + 1;
+        self.attempts
+            .insert(peer, Attempt { fetch, first_needed, sent_at, stored_bytes, failure_count });
+        outbox.send_immediately(peer, PeerMessage::Fetch(fetch));
+        fetch
+    }
+
+    /// Leaves out the batches that this node holds, and those for which it is not its turn.
+    fn exclude_batches(&self, fetch: &mut Fetch, peer: NodeId, age: Duration, view: View) {
+        fetch.last = self.find_last_missing(view).map_or(fetch.last, |it| it.min(fetch.last));
+        fetch.excluded = view.intake.build_mask(self.chain, fetch.first);
+        let last_masked = fetch.last.min(fetch.first + (HeightMask::LENGTH - 1));
+        for (offset, height) in (fetch.first.0..=last_masked.0).map(Height).enumerate() {
+            if !self.is_turn_due(peer, height, age, view) {
+                fetch.excluded.insert(offset);
+            }
+        }
+        if fetch.excluded != HeightMask::default() {
+            fetch.last = last_masked;
+        }
+    }
+
+    /// Returns whether the request has made progress, unless `fetch` is not the last one to `peer`.
+    pub(super) fn handle_done(
+        &mut self,
+        peer: NodeId,
+        fetch: Fetch,
+        scheduler: &mut Scheduler,
+        view: View,
+    ) -> Option<bool> {
+        let (height, remaining) = (self.get_height(view), self.find_offer(peer, view));
+        let subject = self.subject();
+        let attempt = (self.attempts.get_mut(&peer))
+            .filter(|attempt| attempt.fetch == fetch && scheduler.has_request(peer, subject))?;
+        scheduler.finish_request(peer, subject, view);
+        let has_progressed = remaining.is_none_or(|it| it.first > attempt.first_needed.max(height));
+        if has_progressed {
+            attempt.failure_count = 0;
+        }
+        // Otherwise the nearest peer could limit a catch-up to one batch per request.
+        let is_held = |it| match self.kind {
+            FetchKind::Batches => view.intake.holds_height(self.chain, it, view.state),
+            FetchKind::Certificate => it <= height,
+        };
+        let window_batches = view.state.committee().limits().window_batches;
+        let full_bytes = attempt.stored_bytes + FetchResponse::MAX_BYTES as u64;
+        let is_complete = fetch.list_heights().take(window_batches).all(is_held)
+            || view.state.get_chain(self.chain).stored_bytes() >= full_bytes;
+        if !(has_progressed && is_complete) {
+            scheduler.record_delay(peer, REQUEST_TIMEOUT / 2, view.now);
+        }
+        Some(has_progressed)
     }
 }
 
-/// Whether the next batch of `chain` is missing, and this node has its certificate or the acks for
-/// one. Another certificate would cost q signature verifications and deliver nothing.
-fn lacks_only_batches(chain: NodeId, view: View) -> bool {
-    let (stored, claims) = (view.state.get_chain(chain), view.tally.get_claims(chain));
-    let (stored_height, certified_height) = (stored.stored_height(), stored.certified_height());
-    let acker_count = claims.acked.iter().filter(|&&height| height > stored_height).count();
-    certified_height > stored_height
-        || (certified_height == stored_height && acker_count >= view.state.committee().quorum())
+/// How long `size_bytes` may take to arrive, beyond the round trip.
+fn compute_wait_time(size_bytes: usize, View { peers, .. }: View) -> Duration {
+    let transfer_time = Duration::from_secs(size_bytes as u64) / MIN_BYTES_PER_SECOND;
+    peers.stall_timeout() + peers.input_delay() + transfer_time
 }

@@ -6,15 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
-use crate::replica::peers::Peers;
+use crate::replica::view::View;
 use crate::types::batch::VerifiedBatch;
 use crate::types::certificate::VerifiedCertificate;
-use crate::types::committee::Limits;
 use crate::types::damage::{BatchId, Patch, Refetched};
 use crate::types::header::Header;
 use crate::types::ids::NodeId;
-use crate::types::output::{Outgoing, Output};
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// How long one peer has to answer, beyond its round trip. A later answer is still accepted.
@@ -36,7 +35,7 @@ struct Attempt {
 }
 
 impl Refetcher {
-    /// Starts on as many of `damaged` as there is room for. Storage reports the others again.
+    /// Starts on as many of `damaged` as it has capacity for. Storage reports the others again.
     pub(crate) fn handle_damage(&mut self, damaged: &[BatchId]) {
         for &id in damaged {
             if self.attempts.len() + self.results.len() < Refetched::MAX_COUNT
@@ -69,16 +68,10 @@ impl Refetcher {
         }
     }
 
-    pub(crate) fn advance(
-        &mut self,
-        now: Duration,
-        limits: &Limits,
-        peers: &Peers,
-        outbox: &mut Outbox,
-    ) {
+    pub(super) fn advance(&mut self, scheduler: &Scheduler, view: View, outbox: &mut Outbox) {
         self.attempts.retain(|&id, attempt| {
             let is_open =
-                now < attempt.timeout || attempt.ask_next_peer(id, now, limits, peers, outbox);
+                view.now < attempt.timeout || attempt.ask_next_peer(id, scheduler, view, outbox);
             if !is_open {
                 self.results.push(Refetched { id, patch: None });
             }
@@ -104,16 +97,15 @@ impl Attempt {
     fn ask_next_peer(
         &mut self,
         id: BatchId,
-        now: Duration,
-        limits: &Limits,
-        peers: &Peers,
+        scheduler: &Scheduler,
+        view: View,
         outbox: &mut Outbox,
     ) -> bool {
-        let nearest = (peers.connected_ids().filter(|peer| !self.asked_peers.contains(peer)))
-            .min_by_key(|&peer| peers[peer].round_trip.unwrap_or(Duration::MAX));
-        let Some(peer) = nearest else { return false };
+        let candidates = view.peers.connected_ids().filter(|peer| !self.asked_peers.contains(peer));
+        let Some(peer) = scheduler.choose_peer(candidates, view) else { return false };
         self.asked_peers.push(peer);
-        self.timeout = now + PEER_TIMEOUT + peers[peer].round_trip.unwrap_or_default();
+        self.timeout = view.now + PEER_TIMEOUT + view.peers[peer].round_trip.unwrap_or_default();
+        let limits = view.state.committee().limits();
         // Below its retention floor, a peer may have a proof only for the end of a range (G2).
         let extra_count = if self.asked_peers.len() == 1 { 0 } else { limits.window_batches - 1 };
         // The certificate is first, so that an equivocating sender cannot displace the right batch.
@@ -121,7 +113,7 @@ impl Attempt {
             [(FetchKind::Certificate, id.height + extra_count), (FetchKind::Batches, id.height)]
         {
             let fetch = Fetch::new(kind, id.chain, id.height, last);
-            outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Fetch(fetch))));
+            outbox.send_immediately(peer, PeerMessage::Fetch(fetch));
         }
         true
     }

@@ -6,10 +6,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::Topology;
-use super::health::HealthMonitor;
 use super::route::LEASE_DURATION;
-use crate::replica::fetch::View;
+use crate::replica::peers::Topology;
+use crate::replica::view::View;
 use crate::types::ids::NodeId;
 use crate::wire::feed::Lane;
 
@@ -25,8 +24,8 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 struct Load {
     /// Since the last measurement.
     received_bytes: u64,
-    /// Whether their detour has room for the stripes. Acks and small batches always take it.
-    has_room: bool,
+    /// Whether their detour has capacity for the stripes. Acks and small batches always take it.
+    has_capacity: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +58,7 @@ impl Detours {
     ) -> Option<NodeId> {
         let index = topology.get_region_index(source);
         let (peer, _) = self.choices[index]?;
-        (self.loads[index].has_room || !matches!(lane, Lane::Stripe(_))).then_some(peer)
+        (self.loads[index].has_capacity || !matches!(lane, Lane::Stripe(_))).then_some(peer)
     }
 
     /// Counts a new batch of a feed from `source`, whichever path it has taken.
@@ -67,37 +66,38 @@ impl Detours {
         self.loads[topology.get_region_index(source)].received_bytes += u64::from(body_bytes);
     }
 
-    fn allocate_room(&mut self, topology: &Topology, view: View) {
+    fn allocate_capacity(&mut self, view: View) {
         let elapsed = view.now - std::mem::replace(&mut self.measured_at, view.now);
         let mut carried_bytes = Vec::from_iter(self.loads.iter().map(|it| it.received_bytes));
         for (load, choice) in self.loads.iter_mut().zip(&self.choices) {
             let received_bytes = std::mem::take(load).received_bytes;
             let Some((peer, _)) = *choice else { continue };
-            let carried_bytes = &mut carried_bytes[topology.get_region_index(peer)];
+            let carried_bytes = &mut carried_bytes[view.peers.topology.get_region_index(peer)];
             let round_trip_count =
                 elapsed.div_duration_f64(view.peers.get_bounded_round_trip(peer));
-            load.has_room = (*carried_bytes + received_bytes) as f64
+            load.has_capacity = (*carried_bytes + received_bytes) as f64
                 <= round_trip_count * MAX_BYTES_PER_ROUND_TRIP;
-            *carried_bytes += if load.has_room { received_bytes } else { 0 };
+            *carried_bytes += if load.has_capacity { received_bytes } else { 0 };
         }
     }
 
-    pub(super) fn advance(&mut self, topology: &Topology, health: &HealthMonitor, view: View) {
+    pub(super) fn advance(&mut self, view: View) {
+        let (peers, topology) = (view.peers, &view.peers.topology);
         if view.now >= self.measured_at + MEASUREMENT_INTERVAL {
-            self.allocate_room(topology, view);
+            self.allocate_capacity(view);
         }
-        if view.is_congested {
+        if peers.is_congested() {
             self.paused_until = view.now + LEASE_DURATION;
         }
-        if !view.is_lossy || view.now < self.paused_until {
+        if !peers.is_lossy() || view.now < self.paused_until {
             return self.choices.fill(None);
         }
-        let partners = Vec::from_iter(topology.list_partners(|peer| health.is_healthy(peer)));
+        let partners = Vec::from_iter(topology.list_partners(|peer| peers.can_relay(peer)));
         for ((choice, region), source) in
             self.choices.iter_mut().zip(topology.regions()).zip(&partners)
         {
             choice.take_if(|&mut (peer, time)| {
-                !health.is_healthy(peer) || view.now >= time + CHOICE_INTERVAL
+                !peers.can_relay(peer) || view.now >= time + CHOICE_INTERVAL
             });
             *choice = choice
                 .or_else(|| Some((choose_peer((*source)?, region, &partners, view)?, view.now)));

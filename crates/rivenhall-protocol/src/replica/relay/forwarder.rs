@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Position, Topology, get_position};
+use super::{Position, get_position};
 use crate::replica::broadcast::intake::Intake;
 use crate::replica::broadcast::tally::Tally;
-use crate::replica::fetch::View;
 use crate::replica::outbox::Outbox;
+use crate::replica::peers::Topology;
+use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::types::ack::VerifiedAck;
 use crate::types::batch::VerifiedBatch;
@@ -148,7 +149,7 @@ impl Forwarder {
     }
 
     /// `batch` came from `source`, and must be new to this node.
-    pub(super) fn forward_batch(
+    pub(crate) fn forward_batch(
         &mut self,
         source: NodeId,
         batch: &Arc<VerifiedBatch>,
@@ -175,7 +176,7 @@ impl Forwarder {
     }
 
     /// `ack` came from `source`, and must be new to this node.
-    pub(super) fn forward_ack(
+    pub(crate) fn forward_ack(
         &mut self,
         now: Duration,
         source: NodeId,
@@ -220,7 +221,7 @@ impl Forwarder {
         }
     }
 
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+    pub(crate) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         while let Some((lane, outgoing)) = outbox.poll_own_message() {
             self.send_own_message(lane, outgoing, view, outbox);
         }

@@ -7,23 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Position;
-use crate::replica::fetch::{View, get_stall_timeout};
-use crate::replica::peers::MAX_ROUND_TRIP;
+use crate::replica::view::View;
 use crate::types::ids::NodeId;
 
 /// Spans many samples, so that a pause in the feed does not end a useful lease.
-pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(2);
-
-/// A feed that keeps being this late is worth a lease. Under packet loss, every feed is late by a
-/// retransmission at times.
-pub(crate) fn get_lateness_timeout(view: View) -> Duration {
-    get_stall_timeout(view) + MAX_ROUND_TRIP * u32::from(view.is_lossy)
-}
-
-/// A relay that is this late is replaced. Repair starts earlier, because a fetch costs less.
-pub(super) fn get_failure_timeout(view: View) -> Duration {
-    get_lateness_timeout(view) + get_stall_timeout(view)
-}
+pub(super) const LEASE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 struct Sample {
@@ -36,7 +24,7 @@ struct Sample {
 pub(super) struct Route {
     pub(super) source: NodeId,
     /// When the source has had time to start sending, and to find a source of its own.
-    pub(super) established_at: Duration,
+    established_at: Duration,
     /// Of the source's first message. It does not owe earlier ones.
     first_position: Option<Position>,
     lease_ends: BTreeMap<NodeId, Duration>,
@@ -79,24 +67,25 @@ impl Route {
         self.sample = None;
     }
 
-    pub(super) fn restart_source(&mut self, signer: NodeId, view: View) {
+    fn restart_source(&mut self, signer: NodeId, view: View) {
         self.established_at =
-            view.now + view.peers.get_bounded_round_trip(signer) + get_stall_timeout(view);
+            view.now + view.peers.get_bounded_round_trip(signer) + view.peers.stall_timeout();
         (self.first_position, self.sample) = (None, None);
     }
 
+    /// The old source keeps sending until the new one can be judged.
     pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
+        self.probe_peer(self.source, view.peers.get_bounded_round_trip(signer), view);
         self.source = source;
         self.restart_source(signer, view);
         self.lease_ends.remove(&source);
     }
 
-    /// Keeps the source sending until its successor can be judged.
-    pub(super) fn lease_source(&mut self, signer: NodeId, view: View) {
-        let duration = view.peers.get_bounded_round_trip(signer)
-            + get_stall_timeout(view)
-            + get_failure_timeout(view);
-        self.extend_lease(self.source, view.now + duration);
+    /// Gives `peer` a lease that is just long enough to compare it with the source, of which one
+    /// needs `start_delay` to start sending.
+    pub(super) fn probe_peer(&mut self, peer: NodeId, start_delay: Duration, view: View) {
+        let duration = start_delay + view.peers.stall_timeout() + view.peers.get_failure_timeout();
+        self.extend_lease(peer, view.now + duration);
     }
 
     /// Returns whether the lease is new.
@@ -107,7 +96,7 @@ impl Route {
 
     /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
     pub(super) fn renew_lease(&mut self, view: View) -> bool {
-        let peer = self.find_leading_peer(get_lateness_timeout(view), view);
+        let peer = self.find_leading_peer(view.peers.get_lateness_timeout(), view);
         let peer = peer.filter(|peer| self.lease_ends.contains_key(peer));
         peer.map(|peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
     }
@@ -119,7 +108,7 @@ impl Route {
 
     /// Ends the sample if the source has failed to follow it, and returns whether it has.
     pub(super) fn expire_sample(&mut self, view: View) -> bool {
-        self.find_leading_peer(get_failure_timeout(view), view).is_some()
+        self.find_leading_peer(view.peers.get_failure_timeout(), view).is_some()
             && self.sample.take().is_some()
     }
 

@@ -1,44 +1,33 @@
 //! Chooses this node's source for every feed, and keeps its peers informed of the choice.
 //!
-//! The source is the first relay of the [`Topology`] that is healthy and not suspended for the
+//! The source is the first relay of the [`Topology`] that can relay and is not suspended for the
 //! feed's signer, or else the signer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use super::congestion::CongestionDetector;
 use super::detour::Detours;
-use super::health::{HealthMonitor, PROBATION};
-use super::loss::LossDetector;
-use super::mode::Mode;
-use super::overload::OverloadMeter;
-use super::route::{LEASE_DURATION, Route, get_failure_timeout};
-use super::{Position, Topology, get_position};
-use crate::replica::fetch::{View, get_stall_timeout};
+use super::route::{LEASE_DURATION, Route};
+use super::{Position, get_position};
 use crate::replica::outbox::Outbox;
+use crate::replica::peers::Topology;
+use crate::replica::view::View;
 use crate::types::ack::Ack;
-use crate::types::committee::Limits;
 use crate::types::counters::Counter;
 use crate::types::header::Header;
 use crate::types::ids::NodeId;
-use crate::wire::PeerMessage;
 use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
+use crate::wire::{Fetch, FetchKind, PeerMessage};
 
-const CHECKS_PER_STALL_TIMEOUT: u32 = 3;
 /// Requests are repeated, because a transport may drop any frame.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A suspension doubles with each failure, unless the last one ended `MAX_SUSPENSION` ago.
 const MIN_SUSPENSION: Duration = Duration::from_secs(4);
 const MAX_SUSPENSION: Duration = Duration::from_secs(256);
-
-/// Asks `relay` for a second copy of some feeds.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LeaseRequest {
-    pub(crate) signer: NodeId,
-    pub(crate) lanes: LaneSet,
-    pub(crate) relay: NodeId,
-    pub(crate) ends_at: Duration,
-}
+/// Relays drop batches for a subscriber that is behind. For this long afterwards, it blames no gap
+/// on them.
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Suspension {
@@ -61,14 +50,10 @@ struct SignerRoutes {
     signer: NodeId,
     /// Indexed by lane. Empty for this node itself.
     routes: Vec<Route>,
-    /// By relay. A signer can withhold from honest relays, so a failure counts for one signer only.
-    batch_suspensions: BTreeMap<NodeId, Suspension>,
-    /// A direct ack overtakes any queue of batches, so it is no reason to move their feeds.
-    ack_suspensions: BTreeMap<NodeId, Suspension>,
-    mode: Mode,
-    /// The highest batch that arrived while this node was congested or catching up. Relays drop
-    /// batches for a slow subscriber, so gaps below it are not their failure.
-    excused_position: Position,
+    /// By relay, and by whether its acks failed. A signer can withhold from honest relays, so a
+    /// failure counts for one signer only. A direct ack overtakes any queue of batches, so it is no
+    /// reason to move their feeds.
+    suspensions: BTreeMap<(NodeId, bool), Suspension>,
 }
 
 /// The lanes of each signer that one peer is to send.
@@ -76,50 +61,41 @@ type Selections = BTreeMap<NodeId, LaneSet>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Router {
-    pub(crate) topology: Topology,
-    health: HealthMonitor,
     /// Indexed by signer.
     signers: Vec<SignerRoutes>,
     /// Indexed by peer: the last request on the current connection.
     requests: Vec<Option<Selections>>,
+    /// R5: a follower subscribes to acks only.
+    is_following: bool,
+    reported_overload_level: u8,
     has_changed: bool,
-    next_check_at: Duration,
     next_repeat_at: Duration,
-    /// An idle node runs no checks.
-    last_activity_at: Duration,
-    pub(crate) congestion: CongestionDetector,
-    overload: OverloadMeter,
-    pub(crate) loss: LossDetector,
+    grace_ends_at: Duration,
+    /// From the first to the last of each chain's recent fetches.
+    fetch_periods: BTreeMap<(NodeId, FetchKind), Range<Duration>>,
+    next_ack_lease_at: Duration,
     /// `None` if they are switched off.
     detours: Option<Detours>,
 }
 
 impl Router {
-    pub(crate) fn new(topology: Topology, limits: &Limits, uses_detours: bool) -> Self {
-        let create_routes = |signer| SignerRoutes {
-            signer,
-            routes: vec![
-                Route::new(signer);
-                if signer == topology.own_node { 0 } else { Lane::COUNT }
-            ],
-            batch_suspensions: BTreeMap::new(),
-            ack_suspensions: BTreeMap::new(),
-            mode: Mode::default(),
-            excused_position: Position::default(),
+    pub(crate) fn new(topology: &Topology, uses_detours: bool) -> Self {
+        let create_routes = |signer| {
+            let lane_count = if signer == topology.own_node { 0 } else { Lane::COUNT };
+            let routes = vec![Route::new(signer); lane_count];
+            SignerRoutes { signer, routes, suspensions: BTreeMap::new() }
         };
         Self {
-            health: HealthMonitor::new(topology.node_count()),
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
-            congestion: CongestionDetector::new(topology.node_count(), limits),
-            overload: OverloadMeter::default(),
-            loss: LossDetector::default(),
-            detours: uses_detours.then(|| Detours::new(&topology)),
-            topology,
+            is_following: false,
+            reported_overload_level: 0,
             has_changed: false,
-            next_check_at: Duration::ZERO,
             next_repeat_at: Duration::ZERO,
-            last_activity_at: Duration::ZERO,
+            grace_ends_at: Duration::ZERO,
+            fetch_periods: BTreeMap::new(),
+            next_ack_lease_at: Duration::ZERO,
+            detours: uses_detours.then(|| Detours::new(topology)),
         }
     }
 
@@ -128,220 +104,161 @@ impl Router {
         self.has_changed = true;
     }
 
-    pub(crate) fn handle_overload_level(&mut self, peer: NodeId, level: u8) {
-        self.health.set_overload_level(peer, level);
-    }
-
-    pub(crate) fn handle_queue_delay(
+    /// Returns whether `peer` is the source of the batch's feed.
+    pub(crate) fn handle_batch(
         &mut self,
-        peer: NodeId,
-        delay: Duration,
-        round_trip: Duration,
-    ) {
-        let increase = delay.saturating_sub(self.congestion.replace_queue_delay(peer, delay));
-        if !self.congestion.is_congested() {
-            self.loss.handle_delay_increase(increase, round_trip, self.topology.is_local(peer));
-        }
-    }
-
-    pub(super) fn handle_batch(
-        &mut self,
-        now: Duration,
         peer: NodeId,
         header: &Header,
         is_new: bool,
-    ) {
-        self.last_activity_at = now;
-        self.health.record_activity(now, peer);
-        let SignerRoutes { routes, mode, excused_position, .. } =
-            &mut self.signers[header.sender.index()];
-        let Some(route) = routes.get_mut(Lane::from_header(header).index()) else { return };
-        let position = get_position(header);
-        if is_new && (self.congestion.is_congested() || *mode != Mode::Pushed) {
-            *excused_position = position.max(*excused_position);
+        view: View,
+    ) -> bool {
+        let feed = (header.sender, Lane::from_header(header));
+        let source = self.handle_message(view.now, peer, feed, get_position(header), is_new);
+        if let (Some(detours), Some(source), true) = (&mut self.detours, source, is_new) {
+            detours.count_batch(source, header.body_bytes, &view.peers.topology);
         }
-        if is_new && !mode.is_pulled() && route.list_peers().any(|it| it == peer) {
-            mode.handle_pushed_batch(now);
-            self.congestion.count_batch(peer, header.body_bytes);
-        }
-        if is_new && let Some(detours) = &mut self.detours {
-            detours.count_batch(route.source, header.body_bytes, &self.topology);
-        }
+        source == Some(peer)
+    }
+
+    pub(crate) fn handle_ack(&mut self, now: Duration, peer: NodeId, ack: &Ack, is_new: bool) {
+        self.handle_message(now, peer, (ack.signer(), Lane::Acks), ack.statement.version(), is_new);
+    }
+
+    /// Returns the source of the message's feed.
+    fn handle_message(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        (signer, lane): (NodeId, Lane),
+        position: Position,
+        is_new: bool,
+    ) -> Option<NodeId> {
+        let route = self.signers[signer.index()].routes.get_mut(lane.index())?;
         if peer == route.source {
-            route.handle_source_message(position, false);
-        } else if is_new && position > *excused_position {
+            route.handle_source_message(position, lane == Lane::Acks);
+        } else if is_new && now >= self.grace_ends_at {
             route.record_sample(now, peer, position);
         }
+        Some(route.source)
     }
 
-    pub(super) fn handle_ack(&mut self, now: Duration, peer: NodeId, ack: &Ack, is_new: bool) {
-        self.health.record_activity(now, peer);
-        if is_new {
-            self.last_activity_at = now;
-            self.health.record_activity(now, ack.signer());
-        }
-        let route = &mut self.signers[ack.signer().index()].routes[Lane::Acks.index()];
-        if peer == route.source {
-            route.handle_source_message(ack.statement.version(), true);
-        } else if is_new {
-            route.record_sample(now, peer, ack.statement.version());
-        }
-    }
-
-    /// Whether `peer` has stopped sending. The transport takes seconds to notice that.
-    pub(crate) fn is_silent(&self, peer: NodeId) -> bool {
-        self.health.is_silent(peer)
-    }
-
-    /// The lanes of `chain` that this node may request from `peer`, once a gap has this `age`. A gap
-    /// is usually the whole region's, so its nodes ask other regions in turn, the feed's relay first.
-    pub(crate) fn select_due_lanes(
-        &self,
-        chain: NodeId,
+    /// The lease rule. A chain that keeps needing fetches costs a round trip each time, and delays
+    /// every batch that depends on it. So the peer that is asked also gets a lease for the late feeds.
+    pub(crate) fn handle_fetch(
+        &mut self,
         peer: NodeId,
-        age: Duration,
+        fetch: Fetch,
         view: View,
-    ) -> LaneSet {
-        if self.topology.is_local(peer) {
-            return LaneSet::ALL;
+        outbox: &mut Outbox,
+    ) {
+        if view.now < self.grace_ends_at || !self.record_fetch(fetch, view) {
+            return;
         }
-        let turn_duration = view.peers.get_bounded_round_trip(peer) + get_failure_timeout(view);
-        let routes = Lane::list_all().zip(&self.signers[chain.index()].routes);
-        let waiting_routes = routes.filter(|&(lane, route)| {
-            let predecessors = (self.topology.list_relays(chain, lane))
-                .skip_while(|&relay| relay != route.source)
-                .filter(|&relay| self.topology.is_local(relay) && self.health.is_healthy(relay));
-            age < turn_duration * predecessors.count() as u32
-        });
-        LaneSet::ALL.subtract(waiting_routes.map(|(lane, _)| lane).collect())
-    }
-
-    pub(crate) fn request_lease(&mut self, request: LeaseRequest) {
-        let routes = Lane::list_all().zip(&mut self.signers[request.signer.index()].routes);
-        for (_, route) in routes.filter(|&(lane, _)| request.lanes.contains(lane)) {
-            route.extend_lease(request.relay, request.ends_at);
+        let (round_trip, topology) =
+            (view.peers.get_bounded_round_trip(peer), &view.peers.topology);
+        if fetch.kind == FetchKind::Batches {
+            let routes = &mut self.signers[fetch.chain.index()].routes;
+            let late_lanes =
+                fetch.list_heights().map(|height| view.guess_lane(fetch.chain, height));
+            let late_sources: BTreeSet<_> =
+                late_lanes.filter_map(|lane| Some(routes.get(lane.index())?.source)).collect();
+            for route in routes.iter_mut().filter(|route| late_sources.contains(&route.source)) {
+                // From another region, only a feed's relay takes a second copy.
+                let is_relay = route.source == fetch.chain || !topology.is_local(route.source);
+                if is_relay || topology.is_local(peer) {
+                    route.probe_peer(peer, round_trip, view);
+                }
+            }
+        } else if view.now >= self.next_ack_lease_at {
+            // Any signer's acks may be the late ones, for all chains at once. Only their leases will
+            // be renewed.
+            self.next_ack_lease_at = view.now + round_trip + view.peers.get_failure_timeout();
+            let routes =
+                self.signers.iter_mut().filter_map(|it| it.routes.get_mut(Lane::Acks.index()));
+            routes.for_each(|route| route.probe_peer(peer, round_trip, view));
         }
-        self.last_activity_at = self.last_activity_at.max(request.ends_at);
+        outbox.counters.increment(Counter::RelayProbed);
         self.has_changed = true;
     }
 
-    /// Whether the sources of `chain` are responsible if it is late, and not this node.
-    pub(crate) fn is_keeping_up(&self, chain: NodeId, view: View) -> bool {
-        let SignerRoutes { mode, excused_position, .. } = self.signers[chain.index()];
-        let stored_position = view.state.get_chain(chain).stored_header().map(get_position);
-        !view.is_congested
-            && mode == Mode::Pushed
-            && excused_position <= stored_position.unwrap_or_default()
-    }
-
-    /// Whether no batch of `chain` arrives unless this node requests it.
-    pub(crate) fn is_pulling(&self, chain: NodeId) -> bool {
-        self.signers[chain.index()].mode.is_pulled()
+    /// Returns whether the chain's fetches have recurred for longer than a retransmission explains.
+    fn record_fetch(&mut self, fetch: Fetch, View { now, peers, .. }: View) -> bool {
+        let period = self.fetch_periods.entry((fetch.chain, fetch.kind)).or_insert(now..now);
+        let retransmission_time = peers.get_lateness_timeout() - peers.stall_timeout();
+        let max_interval = if peers.is_lossy() { retransmission_time } else { LEASE_DURATION };
+        *period = if now < period.end + max_interval { period.start..now } else { now..now };
+        now > period.start + 2 * retransmission_time
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
-        let is_needed = self.topology.has_relays() || self.requests.iter().any(Option::is_some);
-        is_needed.then_some(if self.is_active() { self.next_check_at } else { self.next_repeat_at })
+        self.requests.iter().any(Option::is_some).then_some(self.next_repeat_at)
     }
 
-    fn is_active(&self) -> bool {
-        self.next_check_at < self.last_activity_at + PROBATION + LEASE_DURATION
-    }
-
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
-        if let Some(lateness) = view.now.checked_sub(self.next_check_at) {
-            let stall_timeout = get_stall_timeout(view);
-            let timeout_lateness = lateness * u32::from(self.is_active());
-            self.next_check_at = view.now + stall_timeout / CHECKS_PER_STALL_TIMEOUT;
-            self.congestion.advance(view.now);
-            self.loss.advance(view.now);
-            let is_paused = outbox.is_backlogged() || lateness > stall_timeout;
-            if is_paused {
-                self.health.handle_local_pause(view.now);
-            }
-            if view.is_congested {
-                outbox.counters.increment(Counter::Congested);
-            }
-            if is_paused || view.is_congested {
-                self.signers
-                    .iter_mut()
-                    .flat_map(|it| &mut it.routes)
-                    .for_each(Route::discard_sample);
-            }
-            if self.topology.has_relays() {
-                if self.overload.add_sample(view.now, timeout_lateness, view.is_congested) {
-                    self.health.set_overload_level(self.topology.own_node, self.overload.level());
-                    self.next_repeat_at = view.now;
-                }
-                self.health.check_peers(&self.topology, view);
-                if let Some(detours) = &mut self.detours {
-                    detours.advance(&self.topology, &self.health, view);
-                }
-            }
-            self.update_routes(view, outbox);
+    /// Follows each check of the peer table.
+    pub(crate) fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
+        let View { now, peers, .. } = view;
+        let is_behind = self.is_following || peers.is_congested();
+        if is_behind {
+            self.grace_ends_at = now + GRACE_PERIOD;
         }
-        let is_repeat_due = view.now >= self.next_repeat_at;
-        if is_repeat_due {
-            self.next_repeat_at =
-                view.now + REPEAT_INTERVAL * view.state.committee().period_factor();
-        }
-        if std::mem::take(&mut self.has_changed) || is_repeat_due {
-            self.send_requests(is_repeat_due, view, outbox);
-        }
-    }
-
-    fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
-        for SignerRoutes { signer, routes, batch_suspensions, ack_suspensions, mode, .. } in
-            &mut self.signers
-        {
-            let (signer, was_subscribed) = (*signer, mode.is_subscribed());
-            mode.advance(signer, view);
-            self.has_changed |= mode.is_subscribed() != was_subscribed;
+        self.detours.iter_mut().for_each(|detours| detours.advance(view));
+        for &mut SignerRoutes { signer, ref mut routes, ref mut suspensions } in &mut self.signers {
             for (lane, route) in Lane::list_all().zip(routes) {
-                if !was_subscribed && lane != Lane::Acks {
-                    route.restart_source(signer, view);
+                let is_acks = lane == Lane::Acks;
+                if is_behind {
+                    route.discard_sample();
                 }
                 if route.renew_lease(view) {
                     outbox.counters.increment(Counter::LeaseRenewed);
                 }
-                let suspensions = if lane == Lane::Acks {
-                    &mut *ack_suspensions
-                } else {
-                    &mut *batch_suspensions
-                };
                 if route.expire_sample(view) && route.source != signer {
                     outbox.counters.increment(Counter::RelaySuspended);
-                    suspensions.entry(route.source).or_default().record_failure(view.now);
+                    suspensions.entry((route.source, is_acks)).or_default().record_failure(now);
                 }
-                let is_usable = |relay: &NodeId| {
-                    self.health.is_healthy(*relay)
-                        && suspensions.get(relay).is_none_or(|it| it.ends_at <= view.now)
+                let is_usable = |&relay: &NodeId| {
+                    peers.can_relay(relay)
+                        && suspensions.get(&(relay, is_acks)).is_none_or(|it| it.ends_at <= now)
                 };
                 let source =
-                    self.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
+                    peers.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
                 // A new source would replay what is queued from the old one.
-                if source != route.source && !self.congestion.has_queued_batches(route.source) {
-                    route.lease_source(signer, view);
+                if source != route.source && !peers.has_queued_frames(route.source) {
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
                 }
                 let detour = (self.detours.as_ref())
-                    .and_then(|it| it.get_peer(route.source, lane, &self.topology));
-                if detour.is_some_and(|peer| route.extend_lease(peer, view.now + LEASE_DURATION)) {
+                    .and_then(|it| it.get_peer(route.source, lane, &peers.topology));
+                if detour.is_some_and(|peer| route.extend_lease(peer, now + LEASE_DURATION)) {
                     outbox.counters.increment(Counter::DetourLeased);
                     self.has_changed = true;
                 }
-                let deadline = if view.is_congested { Duration::MAX } else { view.now };
+                // A congested node has no capacity for second copies.
+                let deadline = if peers.is_congested() { Duration::MAX } else { now };
                 self.has_changed |= route.expire_leases(deadline);
             }
         }
     }
 
+    pub(crate) fn advance(&mut self, is_following: bool, view: View, outbox: &mut Outbox) {
+        let overload_level = view.peers[view.state.node()].overload_level;
+        let is_repeat_due =
+            view.now >= self.next_repeat_at || overload_level != self.reported_overload_level;
+        if is_repeat_due {
+            self.reported_overload_level = overload_level;
+            self.next_repeat_at =
+                view.now + REPEAT_INTERVAL * view.state.committee().period_factor();
+        }
+        self.has_changed |= std::mem::replace(&mut self.is_following, is_following) != is_following;
+        if std::mem::take(&mut self.has_changed) || is_repeat_due {
+            self.send_requests(is_repeat_due, view, outbox);
+        }
+    }
+
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
         let mut requests = vec![Selections::new(); self.signers.len()];
-        for SignerRoutes { signer, routes, mode, .. } in &self.signers {
-            let lanes = if mode.is_subscribed() { LaneSet::ALL } else { LaneSet::ACKS };
+        let lanes = if self.is_following { LaneSet::ACKS } else { LaneSet::ALL };
+        for SignerRoutes { signer, routes, .. } in &self.signers {
             for (lane, route) in Lane::list_all().zip(routes).filter(|it| lanes.contains(it.0)) {
                 for peer in route.list_peers() {
                     requests[peer.index()].entry(*signer).or_default().insert(lane);
@@ -362,7 +279,7 @@ impl Router {
                 };
                 let request = RelayRequest {
                     selections: selections.iter().map(select_feeds).collect(),
-                    overload_level: self.overload.level(),
+                    overload_level: self.reported_overload_level,
                 };
                 outbox.send_immediately(peer, PeerMessage::RelayRequest(request));
                 self.requests[peer.index()] = Some(selections);

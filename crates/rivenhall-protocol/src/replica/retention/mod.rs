@@ -45,8 +45,7 @@ impl Replica {
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
         self.outbox.space.finish_measurement(&report);
-        self.repair.bulk.set_missing_ranges(report.missing_ranges.clone());
-        self.refetcher.handle_damage(&report.damaged);
+        self.fetcher.handle_maintenance(&report);
         if let Some(archive) = &report.archive {
             self.handle_archived(&archive.heights);
         }
@@ -105,9 +104,9 @@ impl Replica {
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= *next_step_at
-            || self.refetcher.has_patch()
+            || self.fetcher.refetcher.has_patch()
             || self.outbox.space.unmeasured_bytes() > interval_bytes
-            || self.repair.bulk.has_restored_ranges();
+            || self.fetcher.ranges.restoration.has_ranges();
         if *is_step_running || !is_due {
             return;
         }
@@ -125,9 +124,9 @@ impl Replica {
             stable: self.compute_stable_heights(),
             released_by_all: self.snapshots.released_by_all.clone(),
             peer_releases: self.state.committee().node_ids().map(get_release).collect(),
-            refetched: self.refetcher.take_results(),
+            refetched: self.fetcher.refetcher.take_results(),
             quorum_delivered: self.compute_quorum_delivered_heights(),
-            restored_ranges: self.repair.bulk.take_restored_ranges(),
+            restored_ranges: self.fetcher.ranges.restoration.take_ranges(),
             horizon: self.state.list_horizon_heights(),
             uncertified_batch: self.state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),

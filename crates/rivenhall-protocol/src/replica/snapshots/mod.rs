@@ -154,7 +154,7 @@ impl Replica {
         self.declare_consumers(self.state.consumers().keys().cloned().collect());
         // Its buffers may hold skipped heights, which nothing would remove.
         self.intake = Intake::new(self.state.committee());
-        self.repair.activate();
+        self.fetcher.activate();
     }
 
     pub(super) fn advance_snapshots(&mut self, now: Duration) {

@@ -31,11 +31,6 @@ pub struct RangeRequest {
     pub is_shard_only: bool,
 }
 
-impl RangeRequest {
-    /// How many a node has outstanding at one peer. The peer loads one response at a time.
-    pub const MAX_PER_PEER: usize = 8;
-}
-
 #[derive(Clone, Debug)]
 pub enum RangeResponse {
     Absent(RangeId),

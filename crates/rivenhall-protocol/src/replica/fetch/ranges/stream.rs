@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 
 use super::download::Download;
-use super::sources::Sources;
-use crate::replica::fetch::View;
+use crate::replica::fetch::follower::Follower;
+use crate::replica::fetch::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
-use crate::replica::relay::Router;
+use crate::replica::view::View;
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, RangePosition, VerifiedRange};
-use crate::wire::FetchKind;
 
 /// With default ranges and 200 ms per response, one chain catches up at 80 MB/s.
 const MAX_DOWNLOADS: usize = 8;
@@ -20,8 +19,9 @@ pub(super) struct Stream {
     chain: NodeId,
     /// Consecutive ranges, from the first that this node lacks a part of.
     pub(super) downloads: VecDeque<Download>,
-    /// R3: the height that f + 1 peers report as delivered.
-    proven_height: Height,
+    target_height: Height,
+    /// R3: whether `f + 1` peers have delivered the next batch.
+    pub(super) is_proven: bool,
     /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
     batches_per_range: usize,
     /// How far one range advances the causal rank.
@@ -46,20 +46,17 @@ impl Stream {
         Self {
             chain,
             downloads: VecDeque::new(),
-            proven_height: Height(0),
+            target_height: Height(0),
+            is_proven: false,
             batches_per_range: batches_per_range.min(limits.window_batches),
             rank_per_range: 0,
             may_be_compacted: false,
         }
     }
 
-    /// The number of batches that are proven to exist, and whose body or certificate is missing.
-    pub(super) fn count_missing_batches(&self, view: View) -> usize {
-        self.proven_height.count_above(view.state.get_chain(self.chain).complete_height())
-    }
-
     fn count_missing_ranges(&self, view: View) -> usize {
-        self.count_missing_batches(view) / self.batches_per_range
+        let complete_height = view.state.get_chain(self.chain).complete_height();
+        self.target_height.count_above(complete_height) / self.batches_per_range
     }
 
     fn get_first_number(&self, view: View) -> u64 {
@@ -73,21 +70,18 @@ impl Stream {
             && self.downloads.front().is_none_or(|download| !download.is_denied())
     }
 
-    /// R6: whether further ranges would duplicate batches that this node holds, or that are queued
-    /// for it. A fetch can leave those out.
-    pub(super) fn is_redundant(&self, view: View, router: &Router) -> bool {
-        let chain = view.state.get_chain(self.chain);
-        let has_overlap = (view.is_congested && !router.is_pulling(self.chain))
-            || view.find_last_missing(self.chain, FetchKind::Batches).is_some()
-            || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
-        has_overlap && !self.may_be_compacted
-    }
-
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
-    pub(super) fn update(&mut self, view: View) -> bool {
-        let mut claims = view.tally.get_claims(self.chain).delivered.clone();
-        let index = claims.len() - 1 - view.state.committee().max_faulty();
-        self.proven_height = *claims.select_nth_unstable(index).1;
+    pub(super) fn update(&mut self, follower: &Follower, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        // A range would repeat batches that this node holds, or that are queued for it. A fetch can
+        // leave those out.
+        let has_overlap = (view.peers.is_congested() && !follower.is_following())
+            || view.intake.find_last_missing(self.chain, view.state).is_some()
+            || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
+        let is_useful = self.may_be_compacted || !has_overlap;
+        self.target_height =
+            if is_useful { follower.get_target_height(self.chain) } else { Height(0) };
+        self.is_proven = follower.get_known_height(self.chain) > chain.complete_height();
 
         let first_number = self.get_first_number(view);
         self.downloads.retain(|download| download.id.number >= first_number);
@@ -104,32 +98,32 @@ impl Stream {
         failure_index != Some(0) && (expected_count > 0 || !self.downloads.is_empty())
     }
 
-    /// The causal rank of the next range, if it probably exists and the chain has room for it.
+    /// The causal rank of the next range, if it probably exists and the chain has capacity for it.
     pub(super) fn find_next_rank(&self, view: View) -> Option<u64> {
         let (chain, committee) = (view.state.get_chain(self.chain), view.state.committee());
         let index = self.downloads.len();
         let waiting_count = chain.complete_height().count_above(chain.delivered_height());
-        let has_room = index < MAX_DOWNLOADS
+        let has_capacity = index < MAX_DOWNLOADS
             && waiting_count + (index + 1) * self.batches_per_range
                 <= committee.max_pending_batches()
             && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
-        (has_room && exists).then(|| {
+        (has_capacity && exists).then(|| {
             chain.complete_header().map_or(0, compute_rank) + index as u64 * self.rank_per_range
         })
     }
 
     pub(super) fn start_download(&mut self, view: View) {
         let number = self.get_first_number(view) + self.downloads.len() as u64;
-        self.downloads.push_back(Download::new(RangeId { chain: self.chain, number }, view.now));
+        self.downloads.push_back(Download::new(RangeId { chain: self.chain, number }));
     }
 
-    pub(super) fn advance(&mut self, view: View, sources: &mut Sources, outbox: &mut Outbox) {
+    pub(super) fn advance(&mut self, scheduler: &mut Scheduler, view: View, outbox: &mut Outbox) {
         let next_height = view.state.get_chain(self.chain).complete_height().next();
         for (index, download) in self.downloads.iter_mut().enumerate() {
             let first_height = next_height + index * self.batches_per_range;
-            let min_height = first_height.min(self.proven_height).max(next_height);
-            download.advance(min_height, view, sources, outbox);
+            let min_height = first_height.min(self.target_height).max(next_height);
+            download.advance(min_height, self.is_proven, scheduler, view, outbox);
         }
     }
 

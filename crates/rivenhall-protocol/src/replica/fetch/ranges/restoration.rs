@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::download::Download;
-use super::sources::Sources;
-use crate::replica::fetch::View;
+use crate::replica::fetch::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, VerifiedRange};
 
@@ -16,7 +16,7 @@ const MAX_DOWNLOADS: usize = 4;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Restoration {
+pub(crate) struct Restoration {
     /// From storage's newest report.
     missing: Vec<RangeId>,
     pub(super) downloads: BTreeMap<RangeId, Download>,
@@ -29,12 +29,16 @@ impl Restoration {
         !self.missing.is_empty()
     }
 
-    pub(super) fn set_missing(&mut self, missing: Vec<RangeId>) {
+    pub(crate) fn set_missing(&mut self, missing: Vec<RangeId>) {
         self.downloads.retain(|id, _| missing.contains(id));
         self.missing = missing;
     }
 
-    pub(super) fn take_ranges(&mut self) -> Vec<Arc<VerifiedRange>> {
+    pub(crate) fn has_ranges(&self) -> bool {
+        self.downloads.values().any(|download| download.get_range().is_some())
+    }
+
+    pub(crate) fn take_ranges(&mut self) -> Vec<Arc<VerifiedRange>> {
         let ranges: Vec<_> =
             self.downloads.values().filter_map(Download::get_range).cloned().collect();
         for range in &ranges {
@@ -44,18 +48,18 @@ impl Restoration {
         ranges
     }
 
-    pub(super) fn advance(&mut self, view: View, sources: &mut Sources, outbox: &mut Outbox) {
+    pub(super) fn advance(&mut self, scheduler: &mut Scheduler, view: View, outbox: &mut Outbox) {
         // Chains that have failed go last, so that they cannot starve the others.
         self.missing.sort_by_key(|id| self.retry_times.get(&id.chain).copied());
         for &id in &self.missing {
             if self.downloads.len() < MAX_DOWNLOADS
                 && self.retry_times.get(&id.chain).is_none_or(|&time| time <= view.now)
             {
-                self.downloads.entry(id).or_insert_with(|| Download::new(id, view.now));
+                self.downloads.entry(id).or_insert_with(|| Download::new(id));
             }
         }
         self.downloads.retain(|id, download| {
-            download.advance(Height(1), view, sources, outbox);
+            download.advance(Height(1), true, scheduler, view, outbox);
             if download.has_failed() {
                 self.retry_times.insert(id.chain, view.now + RETRY_INTERVAL);
             }

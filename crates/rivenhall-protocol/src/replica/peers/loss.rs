@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::replica::fetch::STALL_TIMEOUT;
+use super::MIN_STALL_TIMEOUT;
 
 /// Of the last 16 seconds. At 0.1% loss and the reference load, most seconds have a stall.
 const START_SECOND_COUNT: u32 = 4;
@@ -34,7 +34,7 @@ impl LossDetector {
         round_trip: Duration,
         is_local: bool,
     ) {
-        if increase >= STALL_TIMEOUT.max(round_trip * 3 / 4) {
+        if increase >= MIN_STALL_TIMEOUT.max(round_trip * 3 / 4) {
             self.has_local_stall |= is_local;
             self.has_remote_stall |= !is_local;
         }

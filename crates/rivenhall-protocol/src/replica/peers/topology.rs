@@ -17,7 +17,7 @@ struct Location {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Topology {
-    pub(super) own_node: NodeId,
+    pub(crate) own_node: NodeId,
     /// Indexed by node.
     locations: Vec<Location>,
     /// The nodes of each region, by rank.
@@ -54,16 +54,16 @@ impl Topology {
         self.get_location(node).region_index == self.get_location(self.own_node).region_index
     }
 
-    pub(super) fn regions(&self) -> &[Vec<NodeId>] {
+    pub(crate) fn regions(&self) -> &[Vec<NodeId>] {
         &self.regions
     }
 
-    pub(super) fn get_region_index(&self, node: NodeId) -> usize {
+    pub(crate) fn get_region_index(&self, node: NodeId) -> usize {
         self.get_location(node).region_index
     }
 
     /// For each region, its first usable node from this node's rank on. `None` for this region.
-    pub(super) fn list_partners(
+    pub(crate) fn list_partners(
         &self,
         is_usable: impl Fn(NodeId) -> bool,
     ) -> impl Iterator<Item = Option<NodeId>> {
@@ -87,17 +87,20 @@ impl Topology {
     }
 
     /// The relays that this node prefers to `signer` itself as the source of `lane`, best first.
-    pub(super) fn list_relays(&self, signer: NodeId, lane: Lane) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn list_relays(&self, signer: NodeId, lane: Lane) -> impl Iterator<Item = NodeId> {
         let Location { region_index, mut rank } = self.get_location(signer);
+        let own_region = &self.regions[self.get_location(self.own_node).region_index];
+        // Signers are grouped by region, and also by rank if there are fewer regions than relays.
+        let rank_group_count = own_region.len().div_ceil(self.regions.len());
+        let group_index = region_index * rank_group_count + rank % rank_group_count;
         if let (Lane::Stripe(stripe), true) = (lane, self.has_relays()) {
             rank += usize::from(stripe);
         }
-        let own_region = &self.regions[self.get_location(self.own_node).region_index];
         let local_count = if self.is_local(signer) { 0 } else { own_region.len() };
-        // The order after the first depends on the signer's region, which spreads the feeds of a
+        // The order after the first depends on the signer's group, which spreads the feeds of a
         // failed relay. It is the same at all nodes of a region, so their choices form no cycle.
         let substitutes =
-            (1..local_count).map(move |it| 1 + (it + region_index) % (local_count - 1));
+            (1..local_count).map(move |it| 1 + (it + group_index) % (local_count - 1));
         let local_relays = ((0..local_count.min(1)).chain(substitutes))
             .map(move |offset| own_region[(rank + offset) % local_count])
             .take_while(|&relay| relay != self.own_node);

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::sources::{LIAR_DELAY, REQUEST_TIMEOUT, Sources};
 use crate::crypto::Digest;
-use crate::replica::fetch::View;
+use crate::replica::fetch::scheduler::{LIAR_DELAY, REQUEST_TIMEOUT, Scheduler, Subject};
 use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};
 use crate::types::output::Output;
 use crate::types::query::Query;
@@ -19,6 +19,7 @@ use crate::types::range::{
     HashedShard, RangeId, RangeRequest, RangeResponse, Rebuild, RebuildOutcome, VerifiedProof,
     VerifiedRange,
 };
+use crate::wire::PeerMessage;
 
 /// The state of the exchange with one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +46,6 @@ enum Stage {
 #[derive(Clone, Debug)]
 pub(super) struct Download {
     pub(super) id: RangeId,
-    pub(super) started_at: Duration,
     stage: Stage,
     attempts: BTreeMap<NodeId, Attempt>,
     /// At most one per peer.
@@ -55,9 +55,9 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub(super) fn new(id: RangeId, now: Duration) -> Self {
+    pub(super) fn new(id: RangeId) -> Self {
         let (attempts, shards) = (BTreeMap::new(), Vec::new());
-        Self { id, started_at: now, stage: Stage::Collecting, attempts, shards, proof: None }
+        Self { id, stage: Stage::Collecting, attempts, shards, proof: None }
     }
 
     pub(super) fn get_range(&self) -> Option<&Arc<VerifiedRange>> {
@@ -82,8 +82,9 @@ impl Download {
     pub(super) fn advance(
         &mut self,
         min_height: Height,
+        is_proven: bool,
+        scheduler: &mut Scheduler,
         view: View,
-        sources: &mut Sources,
         outbox: &mut Outbox,
     ) {
         let Stage::Collecting = self.stage else { return };
@@ -98,29 +99,32 @@ impl Download {
             }
         }
         let claims = &view.tally.get_claims(self.id.chain).delivered;
-        self.stage = Stage::Failed;
+        let committee = view.state.committee();
+        let mut has_failed = true;
         for (is_shard_only, request_count) in [(false, 1), (true, missing_count)] {
             let request = RangeRequest { id: self.id, is_shard_only };
             let outstanding_count = self.count_outstanding(is_shard_only);
-            if outstanding_count > 0 {
-                self.stage = Stage::Collecting;
-            }
+            has_failed &= outstanding_count == 0;
+            let divisor = if is_shard_only { committee.shard_threshold() } else { 1 };
+            let size_bytes = usize::from(is_proven) * committee.limits().range_bytes / divisor;
             for _ in outstanding_count..request_count {
-                let candidates: Vec<_> = (view.peers.connected_ids())
+                let candidates = (view.peers.connected_ids())
                     .filter(|peer| claims[peer.index()] >= min_height)
-                    .filter(|&peer| self.is_candidate(peer, is_shard_only))
-                    .collect();
-                if !candidates.is_empty() {
-                    self.stage = Stage::Collecting;
-                }
-                let peer = sources.send_request(request, candidates.into_iter(), view, outbox);
+                    .filter(|&peer| self.is_candidate(peer, is_shard_only));
+                has_failed &= candidates.clone().next().is_none();
+                let peer =
+                    scheduler.start_request(Subject::Range(self.id), size_bytes, candidates, view);
                 let Some(peer) = peer else { break };
+                outbox.send_immediately(peer, PeerMessage::RangeRequest(request));
                 let attempt = match is_shard_only {
                     true => Attempt::AwaitingShard,
                     false => Attempt::AwaitingRange(claims[peer.index()]),
                 };
                 self.attempts.insert(peer, attempt);
             }
+        }
+        if has_failed {
+            self.stage = Stage::Failed;
         }
     }
 
@@ -155,13 +159,13 @@ impl Download {
         peer: NodeId,
         response: RangeResponse,
         now: Duration,
-        sources: &mut Sources,
+        scheduler: &mut Scheduler,
     ) {
         let Some(attempt) = self.attempts.get_mut(&peer).filter(|it| **it != Attempt::Lied) else {
             return;
         };
         match (response, *attempt) {
-            (RangeResponse::Whole(range), _) => self.complete(range, now, sources),
+            (RangeResponse::Whole(range), _) => self.complete(range, now, scheduler),
             (RangeResponse::Absent(_), Attempt::AwaitingShard) => *attempt = Attempt::NoShard,
             (
                 RangeResponse::Absent(_) | RangeResponse::Shard(_, None),
@@ -193,28 +197,28 @@ impl Download {
         &mut self,
         outcome: RebuildOutcome,
         now: Duration,
-        sources: &mut Sources,
+        scheduler: &mut Scheduler,
     ) {
         let Stage::Rebuilding = self.stage else { return };
         self.stage = Stage::Collecting;
         for liar in outcome.liars {
-            sources.record_delay(liar, LIAR_DELAY, now);
+            scheduler.record_delay(liar, LIAR_DELAY, now);
             self.attempts.insert(liar, Attempt::Lied);
             self.shards.retain(|shard| shard.holder != liar);
             self.proof.take_if(|(sender, _)| *sender == liar);
         }
         if let Some(range) = outcome.range {
-            self.complete(range, now, sources);
+            self.complete(range, now, scheduler);
         }
     }
 
     /// A denial is the quickest response, so a false one counts as a timeout.
-    fn complete(&mut self, range: Arc<VerifiedRange>, now: Duration, sources: &mut Sources) {
+    fn complete(&mut self, range: Arc<VerifiedRange>, now: Duration, scheduler: &mut Scheduler) {
         for (&peer, attempt) in &self.attempts {
             if matches!(attempt, Attempt::NoRange(claim) if *claim >= range.last_header().height) {
-                sources.record_delay(peer, REQUEST_TIMEOUT, now);
+                scheduler.record_delay(peer, REQUEST_TIMEOUT, now);
             }
         }
-        *self = Self { stage: Stage::Complete(range), ..Self::new(self.id, self.started_at) };
+        *self = Self { stage: Stage::Complete(range), ..Self::new(self.id) };
     }
 }

@@ -1,0 +1,153 @@
+//! R5: downloads whole ranges from several peers at once, for each chain that a fetch has left a
+//! range or more behind, or whose batches peers have compacted.
+
+mod download;
+mod restoration;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::download::Download;
+use self::restoration::Restoration;
+use self::stream::Stream;
+use super::follower::Follower;
+use super::scheduler::Scheduler;
+use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
+use crate::types::ids::NodeId;
+use crate::types::range::{RangeId, RangeResponse, RebuildOutcome, VerifiedRange};
+
+/// R4: the ranges that may be in flight or in memory.
+const MAX_WINDOW_BYTES: usize = 96 << 20;
+const MAX_WINDOW_COUNT: usize = 48;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RangeFetcher {
+    streams: BTreeMap<NodeId, Stream>,
+    pub(crate) restoration: Restoration,
+    /// Whether an input has arrived that should not wait for the next scan.
+    pub(super) has_input: bool,
+}
+
+impl RangeFetcher {
+    pub(super) fn is_active(&self) -> bool {
+        !self.streams.is_empty() || self.restoration.is_active()
+    }
+
+    /// Does nothing unless `chain` probably has a range to request.
+    pub(super) fn start_stream(
+        &mut self,
+        chain: NodeId,
+        may_be_compacted: bool,
+        follower: &Follower,
+        view: View,
+    ) {
+        let stream = self.streams.entry(chain).or_insert_with(|| Stream::new(chain, view));
+        stream.may_be_compacted |= may_be_compacted;
+        if stream.update(follower, view) {
+            self.has_input = true;
+        } else {
+            self.streams.remove(&chain);
+        }
+    }
+
+    pub(super) fn is_covering_gap(&self, chain: NodeId, view: View) -> bool {
+        self.streams.get(&chain).is_some_and(|stream| stream.is_covering_gap(view))
+    }
+
+    pub(crate) fn list_chains(&self) -> impl Iterator<Item = NodeId> {
+        self.streams.keys().copied()
+    }
+
+    /// The downloaded ranges of `chain`, up to the first that is incomplete.
+    pub(crate) fn list_ranges(&self, chain: NodeId) -> Vec<Arc<VerifiedRange>> {
+        let downloads = self.streams.get(&chain).into_iter().flat_map(|stream| &stream.downloads);
+        downloads.map_while(Download::get_range).cloned().collect()
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        follower: &Follower,
+        scheduler: &mut Scheduler,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        self.has_input = false;
+        self.streams.retain(|_, stream| stream.update(follower, view));
+        for stream in self.streams.values_mut() {
+            stream.advance(scheduler, view, outbox);
+        }
+        self.restoration.advance(scheduler, view, outbox);
+        while scheduler.has_capacity()
+            && let Some(stream) = self.find_next_stream(view)
+        {
+            stream.start_download(view);
+            stream.advance(scheduler, view, outbox);
+        }
+    }
+
+    /// The stream whose next range is causally first, among those that the window admits.
+    fn find_next_stream(&mut self, view: View) -> Option<&mut Stream> {
+        // R3: a stream that rests on unproven claims has one download, outside the window.
+        let streams = self.streams.values().filter(|stream| stream.is_proven);
+        let mut downloads = streams.flat_map(|stream| &stream.downloads);
+        let window_count = MAX_WINDOW_BYTES / view.state.committee().limits().range_bytes;
+        let has_capacity = downloads.clone().count() < window_count.min(MAX_WINDOW_COUNT);
+        // Ranges that wait for their dependencies must not keep those from being requested.
+        let is_idle = downloads.all(|download| download.get_range().is_some());
+        (self.streams.values_mut())
+            .filter(|it| has_capacity || (it.downloads.is_empty() && (is_idle || !it.is_proven)))
+            .filter_map(|stream| Some((stream.find_next_rank(view)?, stream)))
+            .min_by_key(|(rank, stream)| (*rank, stream.downloads.len()))
+            .map(|(_, stream)| stream)
+    }
+
+    pub(super) fn handle_timeout(&mut self, peer: NodeId, id: RangeId) {
+        self.update_download(id, false, |download| download.handle_timeout(peer));
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        response: RangeResponse,
+        scheduler: &mut Scheduler,
+    ) {
+        self.update_download(response.id(), false, |download| {
+            download.handle_response(peer, response.clone(), now, scheduler);
+        });
+    }
+
+    pub(super) fn handle_outcome(
+        &mut self,
+        now: Duration,
+        outcome: RebuildOutcome,
+        scheduler: &mut Scheduler,
+    ) {
+        self.update_download(outcome.id, true, |download| {
+            download.handle_outcome(outcome.clone(), now, scheduler);
+        });
+    }
+
+    /// Applies `update` to each download of `id`: the restoration and a stream may both have one.
+    /// A stream learns from the download that this completes.
+    fn update_download(
+        &mut self,
+        id: RangeId,
+        is_from_shards: bool,
+        mut update: impl FnMut(&mut Download),
+    ) {
+        self.has_input = true;
+        self.restoration.downloads.get_mut(&id).into_iter().for_each(&mut update);
+        let Some(stream) = self.streams.get_mut(&id.chain) else { return };
+        let is_target = |it: &&mut Download| it.id == id && it.get_range().is_none();
+        let Some(download) = stream.downloads.iter_mut().find(is_target) else { return };
+        update(download);
+        if let Some(range) = download.get_range().cloned() {
+            stream.update_estimates(&range);
+            stream.may_be_compacted = is_from_shards;
+        }
+    }
+}

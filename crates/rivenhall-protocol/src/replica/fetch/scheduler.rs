@@ -1,0 +1,191 @@
+//! All outstanding requests: the choice of the peer for each, their timeout and their byte budget.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
+use crate::types::counters::Counter;
+use crate::types::ids::NodeId;
+use crate::types::range::RangeId;
+use crate::wire::{FetchKind, MAX_REQUESTS_PER_PEER};
+
+/// A default range over a link of 10 Mbit/s. A later response is still used.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// TCP slow start needs this many round trips for a default range.
+const TIMEOUT_ROUND_TRIPS: u32 = 6;
+/// A peer that timed out is preferred again to one at 100 ms after 20 s.
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
+/// Keeps a proven liar the last choice for over a minute.
+pub(super) const LIAR_DELAY: Duration = Duration::from_secs(1 << 20);
+/// Loading a response, so that load is spread even where round trips are negligible.
+const SERVICE_TIME: Duration = Duration::from_millis(5);
+/// At 200 ms per response, this allows 320 MB/s.
+const MAX_BUDGET_BYTES: usize = 64 << 20;
+
+/// What a request asks for. A peer has at most one request per subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Subject {
+    Gap(NodeId, FetchKind),
+    Range(RangeId),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    sent_at: Duration,
+    progressed_at: Duration,
+    size_bytes: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Source {
+    requests: BTreeMap<Subject, Request>,
+    /// The longest recent response time beyond the round trip, or penalty, as of `delayed_at`.
+    peak_delay: Duration,
+    delayed_at: Duration,
+}
+
+impl Source {
+    fn get_delay(&self, now: Duration) -> Duration {
+        let halving_count = (now - self.delayed_at).as_secs() / DELAY_HALF_LIFE.as_secs();
+        self.peak_delay / (1 << halving_count.min(31))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Scheduler {
+    /// Indexed by peer.
+    sources: Vec<Source>,
+    outstanding_bytes: usize,
+    /// Grows with each quick response and shrinks with each slow one, so that a slow link, CPU or
+    /// disk causes no timeouts.
+    budget_bytes: usize,
+}
+
+fn get_timeout(peer: NodeId, view: View) -> Duration {
+    REQUEST_TIMEOUT + view.peers.get_bounded_round_trip(peer) * TIMEOUT_ROUND_TRIPS
+}
+
+impl Scheduler {
+    pub(super) fn new(node_count: usize) -> Self {
+        let sources = vec![Source::default(); node_count];
+        Self { sources, outstanding_bytes: 0, budget_bytes: MAX_BUDGET_BYTES / 8 }
+    }
+
+    pub(super) fn has_requests(&self) -> bool {
+        self.sources.iter().any(|source| !source.requests.is_empty())
+    }
+
+    pub(super) fn has_request(&self, peer: NodeId, subject: Subject) -> bool {
+        self.sources[peer.index()].requests.contains_key(&subject)
+    }
+
+    pub(super) fn get_progress_time(&self, peer: NodeId, subject: Subject) -> Option<Duration> {
+        Some(self.sources[peer.index()].requests.get(&subject)?.progressed_at)
+    }
+
+    /// A peer answers in order, so the progress of one response also counts for later requests.
+    pub(super) fn record_progress(&mut self, peer: NodeId, subject: Subject, time: Duration) {
+        let requests = &mut self.sources[peer.index()].requests;
+        let Some(&Request { sent_at, .. }) = requests.get(&subject) else { return };
+        for request in requests.values_mut().filter(|request| request.sent_at >= sent_at) {
+            request.progressed_at = request.progressed_at.max(time);
+        }
+    }
+
+    pub(super) fn has_capacity(&self) -> bool {
+        self.outstanding_bytes <= self.budget_bytes
+    }
+
+    /// The candidate that is expected to answer first, in this region if one there is responsive.
+    pub(super) fn choose_peer(
+        &self,
+        candidates: impl Iterator<Item = NodeId>,
+        View { now, peers, .. }: View,
+    ) -> Option<NodeId> {
+        candidates.min_by_key(|&peer| {
+            let source = &self.sources[peer.index()];
+            let round_trip_count = 1
+                + u32::from(peers.topology.is_idle_connection(peer))
+                + u32::from(source.requests.len() == MAX_REQUESTS_PER_PEER);
+            let service_time = SERVICE_TIME * (1 << peers[peer].overload_level.min(4));
+            let delay = peers.get_bounded_round_trip(peer) * round_trip_count
+                + service_time * (source.requests.len() as u32 + 1)
+                + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
+                + source.get_delay(now);
+            let is_preferred = peers.topology.is_local(peer) && delay < REQUEST_TIMEOUT / 2;
+            (!is_preferred, delay)
+        })
+    }
+
+    /// Returns the peer to which the caller must send a request for `subject`. There is none while
+    /// the best candidate is busy, because waiting is faster than asking a slow or silent peer.
+    ///
+    /// `size_bytes` estimates the response. It is zero for a live gap, which must not wait for the
+    /// budget, and for an unproven claim, which must not use it up (R3).
+    pub(super) fn start_request(
+        &mut self,
+        subject: Subject,
+        size_bytes: usize,
+        candidates: impl Iterator<Item = NodeId>,
+        view: View,
+    ) -> Option<NodeId> {
+        if size_bytes > 0 && !self.has_capacity() {
+            return None;
+        }
+        let peer =
+            self.choose_peer(candidates.filter(|&it| !self.has_request(it, subject)), view)?;
+        let requests = &mut self.sources[peer.index()].requests;
+        (requests.len() < MAX_REQUESTS_PER_PEER).then(|| {
+            requests.insert(
+                subject,
+                Request { sent_at: view.now, progressed_at: view.now, size_bytes },
+            );
+            self.outstanding_bytes += size_bytes;
+            peer
+        })
+    }
+
+    pub(super) fn finish_request(&mut self, peer: NodeId, subject: Subject, view: View) {
+        let request = self.sources[peer.index()].requests.remove(&subject);
+        let Some(Request { sent_at, size_bytes, .. }) = request else { return };
+        self.record_delay(
+            peer,
+            view.now.saturating_sub(sent_at + view.peers.get_bounded_round_trip(peer)),
+            view.now,
+        );
+        self.outstanding_bytes -= size_bytes;
+        self.budget_bytes = if view.now < sent_at + get_timeout(peer, view) / 4 {
+            MAX_BUDGET_BYTES.min(self.budget_bytes + size_bytes / 2)
+        } else {
+            self.budget_bytes.saturating_sub(size_bytes / 2)
+        };
+    }
+
+    pub(super) fn record_delay(&mut self, peer: NodeId, delay: Duration, now: Duration) {
+        let source = &mut self.sources[peer.index()];
+        if delay > source.get_delay(now) {
+            (source.peak_delay, source.delayed_at) = (delay, now);
+        }
+    }
+
+    /// Ends and returns the requests that have timed out or lost their connection.
+    pub(super) fn expire_requests(
+        &mut self,
+        view: View,
+        outbox: &mut Outbox,
+    ) -> Vec<(NodeId, Subject)> {
+        let mut expired = Vec::new();
+        for (peer, source) in (0..).map(NodeId).zip(&self.sources) {
+            let timeout = get_timeout(peer, view) * u32::from(view.peers[peer].is_connected);
+            let requests =
+                source.requests.iter().filter(|(_, it)| view.now >= it.sent_at + timeout);
+            expired.extend(requests.map(|(&subject, _)| (peer, subject)));
+        }
+        for &(peer, subject) in &expired {
+            outbox.counters.increment(Counter::FetchUnanswered);
+            self.finish_request(peer, subject, view);
+        }
+        expired
+    }
+}

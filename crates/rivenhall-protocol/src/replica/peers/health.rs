@@ -1,0 +1,136 @@
+//! Which peers are healthy enough to relay: those whose acks keep up with this node's own.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{MAX_ROUND_TRIP, Peers};
+use crate::replica::broadcast::tally::Tally;
+use crate::types::ack::VerifiedAck;
+use crate::types::ids::NodeId;
+
+/// A peer relays again once it has kept up for this long.
+const RETRY_BACKOFF: Duration = Duration::from_secs(1);
+/// Relaying takes a third of a node's CPU, so a slow one keeps up only until it relays again. Each
+/// failure within `MAX_RETRY_BACKOFF` of its return multiplies its backoff.
+const RETRY_BACKOFF_FACTOR: u32 = 8;
+const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(64);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Health {
+    /// When a message last came from the peer, or a new ack of it from anyone.
+    pub(super) last_received_at: Duration,
+    pub(super) is_silent: bool,
+    pub(super) is_healthy: bool,
+    /// The last check that it failed.
+    failed_at: Duration,
+    backoff: Duration,
+}
+
+impl Health {
+    fn record_failure(&mut self, now: Duration) {
+        if self.is_healthy {
+            let is_repeated = now < self.failed_at + self.backoff + MAX_RETRY_BACKOFF;
+            self.backoff *= if is_repeated { RETRY_BACKOFF_FACTOR } else { 0 };
+        }
+        self.failed_at = now;
+        self.backoff = self.backoff.clamp(RETRY_BACKOFF, MAX_RETRY_BACKOFF);
+    }
+}
+
+impl Peers {
+    pub(super) fn check_health(&mut self, now: Duration, tally: &Tally) {
+        let max_age = 2 * (MAX_ROUND_TRIP + self.get_failure_timeout());
+        self.own_acks.insert_ack(now, tally.get_newest_ack(self.topology.own_node), max_age);
+        for region in self.topology.regions().to_vec() {
+            // A few relays would be overloaded in turn by all feeds of their region.
+            let has_spare_relays =
+                2 * region.iter().filter(|&&it| self.can_relay(it)).count() >= region.len();
+            for ack in region.iter().filter_map(|&peer| tally.get_newest_ack(peer)) {
+                self.check_signer(now, ack, has_spare_relays);
+            }
+            self.exclude_overloaded_relays(region);
+        }
+    }
+
+    fn check_signer(&mut self, now: Duration, ack: &VerifiedAck, has_spare_relays: bool) {
+        // An idle peer needs a round trip to respond, and a connection in slow start pauses for one.
+        let timeout = self.get_bounded_round_trip(ack.signer()) + self.get_failure_timeout();
+        let (own_acks, peer) = (&self.own_acks, &mut self.entries[ack.signer().index()]);
+        let (health, deadline) = (&mut peer.health, now.saturating_sub(timeout));
+        health.is_silent = health.last_received_at < deadline
+            && own_acks.has_unacked_batch(ack, deadline + self.stall_timeout);
+        if health.is_silent || own_acks.is_lagging(ack, deadline) {
+            health.record_failure(now);
+        }
+        if !has_spare_relays {
+            health.backoff = health.backoff.min(RETRY_BACKOFF);
+        }
+        health.is_healthy = peer.is_connected && now >= health.failed_at + health.backoff;
+    }
+
+    /// Three quarters of the region remain. Moving feeds to almost equally overloaded relays would
+    /// only make those the bottleneck.
+    fn exclude_overloaded_relays(&mut self, mut region: Vec<NodeId>) {
+        let region_size = region.len();
+        region.retain(|&node| node == self.topology.own_node || self[node].health.is_healthy);
+        region.sort_by_key(|&node| self[node].overload_level);
+        let median_level = region.get(region.len() / 2).map_or(0, |&it| self[it].overload_level);
+        for (index, node) in region.into_iter().enumerate() {
+            self[node].is_excluded = self[node].overload_level > median_level.saturating_add(1)
+                && 4 * index >= 3 * region_size;
+        }
+    }
+}
+
+/// This node's newest ack at each recent check.
+#[derive(Clone, Debug)]
+pub(super) struct OwnAcks {
+    /// Oldest first.
+    acks: VecDeque<(Duration, Arc<VerifiedAck>)>,
+    max_faulty: usize,
+}
+
+impl OwnAcks {
+    pub(super) fn new(max_faulty: usize) -> Self {
+        Self { acks: VecDeque::new(), max_faulty }
+    }
+
+    /// This node has not been reading its connections, so missing input says nothing about peers.
+    pub(super) fn handle_local_pause(&mut self, now: Duration) {
+        self.acks.drain(..self.acks.len().saturating_sub(1));
+        self.acks.iter_mut().for_each(|(time, _)| *time = now);
+    }
+
+    fn insert_ack(&mut self, now: Duration, ack: Option<&Arc<VerifiedAck>>, max_age: Duration) {
+        self.acks.extend(ack.map(|ack| (now, Arc::clone(ack))));
+        while self.acks.get(1).is_some_and(|&(time, _)| time + max_age <= now) {
+            self.acks.pop_front();
+        }
+    }
+
+    /// Whether a peer's `ack` lacks a batch that this node had acked at `time`.
+    fn has_unacked_batch(&self, ack: &VerifiedAck, time: Duration) -> bool {
+        self.find_ack(time).is_some_and(|own_ack| {
+            ack.tips.iter().zip(&own_ack.tips).any(|(tip, own_tip)| tip.height < own_tip.height)
+        })
+    }
+
+    /// Whether a peer's `ack` is behind this node's deliveries at `time` on every active chain, or on
+    /// more chains than liars can withhold. Those are a quorum's pace, so under common overload few
+    /// peers lag.
+    fn is_lagging(&self, ack: &VerifiedAck, time: Duration) -> bool {
+        let Some(own_ack) = self.find_ack(time) else { return false };
+        let (delivered, oldest) = (&own_ack.progress.delivered, &self.acks[0].1);
+        let is_active = |&index: &usize| oldest.progress.delivered[index] < delivered[index];
+        let is_behind = |&index: &usize| ack.tips[index].height < delivered[index];
+        let mut active_chains = (0..delivered.len()).filter(is_active).peekable();
+        (active_chains.peek().is_some() && active_chains.all(|index| is_behind(&index)))
+            || (0..delivered.len()).filter(is_behind).count() > self.max_faulty
+    }
+
+    fn find_ack(&self, time: Duration) -> Option<&VerifiedAck> {
+        let count = self.acks.partition_point(|&(checked_at, _)| checked_at <= time);
+        Some(&self.acks[count.checked_sub(1)?].1)
+    }
+}

@@ -1,0 +1,68 @@
+//! R5, R6: a node that is short of CPU, or was away, in simulated time.
+
+use std::time::Duration;
+
+use rivenhall_protocol::NodeId;
+use rivenhall_simulation::{CpuLimit, LatencyRun, Measurement, Outage, compute_p99};
+
+const REGIONS: [usize; 10] = [0, 1, 0, 1, 0, 1, 0, 1, 0, 1];
+const SLOW_NODE: NodeId = NodeId(9);
+/// What receiving the load takes by the simulator's costs. Relaying takes as much again.
+const RECEIVING_CORES: f64 = 0.085;
+
+/// `capacities` has the seconds from which the slow node has a multiple of `RECEIVING_CORES`.
+fn create_run(duration_seconds: u64, capacities: &[(u64, f64)]) -> LatencyRun {
+    let create_limit = |&(second, factor)| CpuLimit {
+        node: SLOW_NODE,
+        starts_at: Duration::from_secs(second),
+        core_count: RECEIVING_CORES * factor,
+    };
+    let get_round_trip_ms = |source, destination| if source == destination { 2 } else { 80 };
+    LatencyRun {
+        payload_sizes: (1..=REGIONS.len()).map(|rank| 40_000 / rank).collect(),
+        cpu_limits: capacities.iter().map(create_limit).collect(),
+        duration: Duration::from_secs(duration_seconds),
+        ..LatencyRun::with_regions(&REGIONS, get_round_trip_ms, Duration::from_millis(20))
+    }
+}
+
+/// Each second's p99 in milliseconds, and how often the average node received the average byte.
+fn measure_seconds(run: &LatencyRun) -> (Vec<u128>, f64) {
+    let Measurement { completions, traffic, .. } = run.measure_load();
+    let latencies_ms = Vec::from_iter((0..run.duration.as_secs()).map(|second| {
+        compute_p99(completions.iter().filter(|it| it.published_at.as_secs() == second)).as_millis()
+    }));
+    let sent_bytes: usize = traffic.iter().map(|it| it.sent_body_bytes).sum();
+    let signed_bytes: usize = traffic.iter().map(|it| it.signed_batch_bytes).sum();
+    let copy_count = sent_bytes as f64 / (signed_bytes * (REGIONS.len() - 1)) as f64;
+    println!("p99 {latencies_ms:?} ms, copies {copy_count:.2}");
+    (latencies_ms, copy_count)
+}
+
+#[test]
+fn starved_node_gives_up_relaying_before_it_falls_behind() {
+    let (latencies_ms, _) = measure_seconds(&create_run(6, &[(1, 1.3)]));
+    assert!(latencies_ms[1] > latencies_ms[0] * 3 / 2, "the CPU limit caused no queue");
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 600));
+    assert!(latencies_ms[5] < latencies_ms[0] * 5 / 4);
+}
+
+/// Three seconds at half of the needed CPU leave a backlog that takes 1.5 s at twice as much.
+#[test]
+fn node_that_fell_behind_gains_at_the_rate_of_its_spare_cpu() {
+    let (latencies_ms, copy_count) = measure_seconds(&create_run(9, &[(1, 0.5), (4, 2.0)]));
+    assert!(latencies_ms[2] > 1500, "the CPU limit caused no lag");
+    assert!(latencies_ms[8] < 300 && copy_count < 1.05);
+}
+
+/// With three times the needed CPU, a backlog of 4 s takes 2 s.
+#[test]
+fn returning_node_is_current_sooner_than_it_was_away() {
+    let mut run = create_run(9, &[(0, 3.0)]);
+    run.outage = Outage {
+        links: (0..SLOW_NODE.0).map(|peer| (SLOW_NODE, NodeId(peer))).collect(),
+        period: Duration::from_secs(1)..Duration::from_secs(5),
+    };
+    let (latencies_ms, copy_count) = measure_seconds(&run);
+    assert!(latencies_ms[8] < 300 && copy_count < 1.05);
+}
