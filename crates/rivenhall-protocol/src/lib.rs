@@ -51,8 +51,8 @@ pub use types::names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};
 pub use types::opening::Opening;
 pub use types::outline::{HeightRanges, History, Outline, OutlineSet};
 pub use types::output::{
-    ClientId, Comparison, FetchResponse, MemberStatus, Outgoing, Output, Phase, Receipt, Refusal,
-    RefusalReason, SessionEvent, SessionId, Status,
+    ClientId, Comparison, DisseminationStatus, FetchResponse, MemberStatus, Outgoing, Output,
+    Phase, Receipt, Refusal, RefusalReason, SessionEvent, SessionId, Status,
 };
 pub use types::position;
 pub use types::query::{Answer, Query};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    Evidence, MemberDiagnosis, NodeId, ProducerName, ProducerProgress, RefusalReason, Replica,
-    SessionEvent, SessionId, Staleness, Status, Submission,
+    DisseminationStatus, Evidence, MemberDiagnosis, NodeId, ProducerName, ProducerProgress,
+    RefusalReason, Replica, SessionEvent, SessionId, Staleness, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -182,6 +182,12 @@ impl EngineHandle {
         let freshness = self.inspect_replica(Replica::get_freshness).await?;
         let lag = freshness.verified_at.map(|time| (self.clock_origin + time).elapsed());
         Ok((freshness.staleness, lag))
+    }
+
+    pub(crate) async fn get_dissemination_status(
+        &self,
+    ) -> Result<DisseminationStatus, EngineStopped> {
+        self.inspect_replica(Replica::get_dissemination_status).await
     }
 
     pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {

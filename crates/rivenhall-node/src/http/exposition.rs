@@ -12,6 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 use rivenhall_api::{MemberReport, StatusReport};
+use rivenhall_protocol::DisseminationStatus;
 
 use crate::metrics::{BUCKET_BOUNDS_MS, Metrics};
 use crate::monitor::Sample;
@@ -95,6 +96,7 @@ impl fmt::Debug for Exposition {
 impl Collector for Exposition {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_node(&mut encoder)?;
+        self.encode_dissemination(&mut encoder)?;
         self.encode_members(&mut encoder)?;
         self.encode_histograms(&mut encoder)
     }
@@ -124,6 +126,24 @@ impl Exposition {
             ([("reason", reason.to_lowercase())], count as f64)
         });
         encode_family(encoder, "refusals", Counter, "Refused publish streams", refusals)
+    }
+
+    fn encode_dissemination(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let DisseminationStatus { is_following, overload_level, ref counters } =
+            self.sample.dissemination;
+        for (name, help, value) in [
+            (
+                "following",
+                "Whether the node is too far behind for pushed batches",
+                is_following.into(),
+            ),
+            ("overload_level", "How short of CPU or bandwidth the node is", overload_level.into()),
+        ] {
+            encode_value(encoder.encode_descriptor(name, help, None, Gauge)?, Gauge, value)?;
+        }
+        let events = (rivenhall_protocol::Counter::ALL.iter())
+            .map(|&it| ([("event", it.description().into())], counters.get(it) as f64));
+        encode_family(encoder, "protocol_events", Counter, "Decisions, by rule", events)
     }
 
     fn encode_members(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use rivenhall_api::StatusReport;
-use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_protocol::{Committee, DisseminationStatus, NodeId};
 use rivenhall_storage::StoreReader;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -51,6 +51,8 @@ pub(crate) struct Sample {
     pub(crate) consumers: Vec<ConsumerLag>,
     #[serde(skip)]
     pub(crate) client_expiries: Vec<(ClientName, SystemTime)>,
+    #[serde(skip)]
+    pub(crate) dissemination: DisseminationStatus,
     /// Everything that needs an operator.
     pub(crate) conditions: Vec<String>,
 }
@@ -104,9 +106,11 @@ impl Monitor {
             })
             .collect();
         let conditions = conditions.into_values().collect();
+        let dissemination = engine.get_dissemination_status().await?;
         let client_expiries = self.context.trust.list_client_expiries();
-        self.sample
-            .send_replace(Some(Sample { status, consumers, client_expiries, conditions }.into()));
+        self.sample.send_replace(Some(
+            Sample { status, consumers, client_expiries, dissemination, conditions }.into(),
+        ));
         Ok(())
     }
 }

@@ -49,7 +49,7 @@ use crate::types::counters::{Counter, Counters};
 use crate::types::expiry_clock::ExpiryClock;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::names::ProducerName;
-use crate::types::output::{Outgoing, Output, SessionId};
+use crate::types::output::{DisseminationStatus, Outgoing, Output, SessionId};
 use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
@@ -420,6 +420,14 @@ impl Replica {
     /// C1, as of the last call of [`Self::advance`].
     pub fn get_freshness(&self) -> Freshness {
         self.freshness.get_freshness(self.state.committee().quorum())
+    }
+
+    pub fn get_dissemination_status(&self) -> DisseminationStatus {
+        DisseminationStatus {
+            is_following: self.fetcher.is_following(),
+            overload_level: self.peers[self.state.node()].overload_level,
+            counters: self.outbox.counters.clone(),
+        }
     }
 
     pub fn counters(&self) -> &Counters {

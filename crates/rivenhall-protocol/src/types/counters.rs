@@ -31,6 +31,8 @@ define_counters! {
     DeliveryLacksRequirement => "D5: no delivery, requirement not delivered",
     AncestorRequested => "S4: ancestor of a superseded tip requested",
     AckLacksReportedTip => "S5: no ack, opening omits a reported tip",
+    BatchesFetched => "R1: batches requested",
+    CertificateFetched => "R2: certificate requested",
     FetchUnanswered => "R3: request ends without a response",
     BatchDropped => "R4: batch dropped, too far ahead",
     ForkProbed => "R1: request probes for a fork",

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::types::consumer::CommitId;
+use crate::types::counters::Counters;
 use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::maintenance::{Holder, MaintenanceRequest, RetentionStatus, describe_remedy};
 use crate::types::names::{ProducerName, Requirement};
@@ -195,6 +196,14 @@ pub struct Status {
     pub warnings: Vec<Warning>,
     /// Indexed by node.
     pub members: Vec<MemberStatus>,
+}
+
+/// How this node gets its batches (R5, R6).
+#[derive(Clone, Debug)]
+pub struct DisseminationStatus {
+    pub is_following: bool,
+    pub overload_level: u8,
+    pub counters: Counters,
 }
 
 /// One member's connection and chain, as this node sees them.

@@ -348,6 +348,10 @@ impl GapFetcher {
         let failure_count = failure_count + 1;
         self.attempts
             .insert(peer, Attempt { fetch, first_needed, sent_at, stored_bytes, failure_count });
+        outbox.counters.increment(match self.kind {
+            FetchKind::Batches => Counter::BatchesFetched,
+            FetchKind::Certificate => Counter::CertificateFetched,
+        });
         outbox.send_immediately(peer, PeerMessage::Fetch(fetch));
         fetch
     }
