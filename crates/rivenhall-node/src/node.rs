@@ -82,6 +82,7 @@ impl Node {
 
         let supervisor = Supervisor::default();
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
+        let client_runtime = supervisor.spawn_runtime("grpc")?;
 
         if let Some(archive) = &start_config.archive {
             start_archiver(archive, &start_config.committee, &store, &supervisor)?;
@@ -122,10 +123,12 @@ impl Node {
             trust: trust.clone(),
         });
         supervisor.spawn_service("monitor", monitor.clone().run());
-        supervisor.spawn_service(
-            "gRPC",
-            grpc::serve(ports.grpc.clone(), monitor.clone(), supervisor.clone()),
-        );
+        {
+            // Among the peers' tasks, a subscriber starves on a machine that is short of CPU.
+            let _context = client_runtime.enter();
+            let server = grpc::serve(ports.grpc.clone(), monitor.clone(), supervisor.clone());
+            supervisor.spawn_service("gRPC", server);
+        }
         supervisor
             .spawn_service("HTTP", serve_http(ports.http.clone(), monitor, supervisor.clone()));
 
