@@ -32,6 +32,7 @@ use super::quota::NodeQuotas;
 use super::requests::RequestReceiver;
 use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
 use super::router::Call;
+use super::scheduler::{Scheduler, Task};
 use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -70,6 +71,7 @@ pub(super) struct ConnectionServer {
     http2: h2::server::Builder,
     handler: CallHandler,
     quotas: NodeQuotas,
+    scheduler: Scheduler,
     max_request_bytes: usize,
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
@@ -93,11 +95,14 @@ impl ConnectionServer {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_send_buffer_size(MAX_UNSENT_RESPONSES * TARGET_RESPONSE_BYTES);
+        let (scheduler, release_tasks) = Scheduler::new();
+        supervisor.spawn_service("gRPC scheduler", release_tasks);
         Arc::new(Self {
             trust,
             http2,
             handler,
             quotas: NodeQuotas::new(),
+            scheduler,
             max_request_bytes,
             supervisor,
             log_limiter: Mutex::default(),
@@ -115,7 +120,7 @@ impl ConnectionServer {
 
     /// An admitted client continues in a new task, which does not count as a handshake.
     async fn authenticate_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
-        let stream = match self.accept_tls(socket).await {
+        let stream = match self.scheduler.create_task().run(self.accept_tls(socket)).await {
             Ok(stream) => stream,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return self.log_rejection(address, &error.to_string());
@@ -133,10 +138,11 @@ impl ConnectionServer {
         };
         debug!(%address, client = %caller.name, "client connected");
         self.supervisor.clone().spawn_service("gRPC connection", async move {
-            let client = &caller.name;
+            let (client, task) = (&caller.name, self.scheduler.create_task());
             let _certificate = self.trust.client_certificates.record_connection(client, &chain);
+            let serve = Box::pin(self.serve_connection(Box::new(stream), &caller, &task));
             tokio::select! {
-                result = self.serve_connection(Box::new(stream), &caller) => {
+                result = task.clone().run(serve) => {
                     debug!(%address, %client, ?result, "client disconnected");
                 }
                 reason = self.wait_until_invalid(&chain, &caller) => {
@@ -165,6 +171,7 @@ impl ConnectionServer {
         &self,
         stream: Box<TlsStream<ReadAheadSocket>>,
         caller: &Arc<Caller>,
+        task: &Arc<Task>,
     ) -> Result<(), ConnectionError> {
         let client = self.quotas.get_client(caller.name.as_str());
         let mut http2 = self.http2.clone();
@@ -186,7 +193,8 @@ impl ConnectionServer {
                     let Some((mut request, response)) = call.transpose()? else { return Ok(()) };
                     request.extensions_mut().insert(caller.clone());
                     let (client, connection) = (client.clone(), close_token.clone());
-                    request_readers.extend(self.start_call(request, Responder { response, client, connection }));
+                    let responder = Responder { response, client, connection, task: task.create_child() };
+                    request_readers.extend(self.start_call(request, responder));
                 }
                 () = request_readers.select_next_some() => {}
                 result = keepalive => return result,
@@ -208,9 +216,11 @@ impl ConnectionServer {
         };
         let (head, body) = request.into_parts();
         let account = responder.client.unread_bytes.open_subaccount();
-        let (requests, reader) = RequestReceiver::new(body, account, self.max_request_bytes);
+        let task = responder.task.clone();
+        let (requests, reader) =
+            RequestReceiver::new(body, account, task.clone(), self.max_request_bytes);
         let handler = (self.handler)(Call { head, requests, responder });
-        self.supervisor.spawn_service("gRPC call", handler.map(|()| drop(charge)));
+        self.supervisor.spawn_service("gRPC call", task.run(handler).map(|()| drop(charge)));
         Some(reader)
     }
 

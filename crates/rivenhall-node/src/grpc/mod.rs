@@ -2,7 +2,8 @@
 //!
 //! `connection` accepts the clients that `tls` authenticates, and `router` passes each call that
 //! `authorization` permits to its handler.
-//! A call's `requests` and `responses` count against the limits in `quota`.
+//! A call's `requests` and `responses` count against the limits in `quota`. All of this runs on
+//! one thread, in the order that `scheduler` sets.
 
 mod authorization;
 mod certificates;
@@ -17,6 +18,7 @@ mod requests;
 mod responses;
 mod retention;
 mod router;
+mod scheduler;
 mod service;
 mod submission;
 mod subscribe;

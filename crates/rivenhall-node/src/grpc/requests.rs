@@ -1,6 +1,8 @@
 //! The request side of a call. Every byte is taken out of HTTP/2 as it arrives, so that it counts
 //! against the node's quota; flow-control credit returns only when the call reads the request.
 
+use std::sync::Arc;
+
 use bytes::{Buf, Bytes};
 use h2::{FlowControl, RecvStream};
 use rivenhall_api::{BoundedMessage, STREAM_WINDOW_BYTES};
@@ -8,6 +10,7 @@ use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::quota::{Account, Charge};
+use super::scheduler::Task;
 
 /// gRPC's compression flag and length.
 pub(super) const PREFIX_BYTES: usize = 5;
@@ -42,11 +45,13 @@ impl RequestReceiver {
     pub(super) fn new(
         mut body: RecvStream,
         account: Account,
+        task: Arc<Task>,
         max_request_bytes: usize,
     ) -> (Self, impl Future<Output = ()>) {
         let (sender, queue) = mpsc::unbounded_channel();
         let receiver = Self { queue, flow_control: body.flow_control().clone() };
-        let mut reader = FrameReader { body, chunk: Bytes::new(), account, max_request_bytes };
+        let mut reader =
+            FrameReader { body, chunk: Bytes::new(), account, task, max_request_bytes };
         let fill_queue = async move {
             let forward_requests = async {
                 while let Some(result) = reader.read_request().await.transpose() {
@@ -88,6 +93,7 @@ struct FrameReader {
     /// The unread part of the last DATA frame.
     chunk: Bytes,
     account: Account,
+    task: Arc<Task>,
     max_request_bytes: usize,
 }
 
@@ -155,6 +161,7 @@ impl FrameReader {
             self.chunk = Bytes::new();
             let Some(chunk) = self.body.data().await else { return Ok(false) };
             self.chunk = chunk?;
+            self.task.add_credit(self.chunk.len());
         }
         Ok(true)
     }

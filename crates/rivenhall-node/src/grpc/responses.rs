@@ -20,6 +20,7 @@ use tonic::codegen::http::{HeaderMap, Response, header};
 
 use super::quota::{ClientQuotas, Permit};
 use super::requests::PREFIX_BYTES;
+use super::scheduler::Task;
 
 /// A call builds one response while the previous one is being written.
 pub(super) const MAX_UNSENT_RESPONSES: usize = 2;
@@ -39,6 +40,7 @@ pub(super) struct Responder {
     pub(super) client: Arc<ClientQuotas>,
     /// Cancelling it closes the connection.
     pub(super) connection: CancellationToken,
+    pub(super) task: Arc<Task>,
 }
 
 impl Responder {
@@ -60,6 +62,7 @@ impl Responder {
         let sender = ResponseSender {
             stream: stream.clone(),
             client,
+            task: self.task.clone(),
             slots: slots.clone(),
             writes,
             max_window_bytes: 0,
@@ -98,6 +101,7 @@ pub(super) fn send_rejection(mut response: SendResponse<Bytes>, status: Status) 
 pub(super) struct ResponseSender {
     stream: Arc<Mutex<SendStream<Bytes>>>,
     pub(super) client: Arc<ClientQuotas>,
+    task: Arc<Task>,
     slots: Arc<Semaphore>,
     /// Bounded by `slots`.
     writes: mpsc::UnboundedSender<Write>,
@@ -162,6 +166,7 @@ impl ResponseSender {
     pub(super) fn send_frame(&self, reservation: Reservation, frame: Bytes) {
         let Reservation { slot, mut active_bytes } = reservation;
         active_bytes.shrink_to(frame.len());
+        self.task.add_credit(frame.len());
         let (done_sender, done) = oneshot::channel();
         let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
         let buffer = WriteBuffer { frame, _slot: slot, _done: done_sender };
