@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use prost::Message as _;
 use rivenhall_api::proto::SubscribeResponse;
-use rivenhall_protocol::{Committee, Digest, Message, Requirement, Sequence, SubjectPattern};
+use rivenhall_protocol::{
+    Committee, Digest, Message, MessageId, NodeId, Requirement, Sequence, SubjectPattern,
+};
 use rivenhall_storage::DeliveredBatch;
 
 use super::TARGET_RESPONSE_BYTES;
@@ -32,6 +34,7 @@ impl View {
 pub(super) struct ResponseBuilder<'a> {
     view: &'a View,
     batches: Vec<SelectedBatch<'a>>,
+    has_message: bool,
     /// Only the first message of a response may exceed it.
     free_bytes: usize,
     /// Limited too, because a filter may hide everything.
@@ -40,14 +43,13 @@ pub(super) struct ResponseBuilder<'a> {
 
 impl<'a> ResponseBuilder<'a> {
     pub(super) fn new(view: &'a View, max_bytes: usize) -> Self {
-        Self { view, batches: Vec::new(), free_bytes: max_bytes, body_bytes: 0 }
+        Self { view, batches: Vec::new(), has_message: false, free_bytes: max_bytes, body_bytes: 0 }
     }
 
     /// A [`BatchVisitor`](rivenhall_storage::BatchVisitor) that takes as much of `delivered` as fits.
     pub(super) fn append_batch(&mut self, delivered: DeliveredBatch) -> ControlFlow<Sequence> {
         let (view, header) = (self.view, delivered.batch.header());
-        let envelope_bytes = ENVELOPE_BYTES + view.committee.firm_name(header.sender).len();
-        let free_bytes = self.free_bytes.saturating_sub(envelope_bytes);
+        self.reserve_envelope(header.sender);
         let mut visible: Vec<Range<usize>> = Vec::new();
         let mut last_sequence = delivered.last_sequence;
         let (mut size, mut message_bytes) = (ByteCount(0), 0);
@@ -59,27 +61,44 @@ impl<'a> ResponseBuilder<'a> {
             }
             let sequence = header.first_sequence.0 + index as u64;
             size.put_message(3, &ShownMessage { sequence, message, fingerprint });
-            if size.0 > free_bytes && !(self.batches.is_empty() && visible.is_empty()) {
+            if size.0 > self.free_bytes && self.has_message {
                 last_sequence = Sequence(sequence - 1);
                 break;
             }
-            message_bytes = size.0;
+            (message_bytes, self.has_message) = (size.0, true);
             match visible.last_mut() {
                 Some(range) if range.end == index => range.end += 1,
                 _ => visible.push(index..index + 1),
             }
         }
-        self.free_bytes = free_bytes.saturating_sub(size.0);
+        self.free_bytes = self.free_bytes.saturating_sub(size.0);
         self.body_bytes += delivered.batch.body().len();
         if last_sequence >= header.first_sequence {
-            let delivered = DeliveredBatch { visible, ..delivered };
-            self.batches.push(SelectedBatch { view, delivered, last_sequence, message_bytes });
+            let last_id = MessageId { sender: header.sender, sequence: last_sequence };
+            let delivered = Some(DeliveredBatch { visible, ..delivered });
+            self.batches.push(SelectedBatch { view, delivered, last_id, message_bytes });
         }
-        if self.free_bytes > 0 && self.body_bytes < TARGET_RESPONSE_BYTES {
-            ControlFlow::Continue(())
-        } else {
-            ControlFlow::Break(last_sequence)
-        }
+        if self.is_full() { ControlFlow::Break(last_sequence) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Appends a batch without messages, which advances the subscriber's cursor to `last_id`.
+    pub(super) fn append_progress(&mut self, last_id: MessageId) {
+        self.reserve_envelope(last_id.sender);
+        self.batches.push(SelectedBatch {
+            view: self.view,
+            delivered: None,
+            last_id,
+            message_bytes: 0,
+        });
+    }
+
+    fn reserve_envelope(&mut self, sender: NodeId) {
+        let size_bytes = ENVELOPE_BYTES + self.view.committee.firm_name(sender).len();
+        self.free_bytes = self.free_bytes.saturating_sub(size_bytes);
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.free_bytes == 0 || self.body_bytes >= TARGET_RESPONSE_BYTES
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -100,26 +119,27 @@ impl<'a> ResponseBuilder<'a> {
 struct SelectedBatch<'a> {
     view: &'a View,
     /// Only the selected messages are visible.
-    delivered: DeliveredBatch,
-    last_sequence: Sequence,
+    delivered: Option<DeliveredBatch>,
+    last_id: MessageId,
     /// The encoded size of those messages.
     message_bytes: usize,
 }
 
 impl SelectedBatch<'_> {
     fn encode_envelope(&self, output: &mut impl Output) {
-        let sender = self.delivered.batch.header().sender;
+        let MessageId { sender, sequence } = self.last_id;
         output.put_integer(1, sender.0.into());
         output.put_bytes(2, self.view.committee.firm_name(sender));
-        output.put_integer(4, self.last_sequence.0);
+        output.put_integer(4, sequence.0);
     }
 }
 
 impl Encode for SelectedBatch<'_> {
     fn encode_fields(&self, output: &mut impl Output) {
         self.encode_envelope(output);
-        let (view, batch) = (self.view, &self.delivered.batch);
-        for (index, message) in self.delivered.visible_messages() {
+        let Some(delivered) = &self.delivered else { return };
+        let (view, batch) = (self.view, &delivered.batch);
+        for (index, message) in delivered.visible_messages() {
             let sequence = batch.header().first_sequence.0 + index as u64;
             let fingerprint = view
                 .has_fingerprints

@@ -10,6 +10,8 @@ mod certificates;
 mod connection;
 mod consumers;
 mod deliveries;
+mod dispatcher;
+mod pattern_index;
 mod protobuf;
 mod publish;
 mod quota;
@@ -35,6 +37,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
 use self::connection::ConnectionServer;
+use self::dispatcher::Dispatcher;
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
@@ -57,8 +60,20 @@ pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor:
     set_health(&reporter, false).await;
     supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
 
-    let service =
-        NodeService { committee, node, engine, store, monitor, supervisor: supervisor.clone() };
+    let dispatcher = Arc::<Dispatcher>::default();
+    let (deliveries, matcher) = (engine.watch_deliveries(), dispatcher.clone());
+    let match_deliveries = matcher.match_deliveries(store.clone(), deliveries, supervisor.clone());
+    supervisor.spawn_service("gRPC dispatcher", match_deliveries);
+    supervisor.spawn_service("gRPC progress", dispatcher.clone().report_progress());
+    let service = NodeService {
+        committee,
+        node,
+        engine,
+        store,
+        monitor,
+        dispatcher,
+        supervisor: supervisor.clone(),
+    };
     let max_request_bytes = get_max_request_bytes(&service.committee);
     let routes = create_routes(service.clone()).add_service(health).prepare();
     let router = Arc::new(Router { service, routes });

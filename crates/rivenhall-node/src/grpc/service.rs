@@ -9,6 +9,7 @@ use rivenhall_storage::StoreReader;
 use tonic::{Request, Response, Status};
 
 use super::authorization::Caller;
+use super::dispatcher::Dispatcher;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::monitor::Monitor;
@@ -21,6 +22,7 @@ pub(super) struct NodeService {
     pub(super) engine: EngineHandle,
     pub(super) store: StoreReader,
     pub(super) monitor: Arc<Monitor>,
+    pub(super) dispatcher: Arc<Dispatcher>,
     pub(super) supervisor: Supervisor,
 }
 

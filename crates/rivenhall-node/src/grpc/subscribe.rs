@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
 use rivenhall_protocol::{Committee, Cursor, InvalidInput, MessageId};
@@ -14,6 +15,7 @@ use tonic::Status;
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
+use super::dispatcher::Registration;
 use super::reads::read_store;
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
@@ -34,6 +36,8 @@ pub(super) struct SubscribeStream {
     until: Option<Cursor>,
     /// Opened by the first read.
     subscription: Option<Subscription>,
+    /// A subscription with a filter waits for this instead of `deliveries`.
+    registration: Option<Registration>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
     /// For the first response: advances the cursor past what is deleted, if the client asked.
@@ -75,6 +79,7 @@ impl SubscribeStream {
             cursor,
             until,
             subscription: None,
+            registration: None,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
             skipped,
@@ -88,6 +93,12 @@ impl SubscribeStream {
             // Before the store is examined, so that a later commit ends the wait below.
             self.deliveries.mark_unchanged();
             let delivered = self.service.store.get_delivered_cursor();
+            if !self.view.patterns.is_empty()
+                && !self.registration.as_ref().is_some_and(Registration::is_valid)
+            {
+                self.registration =
+                    Some(self.service.dispatcher.register_filter(&self.view, &delivered));
+            }
             // D3: a cursor is served only once everything that it covers is delivered.
             let waiting_for = self.cursor.entries().find(|&id| !delivered.covers(id));
             let ready = self.readiness.borrow_and_update().is_ready();
@@ -98,15 +109,19 @@ impl SubscribeStream {
             let batches = std::mem::take(&mut self.skipped);
             let response = SubscribeResponse { batches, waiting_for, ready };
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
-            if response.batches.is_empty() && !is_finished && self.cursor < delivered {
+            let has_unread = self.cursor < delivered
+                && !self.registration.as_ref().is_some_and(|it| it.is_exhausted(&self.cursor));
+            if response.batches.is_empty() && !is_finished && has_unread {
                 self.send_deliveries(response, &mut responses).await?;
             } else if !is_reported {
                 responses.reserve_and_send(&response).await;
             } else if is_finished {
                 return Ok(());
             } else {
+                let matches = self.registration.as_ref().map(Registration::wait_for_change);
                 let change = tokio::select! {
-                    change = self.deliveries.changed() => change,
+                    change = self.deliveries.changed(), if matches.is_none() => change,
+                    Some(()) = OptionFuture::from(matches) => Ok(()),
                     change = self.readiness.changed() => change,
                 };
                 change.map_err(|_| EngineStopped)?;
@@ -125,7 +140,10 @@ impl SubscribeStream {
         if let Some(subscription) = &mut self.subscription {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
             let mut builder = ResponseBuilder::new(&self.view, max_bytes);
-            subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch));
+            let registration = self.registration.as_ref();
+            if !registration.is_some_and(|it| it.append_matches(subscription, &mut builder)) {
+                subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch));
+            }
             if !builder.is_empty() {
                 self.cursor.merge(subscription.cursor());
                 responses.send_frame(reservation, builder.encode_frame(&response).into());
@@ -147,6 +165,9 @@ impl SubscribeStream {
                 _ => Ok((opened.take().expect("it is open"), builder.encode_frame(&response))),
             }
         };
+        responses.wait_for_slot().await;
+        let scan = self.registration.as_ref().map(|_| responses.client.scans.acquire());
+        let _scan = OptionFuture::from(scan).await;
         let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);

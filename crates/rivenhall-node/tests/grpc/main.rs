@@ -3,6 +3,7 @@
 mod backpressure;
 mod cluster;
 mod connection;
+mod filters;
 mod invalid_input;
 mod permissions;
 mod publish;

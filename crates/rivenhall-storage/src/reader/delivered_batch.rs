@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rivenhall_protocol::{
-    Batch, Committee, Digest, Header, Message, MessageId, Sequence, VerifiedBatch,
+    Batch, Committee, Delivery, Digest, Header, LogIndex, Message, MessageId, Sequence,
+    VerifiedBatch,
 };
 
 #[derive(Clone, Debug)]
 pub struct DeliveredBatch {
+    /// Where the log, or a chunk of the archive, has `delivery`.
+    pub index: LogIndex,
+    pub delivery: Arc<Delivery>,
     pub batch: StoredBatch,
     /// The indexes of the messages to show, ascending. The others are duplicates, or are covered
     /// by the starting cursor. It may be empty; the cursor advances nevertheless.
@@ -22,6 +26,15 @@ impl DeliveredBatch {
     pub fn is_visible(&self, message_index: usize) -> bool {
         let skipped_count = self.visible.partition_point(|range| range.end <= message_index);
         self.visible.get(skipped_count).is_some_and(|range| range.contains(&message_index))
+    }
+
+    /// Hides the messages outside `indexes`.
+    pub fn restrict_to(mut self, indexes: &Range<usize>) -> Self {
+        self.visible.retain_mut(|range| {
+            *range = range.start.max(indexes.start)..range.end.min(indexes.end);
+            range.start < range.end
+        });
+        self
     }
 
     /// Each with its index in the batch.

@@ -147,11 +147,40 @@ impl Subscription {
     /// Like [`Self::visit_batches`], but never blocks: it ends before the first delivery or batch
     /// that is not in memory.
     pub fn visit_cached_batches(&mut self, visit: &mut impl BatchVisitor) {
-        if let Source::Log = self.source {
+        if self.is_in_log() {
             let entries = self.reader.list_active_deliveries(self.next_index);
             // `visit_batches` meets the same error, and handles it.
             let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
         }
+    }
+
+    /// Whether the subscription has passed everything that only the archive has.
+    pub fn is_in_log(&self) -> bool {
+        matches!(self.source, Source::Log)
+    }
+
+    /// Passes a prefix of the log's deliveries without reading it. `cursor` covers that prefix, and
+    /// every delivery before `index`. `visit` gets each sender's last passed message within the end.
+    pub fn skip_to(&mut self, cursor: &Cursor, index: LogIndex, mut visit: impl FnMut(MessageId)) {
+        for id in cursor.entries() {
+            let last_id = MessageId { sequence: self.clip_to_end(id), ..id };
+            if !self.cursor.covers(last_id) {
+                visit(last_id);
+            }
+            self.cursor.advance(id);
+        }
+        self.next_index = self.next_index.max(index);
+    }
+
+    /// Like [`Self::visit_cached_batches`] for only the delivery at `index`, which must be the next.
+    pub fn visit_cached_delivery(
+        &mut self,
+        index: LogIndex,
+        delivery: &Arc<Delivery>,
+        visit: &mut impl BatchVisitor,
+    ) {
+        let entries = [IndexedDelivery { index, delivery: delivery.clone() }];
+        let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
     }
 
     /// Returns false if the node has not delivered everything that the cursor covers.
@@ -288,7 +317,13 @@ impl Subscription {
                 Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
             };
             let visible = self.compute_visible(delivery);
-            let flow = visit(DeliveredBatch { batch, visible, last_sequence });
+            let flow = visit(DeliveredBatch {
+                index: *index,
+                delivery: delivery.clone(),
+                batch,
+                visible,
+                last_sequence,
+            });
             let sequence = flow.break_value().filter(|&sequence| sequence < last_sequence);
             let sequence = sequence.unwrap_or(get_last_id(delivery).sequence);
             self.cursor.advance(MessageId { sender: delivery.chain, sequence });
@@ -301,7 +336,10 @@ impl Subscription {
 
     /// The last sequence of `delivery` that is not beyond the end.
     fn get_last_sequence(&self, delivery: &Delivery) -> Sequence {
-        let MessageId { sender, sequence } = get_last_id(delivery);
+        self.clip_to_end(get_last_id(delivery))
+    }
+
+    fn clip_to_end(&self, MessageId { sender, sequence }: MessageId) -> Sequence {
         self.end.as_ref().map_or(sequence, |end| sequence.min(end.get(sender)))
     }
 

@@ -1,0 +1,112 @@
+//! Live subscriptions with a filter: what they are shown, and how many responses that takes.
+
+use std::time::Instant;
+
+use futures::future::join_all;
+use rivenhall_api::proto::{EndCursor, PublishRequest, SubscribeRequest};
+use rivenhall_node::testing::run_with_timeout;
+
+use crate::cluster::start_quorum;
+use crate::streams::{SubscribeCall, create_id, create_request, list_numbers, publish_all};
+
+/// Three messages from `first_number` on, with the subjects `orders.NUMBER.REMAINDER` modulo 5.
+fn create_orders(first_number: u64) -> PublishRequest {
+    let mut request = create_request("orders", first_number..=first_number + 2);
+    for (number, message) in (first_number..).zip(&mut request.messages) {
+        message.subject = format!("orders.{number}.{}", number % 5);
+    }
+    request
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriptions_without_a_match_share_500_responses_a_second() {
+    const SUBSCRIPTION_COUNT: usize = 500;
+    let (_cluster, client) = start_quorum().await;
+    let open = async |index| {
+        let pattern = format!("orders.*.none-{index}");
+        let mut subscription = SubscribeCall::open(&client, &[], &[&pattern]).await.unwrap();
+        subscription.read_response().await.unwrap();
+        subscription
+    };
+    let subscriptions = join_all((0..SUBSCRIPTION_COUNT).map(open)).await;
+    let started_at = Instant::now();
+    let count_responses = async |mut subscription: SubscribeCall| {
+        for response_count in 1.. {
+            let response = subscription.read_response().await.unwrap();
+            if response.batches.last().is_some_and(|batch| batch.last_sequence == 120) {
+                return response_count;
+            }
+        }
+        unreachable!()
+    };
+    let readers =
+        Vec::from_iter(subscriptions.into_iter().map(|it| tokio::spawn(count_responses(it))));
+    for number in (1..=120).step_by(3) {
+        publish_all(&client, [create_orders(number)]).await.assert_certified(number..=number + 2);
+    }
+    let response_count: u128 = join_all(readers).await.into_iter().map(Result::unwrap).sum();
+    // A subscription's first read may be overtaken by a delivery, which takes one more response.
+    let max_count = started_at.elapsed().as_millis() / 2 + 2 * SUBSCRIPTION_COUNT as u128;
+    assert!(response_count <= max_count, "{response_count} responses, expected {max_count}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cursor_at_a_match_covers_the_earlier_messages_of_every_sender() {
+    let (cluster, client) = start_quorum().await;
+    let other_client = cluster.connect_client(2).await;
+    let patterns = ["orders.*.0", "*.30.>"];
+    let mut subscription = SubscribeCall::open(&client, &[], &patterns).await.unwrap();
+    for round in 1..=4 {
+        publish_all(&other_client, [create_request("limits", round..=round)]).await;
+        let after = vec![create_id(2, round)];
+        let numbers = (round * 15 - 14..round * 15).step_by(3);
+        let requests =
+            numbers.map(|it| PublishRequest { after: after.clone(), ..create_orders(it) });
+        publish_all(&client, requests).await;
+        for number in [round * 15 - 10, round * 15 - 5, round * 15] {
+            let id = create_id(0, number);
+            assert_eq!(list_numbers(&subscription.read_until(&[id]).await), [number]);
+            assert_eq!(subscription.get_cursor(), [id, after[0]]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_subscription_loses_no_match() {
+    let (_cluster, client) = start_quorum().await;
+    let patterns = ["orders.*.1", "orders.*.3"];
+    let mut subscription = SubscribeCall::open(&client, &[], &patterns).await.unwrap();
+    // The first batches fill the window, and the others exceed the matches that the node remembers.
+    for number in (1..=480).step_by(3) {
+        let mut request = create_orders(number);
+        if number < 20 {
+            request.messages.iter_mut().for_each(|it| it.payload = vec![0; 1 << 20].into());
+        }
+        publish_all(&client, [request]).await.assert_certified(number..=number + 2);
+    }
+    let expected = Vec::from_iter((1..=480).filter(|number| matches!(number % 5, 1 | 3)));
+    assert_eq!(list_numbers(&subscription.read_until(&[create_id(0, 480)]).await), expected);
+    publish_all(&client, [create_orders(481)]).await;
+    assert_eq!(list_numbers(&subscription.read_until(&[create_id(0, 483)]).await), [481, 483]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cursor_stops_at_an_end_that_is_delivered_later() {
+    let (_cluster, mut client) = start_quorum().await;
+    let request = SubscribeRequest {
+        subject_patterns: vec!["orders.*.0".into()],
+        until: Some(EndCursor { entries: vec![create_id(0, 13)] }),
+        ..Default::default()
+    };
+    let mut responses = client.subscribe(request).await.unwrap().into_inner();
+    for number in (1..=21).step_by(3) {
+        publish_all(&client, [create_orders(number)]).await;
+    }
+    let mut batches = Vec::new();
+    while let Some(response) = run_with_timeout(responses.message()).await.unwrap() {
+        batches.extend(response.batches);
+    }
+    assert_eq!(batches.last().unwrap().last_sequence, 13);
+    let messages = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.messages));
+    assert_eq!(list_numbers(&messages), [5, 10]);
+}
