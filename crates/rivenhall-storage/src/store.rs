@@ -153,7 +153,8 @@ pub(crate) struct Store {
     /// Never held during I/O.
     pub(crate) catalog: RwLock<Catalog>,
     pub(crate) shards: ShardFiles,
-    /// Filled by commits.
+    /// Filled by commits, and evicted in that order. If reads counted as uses, a lagging subscriber
+    /// would keep the batches that it has read and evict those that it needs next.
     pub(crate) recent_batches: Cache<VerifiedBatch>,
     /// Filled by reads. It is separate so that a replay cannot evict what live readers need.
     pub(crate) loaded_batches: Cache<VerifiedBatch>,
