@@ -39,7 +39,8 @@ use crate::supervisor::Supervisor;
 use crate::trust::{SharedTrust, Trust};
 
 /// A connection keeps a buffer as large as its largest frame, so only this many at a time may
-/// exceed HTTP/2's default of 16 KiB, with which a client makes a system call per 8 messages.
+/// exceed HTTP/2's default of 16 KiB, with which a client makes a system call per 8 messages. Only
+/// those also write a whole frame per system call, and not the 64 KiB that TLS buffers by default.
 const MAX_LARGE_FRAME_CONNECTIONS: usize = 64;
 
 /// Twice the clients' connect timeout.
@@ -169,7 +170,7 @@ impl ConnectionServer {
 
     async fn serve_connection(
         &self,
-        stream: Box<TlsStream<ReadAheadSocket>>,
+        mut stream: Box<TlsStream<ReadAheadSocket>>,
         caller: &Arc<Caller>,
         task: &Arc<Task>,
     ) -> Result<(), ConnectionError> {
@@ -178,6 +179,7 @@ impl ConnectionServer {
         let large_frame_permit = self.large_frame_permits.try_acquire();
         if large_frame_permit.is_ok() {
             http2.max_frame_size(MAX_HTTP2_FRAME_BYTES);
+            stream.get_mut().1.set_buffer_limit(Some(2 * MAX_HTTP2_FRAME_BYTES as usize));
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, http2.handshake(stream)).await??;
         let mut keepalive =
