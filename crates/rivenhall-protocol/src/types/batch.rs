@@ -35,9 +35,21 @@ impl Batch {
 
     /// The messages in sequence order, as far as they decode. They borrow from the body.
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
+        self.select_messages(self.header.message_count as usize, |_| true).map(|it| it.1)
+    }
+
+    /// Decodes only the selected messages before `end_index`. Each comes with its index.
+    pub fn select_messages(
+        &self,
+        end_index: usize,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (usize, Message<'_>)> {
         let mut input = split_body(&self.body).1;
-        std::iter::from_fn(move || Message::decode(&mut input))
-            .take(self.header.message_count as usize)
+        let take_message = move |index| match is_selected(index) {
+            true => Message::decode(&mut input).map(|message| Some((index, message))),
+            false => Message::skip(&mut input).map(|()| None),
+        };
+        (0..end_index.min(self.header.message_count as usize)).map_while(take_message).flatten()
     }
 
     /// Checks everything but the signature, which a batch from the node's own log has passed.

@@ -101,6 +101,20 @@ impl<'a> Message<'a> {
         let payload = input.split_off(..payload_bytes)?;
         Some(Self { producer, producer_sequence, subject, requires: requires.into(), payload })
     }
+
+    /// Advances like [`Self::decode`], but reads only lengths.
+    pub(crate) fn skip(input: &mut &[u8]) -> Option<()> {
+        take_name(input)?;
+        input.try_get_u64_le().ok()?;
+        take_name(input)?;
+        for _ in 0..input.try_get_u8().ok()? {
+            take_name(input)?;
+            take_name(input)?;
+            input.try_get_u64_le().ok()?;
+        }
+        let payload_bytes = input.try_get_u32_le().ok()? as usize;
+        input.split_off(..payload_bytes).map(drop)
+    }
 }
 
 /// Collects encoded messages, because many payloads hash several times faster together.
@@ -141,6 +155,10 @@ fn put_text(output: &mut Vec<u8>, text: &str) {
 }
 
 fn take_text<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
+    str::from_utf8(take_name(input)?).ok()
+}
+
+fn take_name<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let size_bytes = usize::from(input.try_get_u8().ok()?);
-    str::from_utf8(input.split_off(..size_bytes)?).ok()
+    input.split_off(..size_bytes)
 }

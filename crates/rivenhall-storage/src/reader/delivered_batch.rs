@@ -40,11 +40,7 @@ impl DeliveredBatch {
     /// Each with its index in the batch.
     pub fn visible_messages(&self) -> impl Iterator<Item = (usize, Message<'_>)> {
         let end_index = self.visible.last().map_or(0, |range| range.end);
-        self.batch
-            .messages()
-            .take(end_index)
-            .enumerate()
-            .filter(|(index, _)| self.is_visible(*index))
+        self.batch.as_batch().select_messages(end_index, |index| self.is_visible(index))
     }
 
     /// The last message that the cursor passes, visible or not.
