@@ -23,7 +23,10 @@ pub(crate) fn validate_text(parameter: &'static str, text: &str) -> Result<(), I
         let rule = format!("it has {} bytes; expected 1 to {MAX_NAME_BYTES}", text.len());
         return Err(InvalidInput::new(parameter, text, rule));
     }
-    if text.chars().any(|character| character.is_whitespace() || character.is_control()) {
+    // Nearly every text passes the first test, which needs no decoding.
+    if !text.bytes().all(|byte| byte.is_ascii_graphic())
+        && text.chars().any(|character| character.is_whitespace() || character.is_control())
+    {
         let rule = "whitespace and control characters are not allowed";
         return Err(InvalidInput::new(parameter, text, rule));
     }

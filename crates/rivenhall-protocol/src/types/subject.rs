@@ -10,15 +10,15 @@ use crate::types::names::validate_text;
 
 pub fn validate_subject(subject: &str) -> Result<(), InvalidInput> {
     validate_text("subject", subject)?;
-    if subject.split('.').all(is_literal_token) {
+    if subject.as_bytes().split(|&byte| byte == b'.').all(is_literal_token) {
         return Ok(());
     }
     let rule = "expected non-empty, dot-separated tokens without '*' or '>', such as orders.new";
     Err(InvalidInput::new("subject", subject, rule))
 }
 
-fn is_literal_token(token: &str) -> bool {
-    !token.is_empty() && !token.contains(['*', '>'])
+fn is_literal_token(token: &[u8]) -> bool {
+    !token.is_empty() && !token.iter().any(|byte| matches!(byte, b'*' | b'>'))
 }
 
 /// A subject in which the token `*` matches one token, and a last token `>` one or more.
@@ -58,7 +58,7 @@ impl FromStr for SubjectPattern {
         validate_text("subject pattern", pattern)?;
         let mut tokens = pattern.rsplit('.').peekable();
         tokens.next_if_eq(&">");
-        if tokens.all(|token| token == "*" || is_literal_token(token)) {
+        if tokens.all(|token| token == "*" || is_literal_token(token.as_bytes())) {
             return Ok(Self(pattern.into()));
         }
         let rule = "expected non-empty, dot-separated tokens, with '*' only as a whole token \
