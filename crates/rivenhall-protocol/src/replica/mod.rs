@@ -325,6 +325,9 @@ impl Replica {
         if let Some(lateness) = self.timeout.take().and_then(|timeout| now.checked_sub(timeout)) {
             self.pacer.handle_timeout(now, lateness);
         }
+        let acks = self.state.committee().node_ids().map(|node| self.tally.get_newest_ack(node));
+        self.pacer
+            .measure_peer_interval(now, acks.map(|it| it.map_or(0, |it| it.statement.counter)));
         self.timeout = Some(now + IDLE_TIMEOUT);
         if self.recovery.is_halted() {
             return;

@@ -1,8 +1,8 @@
 //! The intervals between batches and between acks.
 //!
 //! Every batch and ack costs each peer a frame, a signature verification and a share of a sync. So
-//! the intervals are short only for a burst, and stretch while this node is short of CPU. The sign
-//! of that is how late its timeouts fire (see `journal/pacing.md`).
+//! the intervals are short only for a burst, and stretch while most nodes are short of CPU. The
+//! sign of that is how late timeouts fire (see `journal/pacing.md`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,6 +33,10 @@ const TOLERATED_LATENESS: Duration = Duration::from_millis(40);
 /// An idle node has few timeouts, so the stretch also decays with time.
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(5);
 const MAX_STRETCH: u32 = 64;
+/// A node's work depends on its peers' intervals, so stretching alone only delays what it sends. It
+/// may exceed their median by this factor, which lets them all rise together.
+const MAX_PEER_INTERVAL_RATIO: f64 = 1.25;
+const PEER_INTERVAL_PERIOD: Duration = Duration::from_millis(250);
 
 /// A node's own tuning, which need not match its peers'.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +90,10 @@ pub(crate) struct Pacer {
     /// The running sum of each timeout's lateness less the target.
     excess_lateness: Duration,
     adjusted_at: Duration,
+    /// Each node's ack counter at `measured_at`, and the median interval in the period before.
+    ack_counters: Vec<u64>,
+    measured_at: Duration,
+    peer_interval: Option<Duration>,
 }
 
 impl Pacer {
@@ -101,6 +109,9 @@ impl Pacer {
             is_load_sustained: false,
             excess_lateness: Duration::ZERO,
             adjusted_at: Duration::ZERO,
+            ack_counters: vec![0; node_count],
+            measured_at: Duration::ZERO,
+            peer_interval: None,
         }
     }
 
@@ -119,7 +130,27 @@ impl Pacer {
 
     fn compute_interval(&self) -> Duration {
         let base = if self.is_load_sustained { self.sustained_interval } else { self.min_interval };
-        base + self.excess_lateness.saturating_sub(TOLERATED_LATENESS)
+        let stretched = base + self.excess_lateness.saturating_sub(TOLERATED_LATENESS);
+        let limit = self.peer_interval.map(|interval| interval.mul_f64(MAX_PEER_INTERVAL_RATIO));
+        limit.map_or(stretched, |limit| stretched.min(limit).max(base))
+    }
+
+    /// `counters` has the counter of each node's newest ack.
+    pub(crate) fn measure_peer_interval(
+        &mut self,
+        now: Duration,
+        counters: impl Iterator<Item = u64>,
+    ) {
+        if now < self.measured_at + PEER_INTERVAL_PERIOD {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        let count_acks = |(counter, previous): (u64, _)| {
+            counter.saturating_sub(std::mem::replace(previous, counter))
+        };
+        let mut counts = Vec::from_iter(counters.zip(&mut self.ack_counters).map(count_acks));
+        let median_count = *counts.select_nth_unstable(self.ack_counters.len() / 2).1;
+        self.peer_interval = elapsed.checked_div(median_count.try_into().unwrap_or(u32::MAX));
     }
 
     /// Takes a token for an ack that this node has signed. The bucket can be overdrawn by its own
@@ -175,6 +206,20 @@ mod tests {
             pacer.handle_timeout(now, lateness);
             assert_eq!(pacer.ack_interval(), base_interval);
         }
+    }
+
+    #[test]
+    fn intervals_stretch_only_a_little_beyond_those_of_most_peers() {
+        let stretch_ms = |slow_count| {
+            let mut pacer = Pacer::new(Settings::default(), 64);
+            for second in 1..20 {
+                let counters = (0..64).map(|node| second * if node < slow_count { 5 } else { 50 });
+                pacer.measure_peer_interval(Duration::from_secs(second), counters);
+                pacer.handle_timeout(Duration::from_secs(second), Duration::from_secs(1));
+            }
+            pacer.ack_interval().as_millis()
+        };
+        assert_eq!([1, 31, 33].map(stretch_ms), [25, 25, 250]);
     }
 
     #[test]
