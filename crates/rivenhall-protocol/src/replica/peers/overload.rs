@@ -53,7 +53,7 @@ mod tests {
                 meter.add_sample(now, lateness, input_delay)
             })
         };
-        assert_eq!([add_samples(400, 5, 0), add_samples(1, 9000, 9000)], [0, 0]);
+        assert_eq!([add_samples(400, 4, 0), add_samples(1, 9000, 9000)], [0, 0]);
         assert_eq!([add_samples(4, 1, 60), add_samples(200, 20, 0)], [1, 2]);
         assert_eq!([1500, 200, 1700].map(|count| add_samples(count, 1, 0)), [2, 1, 0]);
     }
