@@ -25,11 +25,9 @@ SYNC_FUNCTION = r"\b(f(?:data)?sync)\("
 SYNC_CALL = re.compile(rf"(?:[\w:]+\(\w+\)\?|[\w.]+){SYNC_METHOD}|{SYNC_FUNCTION}\w+\)")
 PRODUCT_SOURCE = re.compile(r"crates/(?!rivenhall-(?:fuzz|simulation|testbed)/)[\w-]+/src/")
 BUILD_COMMAND = (
-    "cargo build --locked --workspace --all-features --message-format json"
+    "cargo build --quiet --locked --workspace --all-features --message-format json"
     " --test protocol --test storage --test cli --bin rivenhall-simulation"
-) + "".join(
-    f" --config profile.dev.package.rivenhall-{name}.opt-level=1"
-    for name in ["protocol", "storage", "simulation"]
+    " --config profile.dev.debug=false --config build.incremental=false"
 )
 # The cheapest that is likely to fail comes first. Each is an executable and its arguments.
 SIMULATOR = "rivenhall-simulation --threads 1 --max-failures 1 --seeds 0..{seed_count}"
@@ -82,13 +80,16 @@ def mutate_syncs(sources: dict[str, str], path: str) -> list[str]:
     return names
 
 
+def list_files() -> list[str]:
+    command = "git ls-files --cached --others --exclude-standard"
+    return subprocess.check_output(command.split(), cwd=ROOT, text=True).splitlines()
+
+
 def mutate_sources() -> tuple[dict[str, str], list[str]]:
-    """Returns the mutated content of each file by its path, and the mutants' names."""
-    command = "git ls-files --cached --others --exclude-standard crates data proto Cargo.*"
-    paths = subprocess.check_output(command.split(), cwd=ROOT, text=True).splitlines()
-    sources = {path: (ROOT / path).read_text() for path in paths}
+    """Returns the mutated content of each Rust file by its path, and the mutants' names."""
+    sources = {path: (ROOT / path).read_text() for path in list_files() if path.endswith(".rs")}
     names = mutate_rules(sources)
-    for path in paths:
+    for path in sources:
         if PRODUCT_SOURCE.match(path):
             names += mutate_syncs(sources, path)
     return sources, names
@@ -96,10 +97,14 @@ def mutate_sources() -> tuple[dict[str, str], list[str]]:
 
 def build_copy(sources: dict[str, str]) -> dict[str, str]:
     """Writes and builds `sources`, and returns the path of each executable by its name."""
-    for path, source in sources.items():
+    for stale_path in set(COPY.glob("crates/**/*.rs")) - {COPY / path for path in sources}:
+        stale_path.unlink()
+    # Tests include documents and configuration files.
+    for path in list_files():
+        content = sources[path].encode() if path in sources else (ROOT / path).read_bytes()
         (COPY / path).parent.mkdir(parents=True, exist_ok=True)
-        if not (COPY / path).exists() or (COPY / path).read_text() != source:
-            (COPY / path).write_text(source)
+        if not (COPY / path).exists() or (COPY / path).read_bytes() != content:
+            (COPY / path).write_bytes(content)
     command = [*BUILD_COMMAND.split(), "--target-dir", "target"]
     build = subprocess.run(command, cwd=COPY, capture_output=True, text=True, check=False)
     messages = [json.loads(line) for line in build.stdout.splitlines()]
