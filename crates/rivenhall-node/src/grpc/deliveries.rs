@@ -11,7 +11,6 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::DeliveredBatch;
 
-use super::TARGET_RESPONSE_BYTES;
 use super::protobuf::{ByteCount, Encode, Output};
 use super::responses::create_frame;
 
@@ -37,13 +36,19 @@ pub(super) struct ResponseBuilder<'a> {
     has_message: bool,
     /// Only the first message of a response may exceed it.
     free_bytes: usize,
-    /// Limited too, because a filter may hide everything.
-    body_bytes: usize,
+    /// The batches' bodies are limited too, because a filter may hide everything.
+    free_body_bytes: usize,
 }
 
 impl<'a> ResponseBuilder<'a> {
-    pub(super) fn new(view: &'a View, max_bytes: usize) -> Self {
-        Self { view, batches: Vec::new(), has_message: false, free_bytes: max_bytes, body_bytes: 0 }
+    pub(super) fn new(view: &'a View, max_bytes: usize, max_body_bytes: usize) -> Self {
+        Self {
+            view,
+            batches: Vec::new(),
+            has_message: false,
+            free_bytes: max_bytes,
+            free_body_bytes: max_body_bytes,
+        }
     }
 
     /// A [`BatchVisitor`](rivenhall_storage::BatchVisitor) that takes as much of `delivered` as fits.
@@ -72,7 +77,7 @@ impl<'a> ResponseBuilder<'a> {
             }
         }
         self.free_bytes = self.free_bytes.saturating_sub(size.0);
-        self.body_bytes += delivered.batch.body().len();
+        self.free_body_bytes = self.free_body_bytes.saturating_sub(delivered.batch.body().len());
         if last_sequence >= header.first_sequence {
             let last_id = MessageId { sender: header.sender, sequence: last_sequence };
             let delivered = Some(DeliveredBatch { visible, ..delivered });
@@ -98,7 +103,7 @@ impl<'a> ResponseBuilder<'a> {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.free_bytes == 0 || self.body_bytes >= TARGET_RESPONSE_BYTES
+        self.free_bytes == 0 || self.free_body_bytes == 0
     }
 
     pub(super) fn is_empty(&self) -> bool {

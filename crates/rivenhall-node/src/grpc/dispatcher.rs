@@ -1,278 +1,175 @@
-//! Matches each new delivery once against the filters of all subscriptions.
+//! Runs the scans that match each delivery once against the filters of many subscriptions.
 //!
 //! A filtered subscription is woken for the batches that match, and skips the others without reading
 //! them. All subscriptions share one rate of responses that only advance a cursor.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId};
+use rivenhall_protocol::Cursor;
 use rivenhall_storage::{DeliveredBatch, StoreReader, Subscription};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 
 use super::TARGET_RESPONSE_BYTES;
 use super::deliveries::{ResponseBuilder, View};
-use super::pattern_index::PatternIndex;
+use super::matcher::{EntryId, Matcher, ScanId};
 use crate::supervisor::Supervisor;
-
-/// A subscription with more unread matches loses its entry, and scans the log until it has caught up.
-const MAX_UNREAD_MATCHES: usize = 128;
 
 /// This many subscriptions advance their cursors per interval: each of 2,000 once in 4 s.
 const PROGRESS_GROUP_LENGTH: usize = 25;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
+/// Subscriptions that arrive together, as after a failover, gather in one scan for this long.
+const SCAN_START_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Of all scans together.
+const MAX_DISK_READS: usize = 2;
+
 pub(super) struct Dispatcher {
-    state: Mutex<State>,
+    store: StoreReader,
+    deliveries: watch::Receiver<()>,
+    supervisor: Supervisor,
+    matcher: Mutex<Matcher>,
+    /// Covers every message that a scan has failed to read.
+    unreadable: Mutex<Cursor>,
+    start_timer: tokio::sync::Mutex<Interval>,
+    read_permits: Semaphore,
     progress_notify: Notify,
 }
 
-#[derive(Default)]
-struct State {
-    /// The end of what has been matched. `None` while no subscription has a filter.
-    end: Option<Position>,
-    index: PatternIndex,
-    entries: BTreeMap<u64, Entry>,
-    next_id: u64,
-    /// The next `stale_count` entries below this ID, cyclically, have not been told of `end`.
-    progress_id: u64,
-    stale_count: usize,
-}
-
-#[derive(Clone)]
-struct Position {
-    cursor: Cursor,
-    /// `cursor` covers every delivery before this index.
-    index: LogIndex,
-}
-
-struct Entry {
-    view: Arc<View>,
-    /// Every unread batch between the registration's start and `end` that has a match.
-    matches: VecDeque<Match>,
-    notify: Arc<Notify>,
-}
-
-struct Match {
-    batch: Arc<MatchedBatch>,
-    /// From the index of the first matching message to that of the last.
-    messages: Range<usize>,
-}
-
-/// It holds no body, so a stalled subscription retains little memory.
-struct MatchedBatch {
-    start: Position,
-    delivery: Arc<Delivery>,
-    last_id: MessageId,
-}
-
 impl Dispatcher {
-    /// `delivered` must be a cursor that the store has returned.
+    pub(super) fn start(
+        store: &StoreReader,
+        deliveries: watch::Receiver<()>,
+        supervisor: &Supervisor,
+    ) -> Arc<Self> {
+        let mut start_timer = interval(SCAN_START_INTERVAL);
+        start_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let dispatcher = Arc::new(Self {
+            store: store.to_local(),
+            deliveries,
+            supervisor: supervisor.clone(),
+            matcher: Mutex::default(),
+            unreadable: Mutex::default(),
+            start_timer: start_timer.into(),
+            read_permits: Semaphore::new(MAX_DISK_READS),
+            progress_notify: Notify::new(),
+        });
+        supervisor.spawn_service("gRPC progress", dispatcher.clone().report_progress());
+        dispatcher
+    }
+
+    /// Everything that `cursor` covers must be delivered. Returns `None` if the log lacks a later
+    /// message, so that the subscription's own read finds it in the archive or reports the error.
     pub(super) fn register_filter(
         self: &Arc<Self>,
         view: &Arc<View>,
-        delivered: &Cursor,
-    ) -> Registration {
-        let state = &mut *self.state.lock();
-        let (id, notify) = (state.next_id, Arc::<Notify>::default());
-        (state.next_id, state.stale_count) = (id + 1, state.stale_count + 1);
-        view.patterns.iter().for_each(|pattern| state.index.insert_pattern(id, pattern));
-        let entry = Entry { view: view.clone(), matches: VecDeque::new(), notify: notify.clone() };
-        state.entries.insert(id, entry);
-        let end =
-            state.end.get_or_insert(Position { cursor: delivered.clone(), index: LogIndex(0) });
-        Registration { dispatcher: self.clone(), id, start: end.cursor.clone(), notify }
+        cursor: &Cursor,
+    ) -> Option<Registration> {
+        if !cursor.includes(&self.store.get_floor_cursor())
+            || !cursor.includes(&self.unreadable.lock())
+        {
+            return None;
+        }
+        let notify = Arc::<Notify>::default();
+        let (id, scan_id) = self.matcher.lock().insert_entry(view.clone(), cursor, notify.clone());
+        if let Some(scan_id) = scan_id {
+            self.supervisor.spawn_service("gRPC scan", self.clone().run_scan(scan_id));
+        }
+        Some(Registration { dispatcher: self.clone(), id, notify })
     }
 
-    pub(super) async fn match_deliveries(
-        self: Arc<Self>,
-        store: StoreReader,
-        mut deliveries: watch::Receiver<()>,
-        supervisor: Supervisor,
-    ) {
-        let mut subscription: Option<Subscription> = None;
-        while deliveries.changed().await.is_ok() {
-            let Some(cursor) = self.state.lock().get_active_cursor() else { continue };
-            let delivered = store.get_delivered_cursor();
-            if cursor.includes(&delivered) {
-                continue;
-            }
-            let opened = subscription.take().filter(|it| *it.cursor() == cursor);
-            let result = read_batches(&store, &supervisor, opened, cursor).await;
-            match result {
-                Some((opened, batches)) => {
-                    let mut state = self.state.lock();
-                    batches.iter().for_each(|batch| state.match_batch(batch));
-                    self.progress_notify.notify_one();
-                    subscription = Some(opened);
-                }
-                // Each subscription then scans the log, and reports the error to its client.
-                None => self.state.lock().remove_all_entries(),
-            }
-            if subscription.as_ref().is_some_and(|it| !it.cursor().includes(&delivered)) {
-                deliveries.mark_changed();
+    async fn run_scan(self: Arc<Self>, scan_id: ScanId) {
+        let mut start_timer = self.start_timer.lock().await;
+        if self.matcher.lock().has_scan(scan_id) {
+            start_timer.tick().await;
+        }
+        drop(start_timer);
+        let (mut deliveries, mut subscription) = (self.deliveries.clone(), None);
+        loop {
+            deliveries.mark_unchanged();
+            let Some(cursor) = self.matcher.lock().continue_scan(scan_id) else { return };
+            if cursor.includes(&self.store.get_delivered_cursor()) {
+                let Ok(()) = deliveries.changed().await else { return };
+            } else {
                 tokio::task::yield_now().await;
             }
+            let Some((opened, batches)) = self.read_batches(subscription, cursor).await else {
+                *self.unreadable.lock() = self.store.get_delivered_cursor();
+                return self.matcher.lock().remove_scan(scan_id);
+            };
+            batches.iter().for_each(|batch| self.matcher.lock().match_batch(scan_id, batch));
+            self.progress_notify.notify_one();
+            subscription = Some(opened);
         }
     }
 
-    pub(super) async fn report_progress(self: Arc<Self>) {
+    /// Returns the next batches after `cursor`, or `None` if the log does not have them.
+    async fn read_batches(
+        &self,
+        mut subscription: Option<Subscription>,
+        cursor: Cursor,
+    ) -> Option<(Subscription, Vec<DeliveredBatch>)> {
+        let mut batches = Vec::new();
+        if let Some(opened) = &mut subscription {
+            opened.visit_cached_batches(&mut |batch| {
+                batches.push(batch);
+                ControlFlow::Continue(())
+            });
+            if !batches.is_empty() || cursor.includes(&self.store.get_delivered_cursor()) {
+                return subscription.zip(Some(batches));
+            }
+        }
+        let (store, _permit) = (self.store.clone(), self.read_permits.acquire().await);
+        let read = move || {
+            let mut subscription = subscription.or_else(|| store.subscribe(cursor).ok()?)?;
+            let batches = subscription.read_next(4 * TARGET_RESPONSE_BYTES).ok()?;
+            Some((subscription, batches))
+        };
+        self.supervisor.spawn_blocking(read).await.ok()?
+    }
+
+    async fn report_progress(self: Arc<Self>) {
         loop {
-            while self.state.lock().notify_stale_entries() {
-                tokio::time::sleep(PROGRESS_INTERVAL).await;
+            while self.matcher.lock().notify_stale_entries(PROGRESS_GROUP_LENGTH) {
+                sleep(PROGRESS_INTERVAL).await;
             }
             self.progress_notify.notified().await;
         }
     }
 }
 
-/// Returns the next batches after `cursor`, or `None` if the log does not have them.
-async fn read_batches(
-    store: &StoreReader,
-    supervisor: &Supervisor,
-    mut subscription: Option<Subscription>,
-    cursor: Cursor,
-) -> Option<(Subscription, Vec<DeliveredBatch>)> {
-    let mut batches = Vec::new();
-    if let Some(subscription) = &mut subscription {
-        subscription.visit_cached_batches(&mut |batch| {
-            batches.push(batch);
-            ControlFlow::Continue(())
-        });
-    }
-    if !batches.is_empty() {
-        return subscription.zip(Some(batches));
-    }
-    let store = store.to_local();
-    let read = move || {
-        let mut subscription = subscription.or_else(|| store.subscribe(cursor).ok()?)?;
-        let batches = subscription.read_next(TARGET_RESPONSE_BYTES).ok()?;
-        Some((subscription, batches))
-    };
-    supervisor.spawn_blocking(read).await.ok()?
-}
-
-impl State {
-    fn get_active_cursor(&mut self) -> Option<Cursor> {
-        self.end.take_if(|_| self.entries.is_empty());
-        self.end.as_ref().map(|end| end.cursor.clone())
-    }
-
-    fn match_batch(&mut self, delivered: &DeliveredBatch) {
-        let end = self.end.as_mut().expect("only the calling task clears it");
-        end.index = delivered.index;
-        let (mut batch, mut overflowed_ids) = (None, Vec::new());
-        for (index, message) in delivered.visible_messages() {
-            for id in self.index.find_matches(message.subject) {
-                let batch = batch.get_or_insert_with(|| {
-                    let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
-                    Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })
-                });
-                let entry = self.entries.get_mut(&id).expect("the index has only entries");
-                match entry.matches.back_mut() {
-                    Some(last) if Arc::ptr_eq(&last.batch, batch) => last.messages.end = index + 1,
-                    _ => {
-                        let messages = index..index + 1;
-                        entry.matches.push_back(Match { batch: batch.clone(), messages });
-                        entry.notify.notify_one();
-                        if entry.matches.len() > MAX_UNREAD_MATCHES {
-                            overflowed_ids.push(id);
-                        }
-                    }
-                }
-            }
-        }
-        end.cursor.advance(delivered.last_id());
-        overflowed_ids.into_iter().for_each(|id| self.remove_entry(id));
-        self.stale_count = self.entries.len();
-    }
-
-    /// Returns whether there was one. The order is descending, so that new entries delay no old one.
-    fn notify_stale_entries(&mut self) -> bool {
-        self.stale_count = self.stale_count.min(self.entries.len());
-        let count = self.stale_count.min(PROGRESS_GROUP_LENGTH);
-        let cycle = self.entries.range(..self.progress_id).rev().chain(self.entries.iter().rev());
-        for (&id, entry) in cycle.take(count) {
-            entry.notify.notify_one();
-            self.progress_id = id;
-        }
-        self.stale_count -= count;
-        count > 0
-    }
-
-    fn remove_entry(&mut self, id: u64) {
-        if let Some(entry) = self.entries.remove(&id) {
-            entry.view.patterns.iter().for_each(|pattern| self.index.remove_pattern(id, pattern));
-            entry.notify.notify_one();
-        }
-    }
-
-    fn remove_all_entries(&mut self) {
-        Vec::from_iter(self.entries.keys().copied())
-            .into_iter()
-            .for_each(|id| self.remove_entry(id));
-        self.end = None;
-    }
-}
-
-/// A subscription's side of its entry.
+/// A subscription's side of its entry in the matcher.
 pub(super) struct Registration {
     dispatcher: Arc<Dispatcher>,
-    id: u64,
-    /// The entry knows no match that this covers.
-    start: Cursor,
+    id: EntryId,
     notify: Arc<Notify>,
 }
 
 impl Registration {
-    /// False once the entry is removed. The subscription then has to register again.
-    pub(super) fn is_valid(&self) -> bool {
-        self.dispatcher.state.lock().entries.contains_key(&self.id)
-    }
-
-    /// Whether `cursor` covers everything that has been matched.
-    pub(super) fn is_exhausted(&self, cursor: &Cursor) -> bool {
-        self.dispatcher.state.lock().end.as_ref().is_some_and(|end| cursor.includes(&end.cursor))
+    /// Whether the scan has passed `cursor`. `None` once the entry is removed.
+    pub(super) fn has_passed(&self, cursor: &Cursor) -> Option<bool> {
+        self.dispatcher.matcher.lock().get_end_cursor(self.id).map(|end| !cursor.includes(end))
     }
 
     pub(super) async fn wait_for_change(&self) {
         self.notify.notified().await;
     }
 
-    /// Appends the next matches that are in memory, and moves `subscription` past them. Returns false
-    /// if `subscription` has to scan the log instead.
     pub(super) fn append_matches(
         &self,
         subscription: &mut Subscription,
         builder: &mut ResponseBuilder,
-    ) -> bool {
-        let State { entries, end, .. } = &mut *self.dispatcher.state.lock();
-        let Some((entry, end)) = entries.get_mut(&self.id).zip(end.as_ref()) else { return false };
-        if !subscription.is_in_log() || !subscription.cursor().includes(&self.start) {
-            return false;
-        }
-        while let Some(Match { batch, messages }) = entry.matches.front() {
-            let MatchedBatch { start, delivery, last_id } = &**batch;
-            subscription.skip_to(&start.cursor, start.index, |id| builder.append_progress(id));
-            subscription.visit_cached_delivery(start.index, delivery, &mut |delivered| {
-                builder.append_batch(DeliveredBatch::restrict_to(delivered, messages))
-            });
-            if !subscription.cursor().covers(*last_id) || builder.is_full() {
-                return true;
-            }
-            entry.matches.pop_front();
-        }
-        subscription.skip_to(&end.cursor, end.index, |id| builder.append_progress(id));
-        true
+    ) {
+        self.dispatcher.matcher.lock().append_matches(self.id, subscription, builder);
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.dispatcher.state.lock().remove_entry(self.id);
+        self.dispatcher.matcher.lock().remove_entry(self.id);
     }
 }

@@ -11,6 +11,7 @@ mod connection;
 mod consumers;
 mod deliveries;
 mod dispatcher;
+mod matcher;
 mod pattern_index;
 mod protobuf;
 mod publish;
@@ -60,11 +61,7 @@ pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor:
     set_health(&reporter, false).await;
     supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
 
-    let dispatcher = Arc::<Dispatcher>::default();
-    let (deliveries, matcher) = (engine.watch_deliveries(), dispatcher.clone());
-    let match_deliveries = matcher.match_deliveries(store.clone(), deliveries, supervisor.clone());
-    supervisor.spawn_service("gRPC dispatcher", match_deliveries);
-    supervisor.spawn_service("gRPC progress", dispatcher.clone().report_progress());
+    let dispatcher = Dispatcher::start(&store, engine.watch_deliveries(), &supervisor);
     let service = NodeService {
         committee,
         node,

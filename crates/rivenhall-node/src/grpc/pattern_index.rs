@@ -18,11 +18,11 @@ pub(super) struct PatternIndex {
 }
 
 impl PatternIndex {
-    /// `id` must not be below an earlier one.
     pub(super) fn insert_pattern(&mut self, id: u64, pattern: &SubjectPattern) {
         let text = pattern.to_string();
         let key = self.list_keys(&text).min_by_key(|key| self.lists.get(key).map_or(0, Vec::len));
-        self.lists.entry(key.unwrap_or(WILDCARD_KEY)).or_default().push((id, pattern.clone()));
+        let list = self.lists.entry(key.unwrap_or(WILDCARD_KEY)).or_default();
+        list.insert(list.partition_point(|it| it.0 <= id), (id, pattern.clone()));
     }
 
     /// May also remove other patterns of `id`.

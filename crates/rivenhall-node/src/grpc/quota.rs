@@ -140,7 +140,7 @@ pub(super) struct ClientQuotas {
     pub(super) log_reads: Pool,
     pub(super) archive_reads: Pool,
     /// Filtered subscriptions queue here first, so that at most two are ahead of another read.
-    pub(super) scans: Semaphore,
+    pub(super) filtered_reads: Semaphore,
 }
 
 impl NodeQuotas {
@@ -172,7 +172,7 @@ impl NodeQuotas {
             active_bytes,
             log_reads,
             archive_reads,
-            scans: Semaphore::new(2),
+            filtered_reads: Semaphore::new(2),
         });
         clients.retain(|_, client| client.strong_count() > 0);
         clients.insert(id, Arc::downgrade(&client));

@@ -28,6 +28,9 @@ use super::service::NodeService;
 use super::subscribe::SubscribeStream;
 use crate::engine::EngineStopped;
 
+/// An estimate that also covers the fixed fields at 4 nodes.
+const STATUS_BYTES_PER_NODE: usize = 1 << 10;
+
 pub(super) struct Call {
     pub(super) head: Parts,
     pub(super) requests: RequestReceiver,
@@ -137,6 +140,10 @@ impl Router {
         let reservation = match method {
             // These wait for the disk, and their responses are empty.
             Method::CommitCursor | Method::SetAbandoned => None,
+            // Every producer of a slow node asks for the status, and fails over if that is slow too.
+            Method::GetStatus => Some(
+                sender.reserve_bytes(self.service.committee.size() * STATUS_BYTES_PER_NODE).await,
+            ),
             _ => Some(sender.reserve_bytes(self.service.get_max_response_bytes()).await),
         };
         let body = Body::new(Full::new(request.frame.clone()));

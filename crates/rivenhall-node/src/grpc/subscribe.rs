@@ -38,6 +38,8 @@ pub(super) struct SubscribeStream {
     subscription: Option<Subscription>,
     /// A subscription with a filter waits for this instead of `deliveries`.
     registration: Option<Registration>,
+    /// After it has lost a registration, it reads the log by itself until it is current.
+    has_lost_registration: bool,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
     /// For the first response: advances the cursor past what is deleted, if the client asked.
@@ -80,6 +82,7 @@ impl SubscribeStream {
             until,
             subscription: None,
             registration: None,
+            has_lost_registration: false,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
             skipped,
@@ -93,12 +96,6 @@ impl SubscribeStream {
             // Before the store is examined, so that a later commit ends the wait below.
             self.deliveries.mark_unchanged();
             let delivered = self.service.store.get_delivered_cursor();
-            if !self.view.patterns.is_empty()
-                && !self.registration.as_ref().is_some_and(Registration::is_valid)
-            {
-                self.registration =
-                    Some(self.service.dispatcher.register_filter(&self.view, &delivered));
-            }
             // D3: a cursor is served only once everything that it covers is delivered.
             let waiting_for = self.cursor.entries().find(|&id| !delivered.covers(id));
             let ready = self.readiness.borrow_and_update().is_ready();
@@ -109,8 +106,7 @@ impl SubscribeStream {
             let batches = std::mem::take(&mut self.skipped);
             let response = SubscribeResponse { batches, waiting_for, ready };
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
-            let has_unread = self.cursor < delivered
-                && !self.registration.as_ref().is_some_and(|it| it.is_exhausted(&self.cursor));
+            let has_unread = self.check_unread(&delivered);
             if response.batches.is_empty() && !is_finished && has_unread {
                 self.send_deliveries(response, &mut responses).await?;
             } else if !is_reported {
@@ -129,6 +125,20 @@ impl SubscribeStream {
         }
     }
 
+    /// Whether there is something to send. A subscription with a filter registers it if it can.
+    fn check_unread(&mut self, delivered: &Cursor) -> bool {
+        let is_behind = self.cursor < *delivered;
+        let Self { registration, cursor, view, .. } = self;
+        self.has_lost_registration |=
+            registration.take_if(|it| it.has_passed(cursor).is_none()).is_some();
+        let may_register = !(is_behind && self.has_lost_registration);
+        if registration.is_none() && !view.patterns.is_empty() && may_register {
+            *registration =
+                self.service.dispatcher.register_filter(view, &cursor.intersect(delivered));
+        }
+        is_behind && registration.as_ref().is_none_or(|it| it.has_passed(cursor) == Some(true))
+    }
+
     /// Sends `response` with the next deliveries. A subscriber that keeps up is served from memory,
     /// without a change of thread.
     async fn send_deliveries(
@@ -139,10 +149,10 @@ impl SubscribeStream {
         let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
         if let Some(subscription) = &mut self.subscription {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
-            let mut builder = ResponseBuilder::new(&self.view, max_bytes);
-            let registration = self.registration.as_ref();
-            if !registration.is_some_and(|it| it.append_matches(subscription, &mut builder)) {
-                subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch));
+            let mut builder = ResponseBuilder::new(&self.view, max_bytes, TARGET_RESPONSE_BYTES);
+            match &self.registration {
+                Some(registration) => registration.append_matches(subscription, &mut builder),
+                None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
             }
             if !builder.is_empty() {
                 self.cursor.merge(subscription.cursor());
@@ -152,13 +162,15 @@ impl SubscribeStream {
         }
         let (cursor, mut opened) = (self.cursor.clone(), self.subscription.take());
         let (view, until) = (self.view.clone(), self.until.clone());
+        // The next match may be far ahead of the one that is not in memory.
+        let max_body_bytes = if self.registration.is_some() { 0 } else { TARGET_RESPONSE_BYTES };
         let read = move |store: &StoreReader| {
             if opened.is_none() {
                 opened = store.subscribe_until(cursor.clone(), until.as_ref())?;
             }
             let subscription = opened.as_mut().expect("the store has delivered the cursor");
             subscription.set_reader(store.clone());
-            let mut builder = ResponseBuilder::new(&view, max_bytes);
+            let mut builder = ResponseBuilder::new(&view, max_bytes, max_body_bytes);
             match subscription.visit_batches(&mut |batch| builder.append_batch(batch)) {
                 Err(error) if builder.is_empty() => Err(error),
                 // The next response starts at a batch that failed, and reports the error.
@@ -166,8 +178,9 @@ impl SubscribeStream {
             }
         };
         responses.wait_for_slot().await;
-        let scan = self.registration.as_ref().map(|_| responses.client.scans.acquire());
-        let _scan = OptionFuture::from(scan).await;
+        let has_filter = !self.view.patterns.is_empty();
+        let turn = has_filter.then(|| responses.client.filtered_reads.acquire());
+        let _turn = OptionFuture::from(turn).await;
         let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);

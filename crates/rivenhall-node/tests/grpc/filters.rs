@@ -3,8 +3,7 @@
 use std::time::Instant;
 
 use futures::future::join_all;
-use rivenhall_api::proto::{EndCursor, PublishRequest, SubscribeRequest};
-use rivenhall_node::testing::run_with_timeout;
+use rivenhall_api::proto::PublishRequest;
 
 use crate::cluster::start_quorum;
 use crate::streams::{SubscribeCall, create_id, create_request, list_numbers, publish_all};
@@ -92,21 +91,30 @@ async fn stalled_subscription_loses_no_match() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cursor_stops_at_an_end_that_is_delivered_later() {
-    let (_cluster, mut client) = start_quorum().await;
-    let request = SubscribeRequest {
-        subject_patterns: vec!["orders.*.0".into()],
-        until: Some(EndCursor { entries: vec![create_id(0, 13)] }),
-        ..Default::default()
-    };
-    let mut responses = client.subscribe(request).await.unwrap().into_inner();
+    let (_cluster, client) = start_quorum().await;
+    let end = [create_id(0, 13)];
+    let mut subscription = SubscribeCall::open_until(&client, &end, "orders.*.0").await;
     for number in (1..=21).step_by(3) {
         publish_all(&client, [create_orders(number)]).await;
     }
-    let mut batches = Vec::new();
-    while let Some(response) = run_with_timeout(responses.message()).await.unwrap() {
-        batches.extend(response.batches);
+    assert_eq!(list_numbers(&subscription.read_until(&end).await), [5, 10]);
+    assert_eq!(subscription.get_cursor(), end);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriptions_that_share_a_scan_of_the_disk_each_start_at_their_own_cursor() {
+    let (mut cluster, client) = start_quorum().await;
+    for number in (1..=60).step_by(3) {
+        publish_all(&client, [create_orders(number)]).await;
     }
-    assert_eq!(batches.last().unwrap().last_sequence, 13);
-    let messages = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.messages));
-    assert_eq!(list_numbers(&messages), [5, 10]);
+    cluster.stop_node(0).await;
+    cluster.start_node(0).await;
+    let client = cluster.connect_client(0).await;
+    let check_replay = async |sequence: u64| {
+        let (cursor, pattern) = ([create_id(0, sequence)], format!("orders.*.{}", sequence % 5));
+        let mut subscription = SubscribeCall::open(&client, &cursor, &[&pattern]).await.unwrap();
+        let expected = Vec::from_iter((sequence + 5..=60).step_by(5));
+        assert_eq!(list_numbers(&subscription.read_until(&[create_id(0, 60)]).await), expected);
+    };
+    join_all((1..60).rev().map(check_replay)).await;
 }

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use futures::Stream;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{
-    DeliveredMessage, MessageId, Publication, PublishRequest, PublishResponse, Receipt, Refusal,
-    RefusalReason, Requirement, SubscribeRequest, SubscribeResponse,
+    DeliveredMessage, EndCursor, MessageId, Publication, PublishRequest, PublishResponse, Receipt,
+    Refusal, RefusalReason, Requirement, SubscribeRequest, SubscribeResponse,
 };
 use rivenhall_api::{GrpcClient, encode_cursor};
 use rivenhall_node::testing::{assert_contains, run_with_timeout};
@@ -149,6 +149,14 @@ impl SubscribeCall {
             steps: VecDeque::new(),
             cursor: rivenhall_api::decode_cursor(cursor).unwrap(),
         })
+    }
+
+    pub(crate) async fn open_until(client: &GrpcClient, end: &[MessageId], pattern: &str) -> Self {
+        let (subject_patterns, until) =
+            (vec![pattern.into()], Some(EndCursor { entries: end.into() }));
+        let request = SubscribeRequest { subject_patterns, until, ..Default::default() };
+        let responses = client.clone().subscribe(request).await.unwrap().into_inner();
+        Self { responses, steps: VecDeque::new(), cursor: Cursor::default() }
     }
 
     /// The cursor after the last message that was returned.

@@ -125,6 +125,12 @@ async fn racing_copies_are_shown_once_across_a_change_of_node() {
         last_ids.push(call.receipts[99].id.unwrap());
     }
 
+    // One of these ends before the copy that the node delivered first.
+    for &last_id in &last_ids {
+        let end = [last_id, create_id(2, 1)];
+        let mut subscription = SubscribeCall::open_until(&clients[2], &end, "settlement.*").await;
+        assert_eq!(subscription.read_until(&end).await.len(), 101);
+    }
     for (first_node, second_node) in [(0, 1), (1, 2), (2, 0)] {
         let mut subscription =
             SubscribeCall::open(&clients[first_node], &[create_id(2, 1)], &[]).await.unwrap();

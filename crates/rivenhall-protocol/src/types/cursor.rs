@@ -52,6 +52,13 @@ impl Cursor {
         self.extend(other.entries());
     }
 
+    /// Covers what both cursors cover.
+    pub fn intersect(&self, other: &Cursor) -> Cursor {
+        let clip =
+            |id: MessageId| MessageId { sequence: id.sequence.min(other.get(id.sender)), ..id };
+        self.entries().map(clip).collect()
+    }
+
     /// How many of the messages that `other` covers this cursor does not.
     pub fn count_uncovered(&self, other: &Cursor) -> u64 {
         let counts = other.entries().map(|id| id.sequence.0.saturating_sub(self.get(id.sender).0));

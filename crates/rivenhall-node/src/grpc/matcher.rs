@@ -1,0 +1,266 @@
+//! Which batches match which filtered subscriptions. `dispatcher` drives it; it does no I/O.
+//!
+//! A **scan** is one pass over the log for many subscriptions. One that is behind joins a scan near
+//! its cursor, and scans that meet are merged, so current subscriptions share a single one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId};
+use rivenhall_storage::{DeliveredBatch, Subscription};
+use tokio::sync::Notify;
+
+use super::deliveries::{ResponseBuilder, View};
+use super::pattern_index::PatternIndex;
+
+/// A subscription with more unread matches loses its entry, and reads the log by itself.
+const MAX_UNREAD_MATCHES: usize = 128;
+
+/// The most messages that a subscription waits for a scan to pass: about a second from disk.
+const MAX_SCAN_DISTANCE: u64 = 500_000;
+
+pub(super) type ScanId = u64;
+pub(super) type EntryId = u64;
+
+#[derive(Default)]
+pub(super) struct Matcher {
+    scans: BTreeMap<ScanId, Scan>,
+    entries: BTreeMap<EntryId, Entry>,
+    next_id: u64,
+    /// The next `stale_count` entries below this ID, cyclically, have not been told of progress.
+    progress_id: EntryId,
+    stale_count: usize,
+}
+
+struct Scan {
+    /// The end of what has been matched.
+    end: Position,
+    index: PatternIndex,
+    entry_count: usize,
+    /// Until then, it can move back for a new entry.
+    is_started: bool,
+}
+
+#[derive(Clone)]
+struct Position {
+    cursor: Cursor,
+    /// `cursor` covers every delivery before this index.
+    index: LogIndex,
+}
+
+struct Entry {
+    scan_id: ScanId,
+    view: Arc<View>,
+    /// Every unread batch before the scan's end that has a match.
+    matches: VecDeque<Match>,
+    notify: Arc<Notify>,
+}
+
+struct Match {
+    batch: Arc<MatchedBatch>,
+    /// From the index of the first matching message to that of the last.
+    messages: Range<usize>,
+}
+
+/// It holds no body, so a stalled subscription retains little memory.
+struct MatchedBatch {
+    start: Position,
+    delivery: Arc<Delivery>,
+    last_id: MessageId,
+}
+
+impl Matcher {
+    /// Everything that `cursor` covers must be delivered. Also returns the scan, if it is a new one.
+    pub(super) fn insert_entry(
+        &mut self,
+        view: Arc<View>,
+        cursor: &Cursor,
+        notify: Arc<Notify>,
+    ) -> (EntryId, Option<ScanId>) {
+        let id = self.next_id;
+        (self.next_id, self.stale_count) = (id + 1, self.stale_count + 1);
+        let scan_id = self.find_nearest_scan(cursor).unwrap_or(id);
+        let scan = self.scans.entry(scan_id).or_insert_with(|| Scan {
+            end: Position { cursor: cursor.clone(), index: LogIndex(0) },
+            index: PatternIndex::default(),
+            entry_count: 0,
+            is_started: false,
+        });
+        scan.end.cursor = scan.end.cursor.intersect(cursor);
+        scan.insert_filter(id, &view);
+        self.entries.insert(id, Entry { scan_id, view, matches: VecDeque::new(), notify });
+        (id, (scan_id == id).then_some(id))
+    }
+
+    fn find_nearest_scan(&self, cursor: &Cursor) -> Option<ScanId> {
+        let usable =
+            self.scans.iter().filter(|(_, it)| !it.is_started || cursor.includes(&it.end.cursor));
+        let distances = usable.map(|(&id, Scan { end, .. })| {
+            (cursor.count_uncovered(&end.cursor) + end.cursor.count_uncovered(cursor), id)
+        });
+        distances.min().filter(|&(distance, _)| distance <= MAX_SCAN_DISTANCE).map(|(_, id)| id)
+    }
+
+    pub(super) fn remove_entry(&mut self, id: EntryId) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let scan = self.scans.get_mut(&entry.scan_id).expect("a scan outlives its entries");
+        entry.view.patterns.iter().for_each(|pattern| scan.index.remove_pattern(id, pattern));
+        scan.entry_count -= 1;
+        if scan.entry_count == 0 {
+            self.scans.remove(&entry.scan_id);
+        }
+        entry.notify.notify_one();
+    }
+
+    pub(super) fn remove_scan(&mut self, scan_id: ScanId) {
+        let ids = self.entries.iter().filter(|(_, it)| it.scan_id == scan_id).map(|(&id, _)| id);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.remove_entry(id));
+    }
+
+    pub(super) fn has_scan(&self, scan_id: ScanId) -> bool {
+        self.scans.contains_key(&scan_id)
+    }
+
+    /// Returns where the scan continues, or `None` once it is merged or has no entry.
+    pub(super) fn continue_scan(&mut self, scan_id: ScanId) -> Option<Cursor> {
+        self.scans.get_mut(&scan_id)?.is_started = true;
+        let cursor = self.scans[&scan_id].end.cursor.clone();
+        let equal_scans =
+            self.scans.iter().filter(|(_, it)| it.is_started && it.end.cursor == cursor);
+        let mut ids = Vec::from_iter(equal_scans.map(|(&id, _)| id));
+        ids.sort_by_key(|id| self.scans[id].entry_count);
+        if let [smallest, .., largest] = ids[..] {
+            self.scans.remove(&smallest);
+            let scan = self.scans.get_mut(&largest).expect("it has just been listed");
+            for (&id, entry) in self.entries.iter_mut().filter(|(_, it)| it.scan_id == smallest) {
+                scan.insert_filter(id, &entry.view);
+                entry.scan_id = largest;
+            }
+        }
+        self.scans.contains_key(&scan_id).then_some(cursor)
+    }
+
+    /// `delivered` must be the next batch after the scan's end.
+    pub(super) fn match_batch(&mut self, scan_id: ScanId, delivered: &DeliveredBatch) {
+        let Some(Scan { end, index: patterns, .. }) = self.scans.get_mut(&scan_id) else { return };
+        end.index = delivered.index;
+        let (mut batch, mut overflowed_ids) = (None, Vec::new());
+        // D3: a copy that the scan hides is shown to a subscription that ends before the original.
+        for (index, message) in delivered.batch.messages().enumerate() {
+            for id in patterns.find_matches(message.subject) {
+                let batch = batch.get_or_insert_with(|| {
+                    let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
+                    Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })
+                });
+                let entry = self.entries.get_mut(&id).expect("the index has only entries");
+                if entry.add_match(batch, index) && entry.matches.len() > MAX_UNREAD_MATCHES {
+                    overflowed_ids.push(id);
+                }
+            }
+        }
+        end.cursor.advance(delivered.last_id());
+        overflowed_ids.into_iter().for_each(|id| self.remove_entry(id));
+        self.stale_count = self.entries.len();
+    }
+
+    /// Returns whether there was one. The order is descending, so that new entries delay no old one.
+    pub(super) fn notify_stale_entries(&mut self, max_count: usize) -> bool {
+        self.stale_count = self.stale_count.min(self.entries.len());
+        let count = self.stale_count.min(max_count);
+        let cycle = self.entries.range(..self.progress_id).rev().chain(self.entries.iter().rev());
+        for (&id, entry) in cycle.take(count) {
+            entry.notify.notify_one();
+            self.progress_id = id;
+        }
+        self.stale_count -= count;
+        count > 0
+    }
+
+    /// Covers what has been matched for the entry. `None` once that is removed.
+    pub(super) fn get_end_cursor(&self, id: EntryId) -> Option<&Cursor> {
+        Some(&self.scans[&self.entries.get(&id)?.scan_id].end.cursor)
+    }
+
+    /// Appends the entry's next matches that are in memory, and moves `subscription` past them.
+    pub(super) fn append_matches(
+        &mut self,
+        id: EntryId,
+        subscription: &mut Subscription,
+        builder: &mut ResponseBuilder,
+    ) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|_| subscription.is_in_log()) else {
+            return;
+        };
+        while let Some(Match { batch, messages }) = entry.matches.front() {
+            let MatchedBatch { start, delivery, last_id } = &**batch;
+            subscription.skip_to(&start.cursor, start.index, |id| builder.append_progress(id));
+            subscription.visit_cached_delivery(start.index, delivery, &mut |delivered| {
+                builder.append_batch(DeliveredBatch::restrict_to(delivered, messages))
+            });
+            if !subscription.cursor().covers(*last_id) || builder.is_full() {
+                return;
+            }
+            entry.matches.pop_front();
+        }
+        let end = &self.scans[&entry.scan_id].end;
+        subscription.skip_to(&end.cursor, end.index, |id| builder.append_progress(id));
+    }
+}
+
+impl Scan {
+    fn insert_filter(&mut self, id: EntryId, view: &View) {
+        view.patterns.iter().for_each(|pattern| self.index.insert_pattern(id, pattern));
+        self.entry_count += 1;
+    }
+}
+
+impl Entry {
+    /// Returns whether it is the first in `batch`.
+    fn add_match(&mut self, batch: &Arc<MatchedBatch>, index: usize) -> bool {
+        if let Some(last) = self.matches.back_mut().filter(|it| Arc::ptr_eq(&it.batch, batch)) {
+            last.messages.end = index + 1;
+            return false;
+        }
+        self.matches.push_back(Match { batch: batch.clone(), messages: index..index + 1 });
+        self.notify.notify_one();
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rivenhall_protocol::{Committee, Member, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn subscriptions_near_each_other_share_one_scan_that_starts_before_all_of_them() {
+        let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]).public_key());
+        let members = keys.map(|public_key| Member { firm: "firm".into(), public_key });
+        let committee = Committee::new(members.into(), Default::default()).unwrap().into();
+        let patterns = vec![">".parse().unwrap()];
+        let view = Arc::new(View { committee, patterns, has_fingerprints: false });
+        let create_cursor = |first: u64, second: u64| -> Cursor {
+            [format!("0:{first}"), format!("1:{second}")].iter().flat_map(|it| it.parse()).collect()
+        };
+        let insert = |matcher: &mut Matcher, first, second| {
+            matcher.insert_entry(view.clone(), &create_cursor(first, second), Arc::default()).1
+        };
+        let matcher = &mut Matcher::default();
+        let scan_ids = Vec::from_iter((0..2000).flat_map(|it| insert(matcher, 5 + it, 3000 - it)));
+        assert_eq!(scan_ids, [0]);
+        assert_eq!(matcher.continue_scan(0), Some(create_cursor(5, 1001)));
+
+        assert_eq!(insert(matcher, 5, 1001), None);
+        assert!(insert(matcher, 6 + MAX_SCAN_DISTANCE, 1001).is_some());
+        // A started scan cannot move back.
+        let late_id = insert(matcher, 4, 1001).unwrap();
+        assert_eq!(matcher.continue_scan(late_id), Some(create_cursor(4, 1001)));
+        matcher.scans.get_mut(&late_id).unwrap().end.cursor = create_cursor(5, 1001);
+        assert_eq!(matcher.continue_scan(late_id), None);
+        assert_eq!(matcher.scans[&0].entry_count, 2002);
+        matcher.remove_scan(0);
+        assert_eq!((matcher.scans.len(), matcher.entries.len()), (1, 1));
+    }
+}
