@@ -1,6 +1,7 @@
 //! Opens authenticated gRPC connections to the nodes of a client profile.
 
 use std::error::Error;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -57,7 +58,13 @@ pub struct Connector {
     client_name: String,
     profile: Arc<Profile>,
     /// The last credentials that were valid.
-    tls: Arc<Mutex<TlsConnector>>,
+    tls: Arc<Mutex<Credentials>>,
+}
+
+struct Credentials {
+    connector: TlsConnector,
+    /// Taken before the files were parsed, so that a concurrent change causes another reload.
+    file_hash: u64,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -90,13 +97,15 @@ impl Connector {
     pub fn load(profile_path: impl AsRef<Path>) -> Result<Self, FileError> {
         let profile_path = profile_path.as_ref();
         let profile = Profile::load(profile_path)?;
+        let file_hash = hash_credential_files(&profile);
         let (committee_file, committee) = CommitteeFile::load_with_committee(&profile.committee)?;
         let firm = find_firm(&profile, &committee_file)
             .map_err(|reason| FileError::new_invalid(profile_path, reason))?;
         let chain = tls::load_certificate_chain(&profile.certificate)?;
         // A node refuses a certificate without a client name, and says why.
         let client_name = tls::find_client_name(&chain[0]).unwrap_or_default();
-        let tls = Arc::new(Mutex::new(load_tls(&profile, firm)?));
+        let tls =
+            Arc::new(Mutex::new(Credentials { connector: load_tls(&profile, firm)?, file_hash }));
         Ok(Self {
             committee: Arc::new(committee),
             firm: firm.name.clone(),
@@ -153,6 +162,11 @@ impl Connector {
     }
 
     fn reload_tls(&self) -> TlsConnector {
+        let (mut tls, file_hash) = (self.tls.lock(), hash_credential_files(&self.profile));
+        // Parsing takes several times the CPU time of a handshake.
+        if file_hash == tls.file_hash {
+            return tls.connector.clone();
+        }
         let path = &self.profile.committee;
         // Only the firm's authority is needed, and validating every node's key is slow.
         let result = load_toml(path).and_then(|file: CommitteeFile| {
@@ -161,12 +175,11 @@ impl Connector {
                 || FileError::new_invalid(path, format!("it has no firm {:?}", self.firm));
             load_tls(&self.profile, firm.ok_or_else(create_error)?)
         });
-        let mut tls = self.tls.lock();
         match result {
-            Ok(reloaded) => *tls = reloaded,
+            Ok(connector) => *tls = Credentials { connector, file_hash },
             Err(error) => tracing::warn!("keeping the previous TLS credentials: {error}"),
         }
-        tls.clone()
+        tls.connector.clone()
     }
 
     fn classify_error(
@@ -249,6 +262,11 @@ fn find_firm<'a>(profile: &Profile, file: &'a CommitteeFile) -> Result<&'a FirmE
         }
     }
     Ok(first_firm)
+}
+
+fn hash_credential_files(profile: &Profile) -> u64 {
+    let paths = [&profile.committee, &profile.certificate, &profile.key];
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(paths.map(|path| std::fs::read(path).ok()))
 }
 
 fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileError> {

@@ -164,10 +164,12 @@ impl NodeSelector {
                     self.connector.connect(endpoint).await.map_err(Error::from_connect_error)?
                 }
             };
-            let response = call(connection.clone()).await;
-            let response = response.map_err(|status| Error::from_status(endpoint, &status))?;
-            node.connection = Some(connection);
-            Ok(response.into_inner())
+            // A timeout keeps the connection, since a handshake adds to the load of a slow node.
+            node.connection = Some(connection.clone());
+            let response = call(connection).await.inspect_err(|_| node.connection = None);
+            response
+                .map(Response::into_inner)
+                .map_err(|status| Error::from_status(endpoint, &status))
         };
         let share = (deadline - Instant::now()) / untried_count;
         let call_timeout = share.clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
