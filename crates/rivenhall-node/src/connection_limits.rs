@@ -14,14 +14,19 @@ const MIN_RESERVED_DESCRIPTORS: usize = 64;
 
 const MAX_CLIENT_COUNT: usize = 4096;
 const MAX_HANDSHAKE_COUNT: usize = 256;
+/// After a failover all clients connect at once. With fewer, their retries evict each other's
+/// handshakes faster than those finish.
+const MAX_CLIENT_HANDSHAKE_COUNT: usize = MAX_CLIENT_COUNT / 2;
 const MAX_HTTP_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ConnectionLimits {
     /// Authenticated clients only, so that anonymous sockets cannot use it up.
     pub(crate) client_count: usize,
-    /// Unauthenticated connections on each of the peer and gRPC ports.
+    /// Unauthenticated connections on the peer port.
     pub(crate) handshake_count: usize,
+    /// The same on the gRPC port, which also gets descriptors that are left over.
+    pub(crate) client_handshake_count: usize,
     pub(crate) http_count: usize,
 }
 
@@ -52,8 +57,11 @@ impl ConnectionLimits {
         let socket_count = remaining_count - MAX_RESERVED_DESCRIPTORS.min(remaining_count / 2);
         let handshake_count = MAX_HANDSHAKE_COUNT.min(socket_count / 8);
         let http_count = MAX_HTTP_COUNT.min(socket_count / 16);
-        let client_count = MAX_CLIENT_COUNT.min(socket_count - 2 * handshake_count - http_count);
-        Ok(Self { client_count, handshake_count, http_count })
+        let free_count = socket_count - 2 * handshake_count - http_count;
+        let client_count = MAX_CLIENT_COUNT.min(free_count);
+        let client_handshake_count =
+            MAX_CLIENT_HANDSHAKE_COUNT.min(handshake_count + free_count - client_count);
+        Ok(Self { client_count, handshake_count, client_handshake_count, http_count })
     }
 }
 
@@ -67,5 +75,8 @@ mod tests {
             |limit| ConnectionLimits::new(limit, 64).ok().map(|it| it.client_count);
         let counts = [319, 320, 1024, 6143, 6144, usize::MAX].map(get_client_count);
         assert_eq!(counts, [None, Some(44), Some(286), Some(4095), Some(4096), Some(4096)]);
+        let limits =
+            [6144, 6145, usize::MAX].map(|limit| ConnectionLimits::new(limit, 64).unwrap());
+        assert_eq!(limits.map(|it| it.client_handshake_count), [256, 257, 2048]);
     }
 }

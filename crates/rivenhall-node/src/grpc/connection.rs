@@ -115,7 +115,7 @@ impl ConnectionServer {
 
     pub(super) async fn accept_clients(self: Arc<Self>, listener: Listener) {
         let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
-        let max_count = listener.limits.handshake_count;
+        let max_count = listener.limits.client_handshake_count;
         accept_connections(listener, max_count, self.supervisor.clone(), handle_socket).await;
     }
 
@@ -308,7 +308,12 @@ mod tests {
         let layout = generate_cluster(&plan, directory.path()).unwrap();
         let config = NodeConfig::load(layout.node_config_path(node)).unwrap();
         let trust = SharedTrust::new(Identity::load(&config).unwrap().trust);
-        let limits = ConnectionLimits { client_count: 1, handshake_count: 256, http_count: 0 };
+        let limits = ConnectionLimits {
+            client_count: 1,
+            handshake_count: 0,
+            client_handshake_count: 256,
+            http_count: 0,
+        };
         let listener =
             Listener::bind("listen.grpc", "127.0.0.1:0".parse().unwrap(), limits).unwrap();
         let address = listener.get_socket().unwrap().local_addr().unwrap().to_string();
@@ -326,7 +331,8 @@ mod tests {
             (client.get_status(GetStatusRequest {}).await.unwrap_err(), client)
         };
 
-        let sockets = (0..=limits.handshake_count).map(|_| TcpStream::connect(&endpoint.address));
+        let sockets =
+            (0..=limits.client_handshake_count).map(|_| TcpStream::connect(&endpoint.address));
         let _anonymous_sockets = future::try_join_all(sockets).await.unwrap();
         let (status, admitted_client) = connect_and_call().await;
         assert_eq!(status.code(), Code::Unimplemented);
