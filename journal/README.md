@@ -59,3 +59,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |
+| [held-space-shares](held-space-shares.md) | A dynamic threshold for each firm, on the compacted size |

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Committee, Digest, InvalidInput, NodeId};
+use rivenhall_protocol::{Committee, Digest, InvalidInput, NodeId, ShareUsage};
 use serde::Serialize;
 
 use crate::proto::GetStatusResponse;
@@ -37,6 +37,10 @@ pub struct StatusReport {
     pub disk_free_bytes: u64,
     pub earliest_cursor: String,
     pub retention_holders: Vec<String>,
+    pub held_bytes: u64,
+    pub held_bytes_by_firm: BTreeMap<String, u64>,
+    pub share_bytes: u64,
+    pub firms_over_share: Vec<String>,
     pub abandoned_nodes: Vec<u32>,
     pub missing_shards: bool,
     pub damaged_batch_count: u64,
@@ -127,6 +131,8 @@ impl StatusReport {
                 producer_count: member.producers.unwrap_or_default().count,
                 producer_limit: member.producers.unwrap_or_default().limit,
             });
+        let held_bytes = retention.held_bytes_by_firm.into_iter().collect();
+        let shares = ShareUsage { held_bytes, share_bytes: retention.share_bytes };
         Ok(Self {
             members: members.collect(),
             node: status.node,
@@ -157,6 +163,10 @@ impl StatusReport {
             disk_free_bytes: retention.free_bytes,
             earliest_cursor: decode_cursor(&retention.earliest)?.to_token(committee),
             retention_holders: retention.holders,
+            held_bytes: retention.held_bytes,
+            firms_over_share: shares.list_exceeding_firms().collect(),
+            held_bytes_by_firm: shares.held_bytes,
+            share_bytes: shares.share_bytes,
             abandoned_nodes: retention.abandoned_nodes,
             missing_shards: retention.missing_shards,
             damaged_batch_count: retention.damaged_batch_count,

@@ -122,6 +122,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
     [
         PeerMessage::Fetch(fetch),
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
+        PeerMessage::ShareExceeded(true),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: false }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: true }),
         PeerMessage::RelayRequest(RelayRequest::from(vec![FeedSelection {

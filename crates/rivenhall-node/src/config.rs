@@ -106,6 +106,8 @@ pub struct StorageConfig {
     /// The limit on the total size of the files in `data_directory`.
     #[serde(with = "size_text")]
     pub disk_budget: ByteSize,
+    /// See [`StoreOptions::firm_shares`].
+    pub firm_shares: bool,
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
     #[serde(skip)]
     pub is_restored: bool,
@@ -126,6 +128,7 @@ impl Default for StorageConfig {
             data_directory: "data".into(),
             disk_budget: ByteSize(options.disk_budget_bytes),
             replay_retention: options.replay_retention,
+            firm_shares: options.firm_shares,
             direct_io: options.direct_io,
             batch_cache: ByteSize(options.batch_cache_bytes as u64),
             is_restored: false,
@@ -150,6 +153,7 @@ impl StorageConfig {
         Ok(StoreOptions {
             disk_budget_bytes: self.disk_budget.as_u64(),
             replay_retention: self.replay_retention,
+            firm_shares: self.firm_shares,
             direct_io: self.direct_io,
             batch_cache_bytes: self.batch_cache.as_u64() as usize,
             ..StoreOptions::default()

@@ -42,8 +42,8 @@ pub use types::header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use types::incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use types::maintenance::{
-    ArchiveStatus, DiskUsage, Holder, MaintenanceReport, MaintenanceRequest, PeerRelease,
-    RetentionStatus, covers_heights,
+    ArchiveStatus, DiskUsage, HeldSpace, Holder, MaintenanceReport, MaintenanceRequest,
+    PeerRelease, RetentionStatus, ShareUsage, covers_heights,
 };
 pub use types::message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
 pub use types::message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};

@@ -56,6 +56,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "G5: chain skips to a snapshot",
     "G5: restart with --rejoin",
     "G5: unreleased batches skipped",
+    "G6: refusal, share exceeded",
     "S1: damage causes a recovery",
     "S1: patch fetched",
     "S2: old disk revealed",

@@ -63,6 +63,7 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
         checks::check_expiry(world, id, report.retired_index);
     }
     checks::check_maintenance(world, id, request);
+    checks::check_held_space(world, id, request, &report);
     world.pass_input(id, |replica, now| replica.handle_maintenance(now, report));
 }
 

@@ -61,6 +61,8 @@ struct Table {
     locations: BTreeMap<RangeId, Location>,
     /// The ranges of each file, including those that are damaged or replaced there.
     files: BTreeMap<u64, Vec<RangeId>>,
+    /// G6: by chain, the size of the shards in `locations`.
+    chain_bytes: Vec<u64>,
     next_file_number: u64,
     /// Whether a shard has been found damaged since [`ShardFiles::take_damage_flag`].
     has_new_damage: bool,
@@ -70,11 +72,19 @@ impl Table {
     /// A later file replaces an earlier one's shard, which is how a damaged shard is repaired.
     fn insert_file(&mut self, file_number: u64, entries: &[ShardEntry], mut offset: u64) {
         for &entry in entries {
+            self.remove_location(entry.id);
+            self.chain_bytes[entry.id.chain.index()] += u64::from(entry.size_bytes);
             self.locations.insert(entry.id, Location { entry, file_number, offset });
             offset += u64::from(entry.size_bytes);
         }
         self.files.insert(file_number, entries.iter().map(|entry| entry.id).collect());
         self.next_file_number = file_number + 1;
+    }
+
+    fn remove_location(&mut self, id: RangeId) {
+        if let Some(location) = self.locations.remove(&id) {
+            self.chain_bytes[id.chain.index()] -= u64::from(location.entry.size_bytes);
+        }
     }
 
     fn list_entries(&self, file_number: u64) -> impl Iterator<Item = ShardEntry> {
@@ -93,7 +103,8 @@ pub(crate) struct ShardFiles {
 
 impl ShardFiles {
     pub(crate) fn open(directory: &Directory, salt: Salt, committee: &Committee) -> Result<Self> {
-        let files = Self { salt, table: RwLock::default() };
+        let table = Table { chain_bytes: vec![0; committee.size()], ..Table::default() };
+        let files = Self { salt, table: RwLock::new(table) };
         for name in directory.list_files()? {
             if let FileName::Shards(number) = name
                 && let Some(file) = directory.open_file(name)?
@@ -170,12 +181,16 @@ impl ShardFiles {
         let mut table = self.table.write();
         // Otherwise maintenance has removed the file meanwhile.
         if table.locations.get(&id).is_some_and(|location| location.file_number == file_number) {
-            table.locations.remove(&id);
+            table.remove_location(id);
             table.has_new_damage = true;
             drop(table);
             tracing::warn!(%name, offset, "a shard is damaged; rebuilding it from peers");
         }
         Ok(None)
+    }
+
+    pub(crate) fn list_chain_bytes(&self) -> Vec<u64> {
+        self.table.read().chain_bytes.clone()
     }
 
     pub(crate) fn take_damage_flag(&self) -> bool {
@@ -212,7 +227,7 @@ impl ShardFiles {
     pub(crate) fn remove_file(&self, directory: &Directory, number: u64) -> Result<()> {
         let mut table = self.table.write();
         for entry in Vec::from_iter(table.list_entries(number)) {
-            table.locations.remove(&entry.id);
+            table.remove_location(entry.id);
         }
         table.files.remove(&number);
         drop(table);

@@ -35,6 +35,9 @@ const REPLAYED_BATCHES_DIVISOR: usize = 32;
 pub struct StoreOptions {
     /// The limit on the total size of the store's files.
     pub disk_budget_bytes: u64,
+    /// G6: limits each firm to a share of the budget. Without that, a firm that publishes nearly
+    /// everything outlasts twice the absence, and any firm can stop all others.
+    pub firm_shares: bool,
     /// G1: how long stable data stays readable, unless the budget needs its space.
     pub replay_retention: Duration,
     /// The upper limit of the segment size, which is derived from the budget.
@@ -56,6 +59,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             disk_budget_bytes: 20 << 30,
+            firm_shares: true,
             // Longer than a weekend with holidays.
             replay_retention: Duration::from_hours(7 * 24),
             // A restart scans the active segment.

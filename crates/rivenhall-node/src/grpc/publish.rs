@@ -348,6 +348,9 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
     let (code, retry_delay_ms) = match reason {
         RefusalReason::Overloaded => (Code::Overloaded, Some(OVERLOADED_RETRY_DELAY_MS)),
         RefusalReason::NoQuorum { .. } => (Code::NoQuorum, Some(NO_QUORUM_RETRY_DELAY_MS)),
+        RefusalReason::ShareExceeded { .. } => {
+            (Code::ShareExceeded, Some(DISK_FULL_RETRY_DELAY_MS))
+        }
         RefusalReason::DiskFull { .. } => (Code::DiskFull, Some(DISK_FULL_RETRY_DELAY_MS)),
         RefusalReason::MissingMessage(_) => (Code::MissingMessage, None),
         RefusalReason::MissingRequirement(_) => (Code::MissingRequirement, None),

@@ -165,6 +165,9 @@ fn encode_retention(store: &StoreReader, status: &RetentionStatus) -> proto::Ret
         }),
         missing_shards: status.is_missing_shards,
         holders: status.holders.iter().map(Holder::to_string).collect(),
+        held_bytes: status.held_bytes,
+        held_bytes_by_firm: status.shares.held_bytes.clone().into_iter().collect(),
+        share_bytes: status.shares.share_bytes,
         abandoned_nodes: status.abandoned_nodes.iter().map(|node| node.0.into()).collect(),
     }
 }

@@ -187,6 +187,9 @@ impl Replica {
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
             }
+            PeerMessage::ShareExceeded(is_exceeded) => {
+                self.retention.shares.handle_notice(now, peer, is_exceeded);
+            }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
             PeerMessage::Snapshot(message) => self.handle_snapshot_message(now, peer, &message),
             PeerMessage::Fetch(request) => {
@@ -332,6 +335,7 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
+        retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
         self.advance_recovery(now);
         // This node's own ack may complete a quorum.

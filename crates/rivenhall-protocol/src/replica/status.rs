@@ -19,6 +19,8 @@ impl Replica {
             Some(RefusalReason::Equivocated)
         } else if self.is_disk_full() {
             Some(RefusalReason::DiskFull { holders: self.list_holders() })
+        } else if self.retention.shares.is_own_firm_refused(&self.peers, &self.state) {
+            Some(RefusalReason::ShareExceeded { holders: self.list_holders() })
         } else {
             self.find_digest_limit().map(RefusalReason::LimitReached)
         }

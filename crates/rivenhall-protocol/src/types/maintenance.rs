@@ -1,5 +1,6 @@
 //! What a [`Replica`](crate::Replica) and the background maintenance of its store tell each other.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +60,9 @@ pub struct MaintenanceReport {
     pub damage: DamageStatus,
     pub archive: Option<ArchiveStatus>,
     pub disk: DiskUsage,
+    pub held: HeldSpace,
+    /// G6: whether each firm is limited to a share of `held`.
+    pub has_firm_shares: bool,
     /// The records up to this index are about to be deleted, or copied if they are pinned.
     pub retired_index: LogIndex,
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
@@ -87,6 +91,35 @@ pub struct DiskUsage {
     pub capacity_bytes: u64,
     /// The part of the capacity that holds no data. It includes preallocated space.
     pub free_bytes: u64,
+}
+
+/// G6: the space that no deletion or compaction frees until a holder releases it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HeldSpace {
+    /// It includes control records, which belong to no chain.
+    pub total_bytes: u64,
+    pub chain_bytes: Vec<u64>,
+    /// What deletion and compaction can still free.
+    pub reclaimable_bytes: u64,
+}
+
+/// G6: whose messages fill the held space.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShareUsage {
+    /// By the firm that has published them.
+    pub held_bytes: BTreeMap<String, u64>,
+    /// The limit for each firm. It falls as the disk fills.
+    pub share_bytes: u64,
+}
+
+impl ShareUsage {
+    pub fn is_exceeded(&self, firm: &str) -> bool {
+        self.held_bytes.get(firm) > Some(&self.share_bytes)
+    }
+
+    pub fn list_exceeding_firms(&self) -> impl Iterator<Item = String> {
+        self.held_bytes.keys().filter(|firm| self.is_exceeded(firm)).cloned()
+    }
 }
 
 /// G3
@@ -127,6 +160,8 @@ pub struct RetentionStatus {
     pub disk: DiskUsage,
     /// Who has not released the oldest data. Empty while the disk has room.
     pub holders: Vec<Holder>,
+    pub held_bytes: u64,
+    pub shares: ShareUsage,
     pub abandoned_nodes: Vec<NodeId>,
     /// G2: the node counts as a lost disk until it has rebuilt its shards.
     pub is_missing_shards: bool,

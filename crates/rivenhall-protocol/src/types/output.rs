@@ -127,6 +127,11 @@ pub enum RefusalReason {
     NoQuorum { reachable_count: usize, quorum: usize },
     #[error("the node's storage.disk_budget or file system is full: {}", describe_remedy(holders))]
     DiskFull { holders: Vec<Holder> },
+    #[error(
+        "this firm's messages exceed its share of the disk space on too many nodes: {}",
+        describe_remedy(holders)
+    )]
+    ShareExceeded { holders: Vec<Holder> },
     #[error("timed out waiting for message {0}, which `after` names and is not delivered")]
     MissingMessage(MessageId),
     #[error("timed out waiting for {0}, which `requires` names and is not delivered")]

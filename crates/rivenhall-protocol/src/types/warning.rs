@@ -27,6 +27,11 @@ pub enum Warning {
          a lost disk; restart it with `rivenhall node run --restored` while no other node recovers"
     )]
     UnreportedChain(NodeId),
+    #[error(
+        "the held messages of {0} exceed its share of this node's disk, so this node delays their \
+         acks; that firm must publish less until the holders have caught up"
+    )]
+    ShareExceeded(String),
     #[error("{0}")]
     Limit(LimitUsage),
 }

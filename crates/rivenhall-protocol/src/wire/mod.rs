@@ -50,6 +50,8 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
+    /// G6: whether the receiver's firm exceeds its share of the sender's disk.
+    ShareExceeded(bool),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
 }
@@ -113,6 +115,7 @@ enum Frame<'a> {
     Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
+    ShareExceeded(bool),
 }
 
 impl Frame<'_> {
@@ -154,6 +157,7 @@ impl PeerMessage {
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
+            Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
@@ -238,6 +242,7 @@ impl PeerMessage {
                 Self::Recovery(message)
             }
             Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
+            Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {

@@ -112,6 +112,7 @@ fn arbitrary_frames_are_rejected_or_harmless() {
                 PeerMessage::Fetch(_)
                     | PeerMessage::FetchDone(_)
                     | PeerMessage::Snapshot(_)
+                    | PeerMessage::ShareExceeded(_)
                     | PeerMessage::RangeRequest(_)
                     | PeerMessage::RangeResponse(RangeResponse::Absent(_))
             ));

@@ -321,3 +321,41 @@ fn g5_release_below_the_stable_heights_does_not_replace_their_proof() {
         assert_eq!(node.maintenance_request.take().unwrap().peer_releases[1].is_some(), is_counted);
     }
 }
+
+#[test]
+fn g6_notices_refuse_publishes_only_while_no_quorum_is_left_without_them() {
+    let mut node = Node::new(&Fixture::new(), 0);
+    let expected = Some(RefusalReason::ShareExceeded { holders: Vec::new() });
+    for (peer, is_exceeded, is_refused) in
+        [(1, true, false), (1, true, false), (2, true, true), (2, false, false), (3, true, true)]
+    {
+        node.receive_frame(peer, &PeerMessage::ShareExceeded(is_exceeded));
+        assert_eq!(node.replica.find_outage(), expected.clone().filter(|_| is_refused));
+    }
+    node.run_for(6000 * MILLISECOND);
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES, None);
+    assert_eq!(node.replica.find_outage(), None);
+}
+
+#[test]
+fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_room() {
+    let fixture = Fixture::with_firms(4, 1);
+    let mut node = Node::new(&fixture, 0);
+    let report = MaintenanceReport {
+        disk: DiskUsage {
+            capacity_bytes: CAPACITY_BYTES,
+            free_bytes: 7 << 30,
+            ..DiskUsage::default()
+        },
+        held: HeldSpace { chain_bytes: vec![0, 9 << 30, 0, 0], ..HeldSpace::default() },
+        has_firm_shares: true,
+        ..MaintenanceReport::default()
+    };
+    node.replica.handle_maintenance(node.now, report);
+    let batches = [1, 2].map(|sender| fixture.draft_first(sender).sign());
+    node.receive_batches(&batches);
+    node.receive_acks([1, 2], &batches[0]);
+    assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [0, 1]);
+    node.receive_acks([3], &batches[0]);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}

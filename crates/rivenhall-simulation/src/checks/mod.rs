@@ -31,7 +31,9 @@ pub(crate) use self::log_model::LogModel;
 pub(crate) use self::numbers::{record_receipt, record_submission};
 pub(crate) use self::progress::start_progress_check;
 pub(crate) use self::recovery::list_witnesses;
-pub(crate) use self::retention::{check_deletion, check_expiry, check_maintenance};
+pub(crate) use self::retention::{
+    check_deletion, check_expiry, check_held_space, check_maintenance,
+};
 use crate::machine::{self, Machine};
 use crate::process::ProcessId;
 use crate::world::World;

@@ -1,6 +1,7 @@
 //! What an honest node may delete (G1), and how much disk it may use (P7).
 
-use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceReport, MaintenanceRequest, covers_heights};
+use rivenhall_storage::FileSystem;
 
 use crate::clients::CONSUMER_INDEX;
 use crate::process::{Process, ProcessId};
@@ -65,6 +66,32 @@ pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogI
         id.machine
     );
     world.coverage.count("G1: segment expired");
+}
+
+/// G6: a firm is charged nothing for what it has not published, or once everything is released.
+pub(crate) fn check_held_space(
+    world: &World,
+    id: ProcessId,
+    request: &MaintenanceRequest,
+    report: &MaintenanceReport,
+) {
+    let machine = &world.machines[id.machine];
+    if machine.is_faulty {
+        return;
+    }
+    let delivered = &machine.log.delivered;
+    // Shards count until their files are deleted.
+    let has_shards = || machine.disk.list_files().unwrap().iter().any(|it| it.ends_with(".shards"));
+    let is_released = covers_heights(&request.stable, delivered) && !has_shards();
+    for (chain, (&size_bytes, height)) in
+        report.held.chain_bytes.iter().zip(&world.history.certified).enumerate()
+    {
+        assert!(
+            size_bytes == 0 || (height.0 > 0 && !is_released),
+            "G6: node {} charges chain {chain} {size_bytes} bytes that nobody holds",
+            machine.node
+        );
+    }
 }
 
 /// The node has answered that a message after `cursor` is deleted. Returns its earliest cursor.

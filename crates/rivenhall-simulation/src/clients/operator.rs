@@ -36,10 +36,13 @@ fn commit_cursor(world: &mut World, name: ConsumerName) {
     world.schedule(delay, move |world| commit_cursor(world, name));
 }
 
-/// Once the faults have ended, only a faulty node that a full node names is abandoned.
+/// Once the faults have ended, only a faulty node that a node without room names is abandoned.
 fn inspect_nodes(world: &mut World) {
     for id in list_processes(world) {
-        for holder in world.get_process(id).replica.get_status().retention.holders {
+        let status = world.get_process(id).replica.get_status().retention;
+        let is_short_of_space = status.disk.is_under_pressure()
+            || status.shares.list_exceeding_firms().next().is_some();
+        for holder in status.holders.into_iter().filter(|_| is_short_of_space) {
             let is_abandoned = match holder {
                 Holder::Node(node) if world.config.is_faulty(node) => world.random.random_bool(0.3),
                 Holder::Consumer(_) if !world.is_healed() => world.random.random_bool(0.1),

@@ -359,6 +359,7 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
             checks::check_too_old(world, machine, &name, refusal.first_number);
             "D1: refusal, too old to compare"
         }
+        RefusalReason::ShareExceeded { .. } => "G6: refusal, share exceeded",
         RefusalReason::DiskFull { .. } => "G4: refusal, disk full",
         RefusalReason::SequenceGap => {
             // A faulty node's message under the missing number may have been lost with a disk.

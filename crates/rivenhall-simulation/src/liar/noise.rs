@@ -115,6 +115,7 @@ fn send_flood(peer: NodeId, own_height: Height, context: &mut Context) {
     let kind = if context.rng.random() { FetchKind::Batches } else { FetchKind::Certificate };
     let request = Fetch::new(kind, context.draw_node(), Height(1), Height(u64::MAX));
     context.send_frame(peer, PeerMessage::Fetch(request).encode());
+    context.send_frame(peer, PeerMessage::ShareExceeded(true).encode());
 }
 
 /// The true header with a well-formed body of other payloads.

@@ -9,6 +9,7 @@ mod checkpoints;
 mod compaction;
 mod deletion;
 mod expiry;
+mod held;
 mod retirement;
 mod scrub;
 mod spares;
@@ -24,6 +25,7 @@ pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::expiry::ReplayExpiry;
+use self::held::HeldSpaceMeter;
 use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
@@ -63,6 +65,7 @@ pub struct Maintainer {
     expiry: ReplayExpiry,
     history: HistoryMaintainer,
     scrubber: Scrubber,
+    held_space: HeldSpaceMeter,
     next_budget_warning_at: Duration,
 }
 
@@ -84,6 +87,7 @@ impl Maintainer {
             expiry: ReplayExpiry::new(store.options.replay_retention, recovered_index),
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
+            held_space: HeldSpaceMeter::default(),
             next_budget_warning_at: Duration::ZERO,
             store,
         })
@@ -128,6 +132,8 @@ impl Maintainer {
         let search = Step { dispensable: &unneeded, ..step };
         report.missing_ranges = self.list_missing_ranges(&search)?;
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
+        report.has_firm_shares = self.store.options.firm_shares;
+        report.held = self.held_space.measure_space(&step);
         report.disk = self.measure_disk()?;
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);

@@ -10,8 +10,14 @@ const BUDGET_BYTES: u64 = 1 << 20;
 const PAYLOAD_BYTES: u64 = 4 << 10;
 const ROUNDS_PER_BUDGET: u64 = BUDGET_BYTES / (3 * PAYLOAD_BYTES);
 
+/// One firm publishes here, which a share would stop before the disk is full.
 fn create_options(disk_budget_bytes: u64) -> StoreOptions {
-    StoreOptions { disk_budget_bytes, batch_cache_bytes: 0, ..StoreOptions::default() }
+    StoreOptions {
+        disk_budget_bytes,
+        firm_shares: false,
+        batch_cache_bytes: 0,
+        ..StoreOptions::default()
+    }
 }
 
 impl Cluster {
@@ -109,7 +115,7 @@ fn returning_node_delivers_a_backlog_larger_than_its_budget() {
 
 #[test]
 fn file_system_smaller_than_the_budget_acts_as_the_budget() {
-    let mut cluster = Cluster::new(StoreOptions::default());
+    let mut cluster = Cluster::new(StoreOptions { firm_shares: false, ..StoreOptions::default() });
     cluster.nodes[0].file_system.set_capacity_bytes(BUDGET_BYTES);
     cluster.run_rounds_within_budget(2 * ROUNDS_PER_BUDGET);
 

@@ -64,6 +64,8 @@ pub(crate) struct Cluster {
     pub(crate) blocked_link: Option<(NodeId, NodeId)>,
     /// Changes each snapshot offer in transit, given its sender.
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
+    /// G6: this node ignores notices, as a liar would.
+    pub(crate) flooding_node: Option<NodeId>,
     pub(crate) now: Duration,
     session_count: u64,
 }
@@ -93,6 +95,7 @@ impl Cluster {
             isolated: None,
             blocked_link: None,
             falsify_offer: |_, _| {},
+            flooding_node: None,
             now: Duration::ZERO,
             session_count: 0,
         };
@@ -284,6 +287,11 @@ impl Cluster {
                     && let SnapshotMessage::Offer(offer) = Arc::make_mut(message)
                 {
                     (self.falsify_offer)(sender, offer);
+                }
+                if self.flooding_node == Some(receiver)
+                    && matches!(message, PeerMessage::ShareExceeded(_))
+                {
+                    continue;
                 }
                 let replica = &mut self.nodes[receiver.index()].replica;
                 replica.handle_message(self.now, sender, message);

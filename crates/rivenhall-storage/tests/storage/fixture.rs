@@ -26,6 +26,7 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 40;
 /// Limits that a short test reaches many times. Each cache holds one entry.
 pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
     disk_budget_bytes: 1 << 30,
+    firm_shares: true,
     replay_retention: Duration::MAX,
     segment_bytes: 4 << 10,
     checkpoint_interval_bytes: 6 << 10,

@@ -15,6 +15,7 @@ mod memory_file_system;
 mod power_loss;
 mod refetch;
 mod shards;
+mod shares;
 mod snapshot_offers;
 mod snapshots;
 mod subscriptions;

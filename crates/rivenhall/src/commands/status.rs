@@ -66,6 +66,7 @@ fn format_summary(report: &StatusReport) -> String {
         format!("On disk:\t{used} of {budget}, with room for {free}"),
         format!("Earliest:\t{}", report.earliest_cursor),
         format!("Held by:\t{}", format_list(report.retention_holders.iter().cloned())),
+        format!("Over share:\t{}", format_lines(describe_excesses(report))),
         format!("Abandoned:\t{}", format_list(abandoned)),
         format!(
             "Damage:\t{} batches, {} repaired",
@@ -85,6 +86,13 @@ fn describe_quorum(report: &StatusReport) -> String {
          them stalled, {quorum} needed)",
         reachable.count()
     )
+}
+
+fn describe_excesses(report: &StatusReport) -> impl Iterator<Item = String> {
+    report.firms_over_share.iter().map(|firm| {
+        let [held, share] = [report.held_bytes_by_firm[firm], report.share_bytes].map(ByteSize);
+        format!("{firm} has published {held} of the held data, and its share is {share}")
+    })
 }
 
 fn list_archive_facts(archive: &ArchiveReport) -> impl Iterator<Item = String> {

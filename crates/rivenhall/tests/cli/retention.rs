@@ -23,8 +23,11 @@ async fn node_that_declares_no_consumer_keeps_every_message_until_it_is_committe
     workspace.enable_discarding(2);
     workspace.enable_discarding(3);
     let cluster = Cluster::start_in(workspace).await;
-    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(30));
-    cluster.publish("node-3", "--lines input", "").await.expect_success();
+    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(5));
+    // Several commits, because one commit is never split over segments.
+    for _ in 0..6 {
+        cluster.publish("node-3", "--lines input", "").await.expect_success();
+    }
 
     let has_certificate = async |node: usize| {
         let command = format!("certificate get --profile node-{node}/client.toml 3:1");
@@ -120,4 +123,29 @@ async fn abandoned_node_stays_abandoned_across_a_restart_until_it_is_reinstated(
         let result = cluster.run(&format!("retention abandon {PROFILE} {flags}")).await;
         result.expect_failure(status, &[expected]);
     }
+}
+
+#[tokio::test]
+async fn flooding_firm_is_refused_and_named_and_the_other_firm_continues() {
+    let workspace = Workspace::generate_with_small_ranges();
+    // Only the flooding firm's own consumer holds the messages, and its nodes have room for all.
+    for node in 0..2 {
+        let name = format!("node-{node}/node.toml");
+        workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "32MiB"));
+        workspace.enable_discarding(node);
+    }
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.write_file("input", vec![b'x'; 1_000_000]);
+    wait_until(async || {
+        let result = cluster.publish("node-3", "--timeout 2s input", "").await;
+        result.status == Some(REFUSED) && result.stderr.contains("SHARE_EXCEEDED")
+    })
+    .await;
+    cluster.wait_for_status(0, "firms_over_share", json!(["firm-1"])).await;
+    cluster.run(&format!("status {PROFILE}")).await.expect_output(&["Over share: firm-1 has"]);
+    cluster.publish("node-0", "input input input", "").await.expect_success();
+
+    let abandon = "retention abandon --profile firm-1/client.toml --consumer default";
+    cluster.run(abandon).await.expect_success();
+    cluster.publish("node-3", "input", "").await.expect_success();
 }

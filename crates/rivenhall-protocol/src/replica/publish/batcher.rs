@@ -268,7 +268,11 @@ impl Batcher {
         // D4, G4: empty batches release the fingerprints that cause these outages.
         let may_send = matches!(
             outage,
-            None | Some(RefusalReason::DiskFull { .. } | RefusalReason::LimitReached(_))
+            None | Some(
+                RefusalReason::DiskFull { .. }
+                    | RefusalReason::ShareExceeded { .. }
+                    | RefusalReason::LimitReached(_)
+            )
         );
         let is_empty_batch_needed = may_send && state.is_holding_firm_state();
         self.empty_batch_at =

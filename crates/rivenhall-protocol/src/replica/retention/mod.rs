@@ -2,10 +2,12 @@
 //! disk (G4).
 
 pub(super) mod consumers;
+pub(super) mod shares;
 pub(super) mod space;
 
 use std::time::Duration;
 
+use self::shares::Shares;
 use super::Replica;
 use crate::crypto::signed::{Hashed, Signed};
 use crate::state::record::Record;
@@ -26,12 +28,19 @@ const PRESSURE_INTERVAL: Duration = Duration::from_millis(50);
 /// A step is also due once the log has grown by about a segment, or by this much.
 const MAX_INTERVAL_BYTES: u64 = 8 << 20;
 const INTERVALS_PER_CAPACITY: u64 = 64;
+/// A holder has not released a delivery after one to two of these. Across regions, a running consumer
+/// takes under a second.
+const HOLDER_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Retention {
     pub(super) report: MaintenanceReport,
     is_step_running: bool,
     next_step_at: Duration,
+    pub(super) shares: Shares,
+    /// The delivered heights at the last two samples, the older first.
+    delivery_samples: [Vec<Height>; 2],
+    next_sample_at: Duration,
 }
 
 impl Retention {
@@ -56,7 +65,15 @@ impl Replica {
         } else {
             IDLE_INTERVAL
         };
-        self.retention = Retention { report, is_step_running: false, next_step_at: now + delay };
+        let retention = &mut self.retention;
+        retention.shares.handle_report(now, &report, &self.state, &mut self.outbox);
+        if now >= retention.next_sample_at {
+            retention.next_sample_at = now + HOLDER_INTERVAL;
+            retention.delivery_samples.swap(0, 1);
+            retention.delivery_samples[1] = self.state.get_position();
+        }
+        retention.report = report;
+        (retention.is_step_running, retention.next_step_at) = (false, now + delay);
     }
 
     /// Reports whether the log waits for space on the file system.
@@ -100,7 +117,7 @@ impl Replica {
 
     /// Runs last in [`Self::advance`], when the state equals the replay of the records so far.
     pub(super) fn request_maintenance(&mut self, now: Duration) {
-        let Retention { report, is_step_running, next_step_at } = &self.retention;
+        let Retention { report, is_step_running, next_step_at, .. } = &self.retention;
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= *next_step_at
@@ -160,8 +177,14 @@ impl Replica {
         Some(LimitUsage { chain, kind, count, limit, holder: self.state.find_holder(chain, kind) })
     }
 
+    /// Who keeps a full node from freeing space. While there is room, whoever is seconds behind.
     pub(super) fn list_holders(&self) -> Vec<Holder> {
-        let Some(awaited) = &self.retention.report.awaited else { return Vec::new() };
+        let Retention { report, delivery_samples: [overdue, _], .. } = &self.retention;
+        let awaited = match &report.awaited {
+            Some(awaited) => awaited,
+            None if covers_heights(&report.stable, overdue) => return Vec::new(),
+            None => overdue,
+        };
         let peers = (self.list_peer_releases())
             .filter(|(_, released)| !covers_heights(released, awaited))
             .map(|(peer, _)| Holder::Node(peer));
@@ -179,6 +202,8 @@ impl Replica {
         RetentionStatus {
             disk: self.retention.report.disk,
             holders: self.list_holders(),
+            held_bytes: self.retention.report.held.total_bytes,
+            shares: self.retention.shares.usage.clone(),
             is_missing_shards: self.retention.report.is_missing_shards,
             damage: self.retention.report.damage,
             archive: self.retention.report.archive.clone(),

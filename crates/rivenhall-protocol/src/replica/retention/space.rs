@@ -5,6 +5,7 @@
 //! records. The limits on batches rise by a reserve for the proofs of those already stored, so that
 //! a full node can still deliver what it has acked.
 
+use super::shares::ChainAllowance;
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
 use crate::types::committee::{Committee, Limits};
@@ -67,6 +68,11 @@ impl DiskUsage {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
     }
 
+    /// G6: the part of the capacity that publishes may fill.
+    pub(super) fn get_holdable_bytes(&self) -> u64 {
+        self.capacity_bytes - self.get_unit_bytes() * PUBLISH_LIMIT
+    }
+
     fn get_unit_bytes(&self) -> u64 {
         self.capacity_bytes / UNITS_PER_CAPACITY
     }
@@ -77,6 +83,12 @@ impl DiskUsage {
 }
 
 impl MaintenanceReport {
+    /// G6: how much more may be held before the node refuses every publish.
+    pub(super) fn get_room_bytes(&self) -> u64 {
+        let free_bytes = self.disk.free_bytes.saturating_add(self.held.reclaimable_bytes);
+        DiskUsage { free_bytes, ..self.disk }.get_bytes_above(PUBLISH_LIMIT)
+    }
+
     /// D4: the size of the digests of `chain` and its sender's limit, if it exceeds that.
     pub(crate) fn find_digest_excess(&self, chain: NodeId) -> Option<(u64, u64)> {
         let mut limits = self.list_digest_limits(DIGEST_QUOTA, DIGEST_RESERVE);
@@ -104,6 +116,8 @@ pub(crate) struct DiskSpace {
     unmeasured_bytes: u64,
     /// D4: the chains whose digests exceed what this node acks.
     digest_limited_chains: Vec<NodeId>,
+    /// G6: by chain. Empty before the first measurement.
+    pub(super) allowances: Vec<ChainAllowance>,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -117,6 +131,7 @@ impl DiskSpace {
             usage,
             unmeasured_bytes: 0,
             digest_limited_chains: Vec::new(),
+            allowances: Vec::new(),
             is_write_blocked: false,
         }
     }
@@ -189,6 +204,8 @@ impl DiskSpace {
         let is_draining = is_deliverable || header.message_count == 0;
         (is_deliverable || self.is_within_quota(header.sender, state))
             && (is_draining || self.can_add_digests(header.sender, state))
+            && (self.allowances.get(header.sender.index()))
+                .is_none_or(|it| it.admits_batch(header, state))
             && self.get_batch_room(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
     }

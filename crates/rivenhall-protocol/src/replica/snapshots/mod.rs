@@ -188,6 +188,7 @@ impl Replica {
         (rejoin.into_iter().chain(shards).chain(holders))
             .chain(self.state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(limits.map(Warning::Limit))
+            .chain(self.retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))
             .collect()
     }
 
