@@ -329,7 +329,8 @@ impl GapFetcher {
         let Offer { peer, first: first_needed, last } = offer;
         let chain = view.state.get_chain(self.chain);
         let failure_count = self.attempts.get(&peer).map_or(0, |attempt| attempt.failure_count);
-        let last = last.min(view.state.get_max_pending_height(self.chain));
+        // The limit falls once an opening is delivered, so a probed batch may be above it.
+        let last = last.min(view.state.get_max_pending_height(self.chain)).max(first_needed);
         let mut fetch = Fetch::new(self.kind, self.chain, first_needed, last);
         if self.kind == FetchKind::Batches {
             // R1: a request may have failed because the peer's batches extend another branch. If
