@@ -29,3 +29,17 @@ chain lacks now count as unavailable. Another chain would let its sender frame h
 
 We assumed that it writes label values verbatim, and `f64::MAX` as `+Inf`. Version 0.26 escapes labels itself and needs
 `f64::INFINITY`. The end-to-end test found both: names were escaped twice, and histograms had no infinite bucket.
+
+## The dashboard, tried as an on-call operator
+
+| Seen at 4ccb195 | Cause | Change |
+|---|---|---|
+| A lost quorum was four lines, one of them "the quorum has no slack", and none said what to do | Conditions were independent sentences | Each has a remedy and firms. A table names which are symptoms of which; the page hides those, and the log keeps them. |
+| A receipt of 5.5 s was "p99 29.8 s" | One bucket from 5 to 30 s | 42 buckets, not 26, each at most 1.5 times the last from 2 ms on. Exact quantiles would need a lock or a sketch on the data path. |
+| Tiles read "0/s" between bursts | They showed the last second | A 30 s average from the cumulative histograms, since quantiles of seconds cannot be averaged |
+| A refresh swallowed a click | A changed round trip replaced the button between `mousedown` and `mouseup` | Elements are updated in place, which also removed the code that restored the focus |
+| Stale data was faded, with no age | | The age, counted from the sample so that a hung engine shows too. Greyscale was tried first, and hid which members had been offline. |
+| A failing archive left the page "Healthy" | It was no condition | It is one |
+
+The browser test causes each fault in real processes. The hung disk is an `LD_PRELOAD` library of four lines: seccomp can fail a sync,
+but holding one needs a supervisor.

@@ -1,94 +1,163 @@
-"""Drives the dashboard of a real cluster in Chromium: healthy, degraded and unreachable.
+"""Drives the dashboard of a real cluster in Chromium, through the faults that an operator meets.
 
-It needs `chromium` in PATH and tests/promises in PYTHONPATH.
+It needs `chromium` and `cc` in PATH, tests/promises in PYTHONPATH, and `rivenhall-testbed` beside
+the binary.
 """
 
 import argparse
-import itertools
-import os
 import re
 import shutil
 import signal
 import subprocess
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
-from commands import HANG_TIMEOUT_S, find_base_port
+from commands import HANG_TIMEOUT_S
+from deployment import OTHER_FIRM, REGIONS, Deployment, start_deployment
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
-REGIONS = ["virginia", "oregon", "sao-paulo", "dublin", "frankfurt", "mumbai", "singapore", "tokyo"]
 MARKUP = '"><img/src=x>'
 
 
-@dataclass
-class Deployment:
-    binary: Path
-    directory: Path
-    url: str
-    node_pids: list[int]
-
-    def publish_lines(self, line_count: int) -> None:
-        profile = f"--profile={self.directory}/node-0/client.toml"
-        command = [str(self.binary), "publish", profile, "--subject=test", "--lines"]
-        subprocess.run(
-            [*command, f"--timeout={HANG_TIMEOUT_S}s"],
-            input=b"order\n" * line_count,
-            stdout=subprocess.DEVNULL,
-            check=True,
-        )
+def expect_condition(page: Page, description: str, remedy: str, firm: str) -> None:
+    condition = page.locator("#conditions li", has_text=description)
+    expect(condition.locator(".remedy")).to_contain_text(remedy)
+    expect(condition.locator(".firms")).to_contain_text(firm)
 
 
-@contextmanager
-def start_deployment(binary: Path, node_count: int) -> Iterator[Deployment]:
-    with tempfile.TemporaryDirectory() as name:
-        directory, base_port = Path(name), find_base_port(3 * node_count)
-        command = [str(binary), "dev", f"--dir={name}", f"--nodes={node_count}"]
-        command += ["--nodes-per-firm=2", f"--base-port={base_port}"]
-        subprocess.run([*command, "--generate-only"], stdout=subprocess.DEVNULL, check=True)
-        committee, regions = directory / "committee.toml", itertools.cycle(REGIONS)
-        committee.write_text(
-            re.sub('"local"', lambda _: f'"{next(regions)}"', committee.read_text())
-        )
-        config = directory / "node-0/node.toml"
-        config.write_text(config.read_text().replace("consumers = []", 'consumers = ["ledger"]'))
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
-            try:
-                assert dev.stdout is not None
-                pid_index = dev.stdout.readline().split().index("PID")
-                pids = [int(dev.stdout.readline().split()[pid_index]) for _ in range(node_count)]
-                assert any(line.startswith("ready") for line in dev.stdout)
-                yield Deployment(binary, directory, f"http://127.0.0.1:{base_port + 2}/", pids)
-            finally:
-                dev.terminate()
+def wait_for_refresh(page: Page) -> None:
+    expect(page.locator("#updated")).not_to_have_text(page.inner_text("#updated"))
 
 
 def check_healthy(page: Page, deployment: Deployment) -> None:
-    node_count = len(deployment.node_pids)
-    deployment.publish_lines(1200)
+    deployment.publish_lines(1199)
     expect(page.locator("#tiles")).to_contain_text("1,200 messages in total")
     expect(page.locator("#retention")).to_contain_text("1,200 messages behind")
     for field in ["delivered_per_s", "receipt_p99_ms", "commit_p99_ms"]:
         expect(page.locator(f"#{field}")).to_have_attribute("d", re.compile(r"^[-MLh\d. ]+$"))
-    expect(page.locator("#regions h3")).to_have_count(min(node_count, len(REGIONS)))
-    expect(page.locator(".member.good")).to_have_count(node_count)
+    expect(page.locator("#regions h3")).to_have_count(min(deployment.node_count, len(REGIONS)))
+    expect(page.locator(".member.good")).to_have_count(deployment.node_count)
+    expect(page.locator("#state")).to_have_text("Healthy")
+    firm = page.locator("#member-2").get_by_text(OTHER_FIRM)
+    assert firm.evaluate("it => it.scrollWidth <= it.clientWidth"), "the firm's name is cut"
+
+
+def check_tiles_between_bursts(page: Page, deployment: Deployment) -> None:
+    deployment.publish_lines(300)
+    expect(page.locator("#tiles")).to_contain_text("1,500 messages in total")
+    for _ in range(2):
+        wait_for_refresh(page)
+    for title in ["Delivered, last", "Receipt p99, last"]:
+        value = page.locator("#tiles .card", has_text=title).locator(".value").inner_text()
+        assert re.search("[1-9]", value), (title, value)
+
+
+def check_click_during_refresh(page: Page, deployment: Deployment) -> None:
+    page.hover("#member-1")
+    page.mouse.down()
+
+    def edit_response(route: Route) -> None:
+        data = route.fetch().json()
+        data["status"]["members"][1]["round_trip_us"] = 777_000
+        route.fulfill(json=data)
+
+    page.route("**/dashboard.json", edit_response)
+    expect(page.locator("#member-1")).to_contain_text("777 ms")
+    page.mouse.up()
+    assert "Node 1" in page.inner_text("#member-details")
+    page.unroute_all(behavior="wait")
+
+
+def check_abandoned_consumer(page: Page, deployment: Deployment) -> None:
+    deployment.run_command("retention abandon --profile=node-0/client.toml --consumer=audit")
+    rows = page.locator("#retention tr")
+    expect(rows.filter(has_text=re.compile("Consumer audit"))).to_contain_text("Abandoned")
+    expect(rows.filter(has_text=re.compile("Consumer ledger"))).not_to_contain_text("Abandoned")
+
+
+def check_paused(page: Page, deployment: Deployment) -> None:
+    deployment.processes[0].send_signal(signal.SIGSTOP)
+    expect(page.locator("#state")).to_have_text("Node unreachable")
+    expect_condition(page, "no new data", "systemctl status", "firm-0")
+    expect(page.locator("#updated")).to_have_text(re.compile(r"Data from .* UTC, \d+ s old"))
+    expect(page.locator("main")).to_have_css("opacity", "1")
+
+
+def check_gap_in_plots(page: Page, deployment: Deployment) -> None:
+    deployment.processes[0].send_signal(signal.SIGCONT)
+    expect(page.locator("#delivered_per_s")).to_have_attribute("d", re.compile("M.*M.*L"))
     expect(page.locator("#state")).to_have_text("Healthy")
 
 
+def check_stalled_disk(page: Page, deployment: Deployment) -> None:
+    library, stall_file = deployment.directory / "stall_sync.so", deployment.directory / "stall"
+    source = Path(__file__).parents[1] / "stall_sync.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    deployment.kill_node(0)
+    deployment.start_node(0, LD_PRELOAD=str(library), STALL_SYNC_PATH=str(stall_file))
+    deployment.publish_lines(1)
+    stall_file.touch()
+    # Node 0 accepts the message, and node 1 certifies it after the failover.
+    deployment.run_command("publish --profile=firm-0/client.toml --subject=test")
+    expect_condition(page, "disk is stalled", "data volume", "firm-0")
+    expect(page.locator("#stalls")).to_contain_text("this node's disk")
+    expect(page.locator("#conditions li")).to_have_count(1)
+    expect(page.locator("#member-0")).to_contain_text("disk stalled")
+    expect(page.locator(".member", has_text="no ack")).to_have_count(0)
+    expect(page.locator("#state")).to_have_text("Not ready")
+
+
+def check_archive_failure(page: Page, deployment: Deployment) -> None:
+    deployment.kill_node(0)
+    archive = deployment.directory / "archive"
+    archive.mkdir()
+    with (deployment.directory / "node-0/node.toml").open("a") as config:
+        config.write(f'\n[archive]\nurl = "file://{archive}"\nflush_interval = "1s"\n')
+    deployment.start_node(0)
+    deployment.publish_lines(1)
+    expect(page.locator("#retention")).to_contain_text("Archive0 batches pending")
+    archive.rename(deployment.directory / "unmounted")
+    archive.touch()
+    deployment.publish_lines(1)
+    expect_condition(page, "the archive is failing", "archive.url", "firm-0")
+    expect(page.locator("#state")).to_have_text("Degraded")
+
+
+def check_certificate_expiry(page: Page, deployment: Deployment) -> None:
+    deployment.run_command("tls renew --dir=firm-0 --config=node-0/node.toml --validity=2days")
+    deployment.processes[0].send_signal(signal.SIGHUP)
+    expect_condition(page, "tls.certificate expires", "rivenhall tls renew", "firm-0")
+
+
+def check_equivocation(page: Page, deployment: Deployment) -> None:
+    (deployment.directory / "node-3/liar.toml").write_text('behaviors.equivocate = "0s"')
+    deployment.start_node(3, deployment.binary.with_name("rivenhall-testbed"))
+    # The liar's message gets no receipt if neither of its versions reaches a quorum.
+    for _ in range(int(HANG_TIMEOUT_S)):
+        with suppress(subprocess.CalledProcessError):
+            deployment.run_command("publish --profile=node-3/client.toml --subject=a --timeout=1s")
+        wait_for_refresh(page)
+        if "equivocated" in page.inner_text("#member-3"):
+            break
+    expect_condition(page, "node 3 signed two histories", "evidence export", OTHER_FIRM)
+    expect(page.locator("#evidence")).to_contain_text("Signed two batches at one height")
+
+
 def check_degraded(page: Page, deployment: Deployment) -> None:
-    os.kill(deployment.node_pids[3], signal.SIGKILL)
+    deployment.kill_node(3)
     deployment.publish_lines(400)
     expect(page.locator("#member-3")).to_contain_text("offline")
-    expect(page.locator("#stalls")).to_contain_text("Node 3 · firm-1Lags by")
+    expect(page.locator("#stalls")).to_contain_text(f"Node 3 · {OTHER_FIRM}Lags by")
+    description = "one more failure" if deployment.node_count == 4 else "no connection to node 3"
+    expect_condition(page, description, "start its nodes", OTHER_FIRM)
     expect(page.locator("#state")).to_have_text("Degraded")
     page.click("#member-3")
     expect(page.locator("#member-details")).to_contain_text("disconnected")
 
 
-def check_names_and_evidence(page: Page, _: Deployment) -> None:
-    """Adds what an honest cluster does not produce to the node's response, on a narrow screen."""
+def check_names(page: Page, deployment: Deployment) -> None:
+    """Adds names that are markup to the node's response, on a narrow screen."""
 
     def edit_response(route: Route) -> None:
         data = route.fetch().json()
@@ -96,28 +165,49 @@ def check_names_and_evidence(page: Page, _: Deployment) -> None:
         fields = {"firm": MARKUP, "region": MARKUP, "equivocating": True, "blocker": blocker}
         data["status"]["members"][1].update(fields)
         data["consumers"][0]["name"] = MARKUP
-        route.fulfill(json=data | {"conditions": [MARKUP]})
+        condition = {"description": MARKUP, "remedy": f"`{MARKUP}`", "firms": [MARKUP]}
+        route.fulfill(json=data | {"conditions": [condition]})
 
     page.set_viewport_size({"width": 400, "height": 800})
     page.route("**/dashboard.json", edit_response)
     for section in ["conditions", "regions", "stalls", "retention", "evidence"]:
         expect(page.locator(f"#{section}")).to_contain_text(MARKUP)
-    expect(page.locator("#member-1")).to_contain_text("equivocated")
     assert page.locator("img").count() == 0
     assert page.evaluate("document.documentElement.scrollWidth") == 400
     page.unroute_all(behavior="wait")
 
 
 def check_no_quorum(page: Page, deployment: Deployment) -> None:
-    for pid in deployment.node_pids[1:3] + deployment.node_pids[4:]:
-        os.kill(pid, signal.SIGKILL)
+    max_faulty = (deployment.node_count - 1) // 3
+    for node in deployment.processes.keys() & range(2, 3 + max_faulty):
+        deployment.kill_node(node)
     expect(page.locator("#state")).to_have_text("Not ready")
-    expect(page.locator("#conditions")).to_contain_text("no quorum")
+    expect_condition(page, "no quorum", "start its nodes on their existing disks", OTHER_FIRM)
+    symptom = re.compile("quorum|connection|failure stops|lag|blocked")
+    expect(page.locator("#conditions strong", has_text=symptom)).to_have_count(1)
 
 
 def check_unreachable(page: Page, deployment: Deployment) -> None:
-    os.kill(deployment.node_pids[0], signal.SIGKILL)
+    deployment.kill_node(0)
     expect(page.locator("#state")).to_have_text("Node unreachable")
+
+
+def list_checks(node_count: int) -> list[Callable[[Page, Deployment], None]]:
+    """Each check starts in the state that its predecessor leaves."""
+    size_independent = [
+        check_tiles_between_bursts,
+        check_click_during_refresh,
+        check_abandoned_consumer,
+        check_paused,
+        check_gap_in_plots,
+        check_stalled_disk,
+        check_archive_failure,
+        check_certificate_expiry,
+    ]
+    faults = [check_degraded]
+    if node_count == 4:
+        faults = [*size_independent, check_degraded, check_equivocation]
+    return [check_healthy, *faults, check_names, check_no_quorum, check_unreachable]
 
 
 def check_page(page: Page, deployment: Deployment, screenshot_directory: Path) -> None:
@@ -125,12 +215,13 @@ def check_page(page: Page, deployment: Deployment, screenshot_directory: Path) -
     urls: list[str] = []
     page.on("pageerror", lambda error: errors.append(error.message))
     page.on("request", lambda request: urls.append(request.url))
+    # This waits until the nodes have started.
+    deployment.publish_lines(1)
     page.goto(deployment.url)
-    checks = [check_healthy, check_degraded, check_names_and_evidence, check_no_quorum]
-    for check in [*checks, check_unreachable]:
+    for check in list_checks(deployment.node_count):
         page.set_viewport_size({"width": 1280, "height": 720})
         check(page, deployment)
-        name = f"{len(deployment.node_pids)}-{check.__name__.removeprefix('check_')}.png"
+        name = f"{deployment.node_count}-{check.__name__.removeprefix('check_')}.png"
         page.screenshot(path=screenshot_directory / name, full_page=True)
     assert not errors, errors
     assert all(url.startswith(deployment.url) for url in urls), urls

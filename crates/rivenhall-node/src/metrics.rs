@@ -7,10 +7,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rivenhall_api::proto::RefusalReason;
 
-/// Densest around the latency of a receipt between continents. A last bucket has no bound.
-pub(crate) const BUCKET_BOUNDS_MS: [f64; 25] = [
-    0.25, 0.5, 1.0, 2.0, 3.0, 5.0, 7.5, 10.0, 15.0, 25.0, 50.0, 75.0, 100.0, 150.0, 200.0, 250.0,
-    300.0, 350.0, 400.0, 500.0, 750.0, 1000.0, 2500.0, 5000.0, 30_000.0,
+/// Densest around the latency of a receipt between continents. From 2 ms on, a bound is at most 1.5
+/// times the previous one, which limits the error of a quantile. A last bucket has no bound.
+pub(crate) const BUCKET_BOUNDS_MS: [f64; 41] = [
+    0.25, 0.5, 1.0, 2.0, 3.0, 4.0, 5.0, 7.5, 10.0, 15.0, 20.0, 25.0, 35.0, 50.0, 75.0, 100.0,
+    150.0, 200.0, 250.0, 300.0, 350.0, 400.0, 500.0, 600.0, 750.0, 1000.0, 1500.0, 2000.0, 2500.0,
+    3000.0, 4000.0, 5000.0, 6000.0, 7500.0, 10_000.0, 12_500.0, 15_000.0, 20_000.0, 30_000.0,
+    45_000.0, 60_000.0,
 ];
 const BUCKET_COUNT: usize = BUCKET_BOUNDS_MS.len() + 1;
 
@@ -24,17 +27,22 @@ pub(crate) struct Metrics {
 }
 
 /// The histogram of `prometheus-client` takes a lock, and the dashboard could not read its buckets.
-#[derive(Default)]
 pub(crate) struct LatencyHistogram {
     counts: [AtomicU64; BUCKET_COUNT],
     sum_us: AtomicU64,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct HistogramSnapshot {
     /// Per bucket, not cumulative.
     pub(crate) counts: [u64; BUCKET_COUNT],
     pub(crate) sum: Duration,
+}
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self { counts: [const { AtomicU64::new(0) }; BUCKET_COUNT], sum_us: AtomicU64::new(0) }
+    }
 }
 
 impl LatencyHistogram {
@@ -80,11 +88,22 @@ mod tests {
         histogram.record_latency(Duration::from_millis(1));
         let earlier = histogram.take_snapshot();
         assert_eq!(earlier.estimate_quantile_ms(&earlier, 0.5), None);
-        for latency_ms in [110, 120, 130, 140, 60_000] {
+        for latency_ms in [110, 120, 130, 140, 90_000] {
             histogram.record_latency(Duration::from_millis(latency_ms));
         }
         let later = histogram.take_snapshot();
         assert_eq!(later.estimate_quantile_ms(&earlier, 0.4), Some(125.0));
-        assert_eq!(later.estimate_quantile_ms(&earlier, 0.99), Some(30_000.0));
+        assert_eq!(later.estimate_quantile_ms(&earlier, 0.99), Some(60_000.0));
+    }
+
+    #[test]
+    fn quantile_exceeds_the_latency_by_at_most_half() {
+        for latency_ms in 2..60_000 {
+            let histogram = LatencyHistogram::default();
+            let earlier = histogram.take_snapshot();
+            histogram.record_latency(Duration::from_millis(latency_ms));
+            let p99_ms = histogram.take_snapshot().estimate_quantile_ms(&earlier, 0.99).unwrap();
+            assert!(p99_ms <= 1.5 * latency_ms as f64, "{latency_ms} ms is shown as {p99_ms} ms");
+        }
     }
 }

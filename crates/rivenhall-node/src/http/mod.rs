@@ -24,10 +24,11 @@ use crate::supervisor::Supervisor;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 5] = [
+const ASSETS: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
     ("/style.css", "text/css", include_str!("dashboard/style.css")),
     ("/main.js", "text/javascript", include_str!("dashboard/main.js")),
+    ("/dom.js", "text/javascript", include_str!("dashboard/dom.js")),
     ("/plot.js", "text/javascript", include_str!("dashboard/plot.js")),
     ("/format.js", "text/javascript", include_str!("dashboard/format.js")),
 ];
@@ -36,6 +37,8 @@ const ASSETS: [(&str, &str, &str); 5] = [
 struct DashboardData<'a> {
     #[serde(flatten)]
     sample: &'a Sample,
+    /// Grows if the engine hangs while this port still responds.
+    age_ms: u64,
     points: Vec<Point>,
 }
 
@@ -76,7 +79,8 @@ async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> Response {
 
 async fn get_dashboard_data(State(monitor): State<Arc<Monitor>>) -> Response {
     let sample = monitor.get_sample().await;
-    let data = DashboardData { sample: &sample, points: monitor.list_points() };
+    let age_ms = sample.taken_at.elapsed().as_millis() as u64;
+    let data = DashboardData { sample: &sample, age_ms, points: monitor.list_points() };
     create_response("application/json", serde_json::to_vec(&data).expect("all keys are strings"))
 }
 

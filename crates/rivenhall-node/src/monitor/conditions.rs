@@ -1,18 +1,19 @@
-//! The conditions that need an operator, and a log of them that is silent while there is none.
+//! The conditions that need an operator, each with its remedy and the firms that must apply it.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rivenhall_api::{MemberReport, StatusReport};
 use rivenhall_protocol::format_nodes;
+use serde::Serialize;
 
-/// A start or a reconnection takes less.
-const LOG_DELAY: Duration = Duration::from_secs(5);
-const REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+const UNREACHABLE_REMEDY: &str = "have each firm start its nodes on their existing disks, or check their network and certificates";
+const STALLED_REMEDY: &str = "have each firm run `rivenhall status` on its stalled nodes";
 
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Condition {
+    DiskStalled,
+    NoQuorum,
     NotReady,
     Equivocation,
     Blocked,
@@ -20,120 +21,180 @@ pub(super) enum Condition {
     Unreachable,
     Lagging,
     RetentionHeld,
+    ArchiveFailing,
     /// By index in `StatusReport::warnings`.
     Warning(usize),
 }
 
-pub(super) fn list_conditions(status: &StatusReport) -> BTreeMap<Condition, String> {
-    let list_nodes = |is_listed: fn(&&MemberReport) -> bool| {
-        let nodes = Vec::from_iter(status.members.iter().filter(is_listed).map(|it| it.node));
-        (!nodes.is_empty()).then(|| format_nodes(&nodes))
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Advice {
+    pub(super) description: String,
+    pub(super) remedy: String,
+    /// Whom to call.
+    pub(super) firms: Vec<String>,
+}
+
+pub(super) type Conditions = BTreeMap<Condition, Advice>;
+
+impl Condition {
+    /// Whether one of `conditions` explains this one, and has the remedy for both.
+    pub(super) fn is_symptom(self, conditions: &Conditions) -> bool {
+        let causes: &[Self] = match self {
+            Self::Unreachable | Self::Lagging => {
+                &[Self::DiskStalled, Self::NoQuorum, Self::NoSlack]
+            }
+            Self::Blocked | Self::NoSlack => &[Self::DiskStalled, Self::NoQuorum],
+            Self::NoQuorum => &[Self::DiskStalled],
+            _ => &[],
+        };
+        causes.iter().any(|cause| conditions.contains_key(cause))
+    }
+}
+
+impl Advice {
+    fn new(description: impl Into<String>, remedy: &str, members: &[&MemberReport]) -> Self {
+        let firms = BTreeSet::from_iter(members.iter().map(|member| member.firm.clone()));
+        Self {
+            description: description.into(),
+            remedy: remedy.into(),
+            firms: Vec::from_iter(firms),
+        }
+    }
+
+    /// Refusals and warnings give their remedy after a semicolon, unless it is `default_remedy`.
+    fn from_message(message: &str, default_remedy: &str, status: &StatusReport) -> Self {
+        let (description, remedy) = message.split_once("; ").unwrap_or((message, default_remedy));
+        Self::new(description, remedy, &[get_own_member(status)])
+    }
+}
+
+pub(super) fn list_conditions(status: &StatusReport) -> Conditions {
+    let advise_on_peers = |is_listed: fn(&MemberReport) -> bool, prefix: &str, remedy| {
+        let peers = list_members(status, |it| it.connection != "self" && is_listed(it));
+        Some(Advice::new(format!("{prefix} {}", format_members(&peers)?), remedy, &peers))
     };
-    let blocked =
-        status.list_blockers().next().map(|longest| match status.list_blockers().count() {
-            1 => longest,
-            count => format!("{count} chains are blocked; {longest}"),
-        });
-    // Also without a quorum, whose loss must not be logged as the end of this condition.
-    let no_slack = list_nodes(|it| !it.available)
-        .filter(|_| status.quorum_slack <= 0)
-        .map(|nodes| format!("the quorum has no slack without {nodes}"));
-    let holders = status.retention_holders.join(", ");
+    let equivocation_remedy = "save it with `rivenhall evidence export`, and follow \
+                               \"Compromised node\" in the runbook";
+    let liars = list_members(status, |member| member.equivocating);
+    let equivocation = format_members(&liars).map(|nodes| {
+        let description = format!("there is evidence that {nodes} signed two histories");
+        Advice::new(description, equivocation_remedy, &liars)
+    });
+    let quorum = if status.quorum_slack < 0 { Condition::NoQuorum } else { Condition::NoSlack };
+    let warnings =
+        (status.warnings.iter()).map(|it| Advice::from_message(it, "see the runbook", status));
     [
-        (Condition::NotReady, status.not_ready_reason.clone()),
-        (
-            Condition::Equivocation,
-            list_nodes(|it| it.equivocating)
-                .map(|nodes| format!("{nodes} equivocated; run `rivenhall evidence export`")),
-        ),
-        (Condition::Blocked, blocked),
-        (Condition::NoSlack, no_slack),
+        (Condition::DiskStalled, advise_on_disk(status)),
+        (quorum, advise_on_quorum(status)),
+        (Condition::NotReady, advise_on_readiness(status)),
+        (Condition::Equivocation, equivocation),
+        (Condition::Blocked, advise_on_blockers(status)),
         (
             Condition::Unreachable,
-            list_nodes(|it| !it.is_connected()).map(|nodes| format!("no connection to {nodes}")),
+            advise_on_peers(|it| !it.is_connected(), "no connection to", UNREACHABLE_REMEDY),
         ),
         (
             Condition::Lagging,
-            list_nodes(|it| it.lagging && it.is_connected())
-                .map(|nodes| format!("deliveries lag at {nodes}")),
+            advise_on_peers(
+                |it| it.lagging && it.is_connected(),
+                "deliveries lag at",
+                STALLED_REMEDY,
+            ),
         ),
-        (
-            Condition::RetentionHeld,
-            (!holders.is_empty()).then(|| format!("the disk is filling with data for {holders}")),
-        ),
+        (Condition::RetentionHeld, advise_on_retention(status)),
+        (Condition::ArchiveFailing, advise_on_archive(status)),
     ]
     .into_iter()
-    .filter_map(|(condition, description)| Some((condition, description?)))
-    .chain((0..).map(Condition::Warning).zip(status.warnings.iter().cloned()))
+    .filter_map(|(condition, advice)| Some((condition, advice?)))
+    .chain((0..).map(Condition::Warning).zip(warnings))
     .collect()
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Event<'a> {
-    Active(Condition, &'a str),
-    Resolved(Condition),
+fn advise_on_disk(status: &StatusReport) -> Option<Advice> {
+    let description = "this node's disk is stalled: a write or sync of the log does not finish";
+    let remedy = "check the data volume's free space and the kernel log, and replace a failed disk";
+    status.disk_stalled.then(|| Advice::new(description, remedy, &[get_own_member(status)]))
 }
 
-impl Event<'_> {
-    pub(super) fn write_line(&self) {
-        match self {
-            Self::Active(condition, description) => tracing::warn!(?condition, "{description}"),
-            Self::Resolved(condition) => tracing::info!(?condition, "resolved"),
-        }
+fn advise_on_quorum(status: &StatusReport) -> Option<Advice> {
+    let absent = list_members(status, |member| !member.available);
+    let (available_count, quorum) = (status.members.len() - absent.len(), status.quorum);
+    let summary = match status.quorum_slack {
+        ..0 => format!("no quorum: {available_count} of the {quorum} required nodes are available"),
+        0 => "one more failure stops publishing".to_owned(),
+        _ => return None,
+    };
+    if status.connected_peer_count == 0 {
+        let remedy = "check this node's network and certificate before calling the other firms";
+        let description = format!("{summary}, and no peer is reachable");
+        return Some(Advice::new(description, remedy, &[get_own_member(status)]));
     }
+    let (stalled, unreachable): (Vec<_>, Vec<_>) = absent.iter().partition(|it| it.is_connected());
+    let (causes, remedies): (Vec<_>, Vec<_>) =
+        [(unreachable, "unreachable", UNREACHABLE_REMEDY), (stalled, "stalled", STALLED_REMEDY)]
+            .into_iter()
+            .filter_map(|(members, state, remedy)| {
+                Some((format!("{} {state}", format_members(&members)?), remedy))
+            })
+            .unzip();
+    Some(Advice::new(format!("{summary} ({})", causes.join("; ")), &remedies.join("; "), &absent))
 }
 
-struct LogState {
-    due_at: Instant,
-    is_logged: bool,
+fn advise_on_readiness(status: &StatusReport) -> Option<Advice> {
+    let has_own_condition = status.disk_stalled || !status.has_quorum;
+    let reason = status.not_ready_reason.as_ref().filter(|_| !has_own_condition)?;
+    let remedy = "wait while it makes progress; otherwise check its CPU, disk and network";
+    Some(Advice::from_message(reason, remedy, status))
 }
 
-#[derive(Default)]
-pub(super) struct ConditionLog(BTreeMap<Condition, LogState>);
-
-impl ConditionLog {
-    pub(super) fn update_conditions<'a>(
-        &mut self,
-        now: Instant,
-        conditions: &'a BTreeMap<Condition, String>,
-    ) -> Vec<Event<'a>> {
-        let ended = self.0.extract_if(.., |condition, _| !conditions.contains_key(condition));
-        let resolved = ended.filter(|(_, state)| state.is_logged);
-        let mut events = Vec::from_iter(resolved.map(|(condition, _)| Event::Resolved(condition)));
-        for (&condition, description) in conditions {
-            let new_state = LogState { due_at: now + LOG_DELAY, is_logged: false };
-            let state = self.0.entry(condition).or_insert(new_state);
-            if now >= state.due_at {
-                *state = LogState { due_at: now + REPEAT_INTERVAL, is_logged: true };
-                events.push(Event::Active(condition, description));
-            }
-        }
-        events
-    }
+fn advise_on_blockers(status: &StatusReport) -> Option<Advice> {
+    let longest = status.list_blockers().next()?;
+    let senders = list_members(status, |member| member.blocker.is_some());
+    let description = match senders.len() {
+        1 => longest,
+        count => format!("{count} chains are blocked: {longest}"),
+    };
+    Some(if status.current {
+        Advice::new(description, "have the sender's firm run `rivenhall status`", &senders)
+    } else {
+        let remedy = "check that this node reaches its peers and has free disk space";
+        Advice::new(description, remedy, &[get_own_member(status)])
+    })
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn advise_on_retention(status: &StatusReport) -> Option<Advice> {
+    // A consumer or the archive belongs to this node's firm.
+    let find_member = |holder: &String| {
+        let node = holder.strip_prefix("node ").and_then(|it| it.split(' ').next()?.parse().ok());
+        node.map_or(get_own_member(status), |node: usize| &status.members[node])
+    };
+    let holders = &status.retention_holders;
+    let description = format!("the disk is filling with data for {}", holders.join(", "));
+    let remedy = "bring each holder back, or give up on it with `rivenhall retention abandon`";
+    let members = Vec::from_iter(holders.iter().map(find_member));
+    (!holders.is_empty()).then(|| Advice::new(description, remedy, &members))
+}
 
-    #[test]
-    fn only_a_lasting_condition_is_logged_repeated_and_resolved() {
-        let (mut log, start) = (ConditionLog::default(), Instant::now());
-        let (healthy, blocked) =
-            (BTreeMap::new(), [(Condition::Blocked, "text".to_owned())].into());
-        let create_active = || Some(Event::Active(Condition::Blocked, "text"));
-        for (second, conditions, expected) in [
-            (0, &blocked, None),
-            (4, &healthy, None),
-            (5, &blocked, None),
-            (10, &blocked, create_active()),
-            (609, &blocked, None),
-            (610, &blocked, create_active()),
-            (611, &healthy, Some(Event::Resolved(Condition::Blocked))),
-            (612, &healthy, None),
-        ] {
-            let events = log.update_conditions(start + Duration::from_secs(second), conditions);
-            assert_eq!(events, Vec::from_iter(expected), "at {second} s");
-        }
-    }
+fn advise_on_archive(status: &StatusReport) -> Option<Advice> {
+    let error = status.archive.as_ref()?.error.as_ref()?;
+    let description = "the archive is failing, and the node keeps its messages on disk meanwhile";
+    let remedy = format!("restore access to archive.url ({error})");
+    Some(Advice::new(description, &remedy, &[get_own_member(status)]))
+}
+
+fn get_own_member(status: &StatusReport) -> &MemberReport {
+    &status.members[status.node as usize]
+}
+
+fn list_members(
+    status: &StatusReport,
+    is_listed: impl Fn(&MemberReport) -> bool,
+) -> Vec<&MemberReport> {
+    status.members.iter().filter(|member| is_listed(member)).collect()
+}
+
+/// `None` if `members` is empty.
+fn format_members(members: &[&MemberReport]) -> Option<String> {
+    let nodes = Vec::from_iter(members.iter().map(|member| member.node));
+    (!nodes.is_empty()).then(|| format_nodes(&nodes))
 }

@@ -10,6 +10,8 @@ use crate::metrics::{HistogramSnapshot, Metrics};
 
 /// Ten minutes, which is also the highest lag in seconds that a node can report.
 const MAX_ENTRY_COUNT: usize = 601;
+/// An average over this many samples does not fall to zero between the bursts of a batch job.
+const AVERAGED_INTERVAL_COUNT: usize = 30;
 
 #[derive(Clone, Default)]
 pub(super) struct MemberHealth {
@@ -24,6 +26,7 @@ pub(super) struct MemberHealth {
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct Point {
     unix_ms: u64,
+    interval_s: f32,
     delivered_per_s: f32,
     published_per_s: f32,
     receipt_p50_ms: Option<f32>,
@@ -52,17 +55,24 @@ pub(super) struct History {
     /// Indexed by node.
     pub(super) members: Vec<MemberHealth>,
     entries: VecDeque<Entry>,
-    totals: Option<Totals>,
+    /// The newest is last.
+    totals: VecDeque<Totals>,
 }
 
 impl History {
     pub(super) fn new(node_count: usize) -> Self {
         let members = vec![MemberHealth::default(); node_count];
-        Self { members, entries: VecDeque::new(), totals: None }
+        Self { members, entries: VecDeque::new(), totals: VecDeque::new() }
     }
 
     pub(super) fn list_points(&self) -> Vec<Point> {
         self.entries.iter().filter_map(|entry| entry.point).collect()
+    }
+
+    /// `None` before the second sample.
+    pub(super) fn compute_average(&self) -> Option<Point> {
+        let mut totals = self.totals.iter();
+        Some(totals.next_back()?.compute_point(totals.next()?))
     }
 
     pub(super) fn append_sample(
@@ -80,7 +90,11 @@ impl History {
             receipts: metrics.receipt_latency.take_snapshot(),
             commits: metrics.commit_latency.take_snapshot(),
         };
-        let earlier = self.totals.replace(totals);
+        let earlier = self.totals.back().copied();
+        if self.totals.len() > AVERAGED_INTERVAL_COUNT {
+            self.totals.pop_front();
+        }
+        self.totals.push_back(totals);
         let interval = earlier.map_or(Duration::ZERO, |earlier| time - earlier.time);
         let known_batch_count = diagnoses.iter().map(|diagnosis| diagnosis.known_height.0).sum();
         if self.entries.len() == MAX_ENTRY_COUNT {
@@ -115,6 +129,7 @@ impl Totals {
         let [commit_p50_ms, commit_p99_ms] = estimate_quantiles(&self.commits, &earlier.commits);
         Point {
             unix_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            interval_s,
             delivered_per_s: compute_rate(self.delivered_count, earlier.delivered_count),
             published_per_s: compute_rate(self.published_count, earlier.published_count),
             receipt_p50_ms,

@@ -2,6 +2,7 @@
 //!
 //! `/metrics` and the dashboard read the latest sample, so their requests never reach the engine.
 
+mod condition_log;
 mod conditions;
 mod expiry;
 mod history;
@@ -18,7 +19,8 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
-use self::conditions::{ConditionLog, list_conditions};
+use self::condition_log::{ConditionLog, Event};
+use self::conditions::{Advice, list_conditions};
 use self::history::History;
 pub(crate) use self::history::Point;
 use crate::engine::{EngineHandle, EngineStopped};
@@ -53,14 +55,19 @@ pub(crate) struct Sample {
     pub(crate) client_expiries: Vec<(ClientName, SystemTime)>,
     #[serde(skip)]
     pub(crate) dissemination: DisseminationStatus,
-    /// Everything that needs an operator.
-    pub(crate) conditions: Vec<String>,
+    /// Everything that needs an operator, without the symptoms of another entry.
+    conditions: Vec<Advice>,
+    /// The rates and latencies of the last half minute.
+    recent: Option<Point>,
+    #[serde(skip)]
+    pub(crate) taken_at: Instant,
 }
 
 #[derive(Serialize)]
 pub(crate) struct ConsumerLag {
     pub(crate) name: String,
     pub(crate) lag_message_count: u64,
+    abandoned: bool,
 }
 
 impl Monitor {
@@ -98,19 +105,29 @@ impl Monitor {
         let status = StatusReport::new(self.get_status().await?, committee)
             .expect("the node encodes valid cursors and digests");
         let conditions = list_conditions(&status);
-        log.update_conditions(now, &conditions).iter().for_each(conditions::Event::write_line);
+        log.update_conditions(now, &conditions).iter().for_each(Event::write_line);
         let consumers = (engine.list_consumers().await?.consumers.into_iter())
             .map(|(name, state)| ConsumerLag {
                 name: name.into(),
                 lag_message_count: state.cursor.count_uncovered(&delivered),
+                abandoned: state.abandoned_at.is_some(),
             })
             .collect();
-        let conditions = conditions.into_values().collect();
+        let causes = conditions.iter().filter(|(condition, _)| !condition.is_symptom(&conditions));
+        let conditions = causes.map(|(_, advice)| advice.clone()).collect();
+        let recent = self.history.lock().compute_average();
         let dissemination = engine.get_dissemination_status().await?;
         let client_expiries = self.context.trust.list_client_expiries();
-        self.sample.send_replace(Some(
-            Sample { status, consumers, client_expiries, dissemination, conditions }.into(),
-        ));
+        let sample = Sample {
+            status,
+            consumers,
+            client_expiries,
+            dissemination,
+            conditions,
+            recent,
+            taken_at: now,
+        };
+        self.sample.send_replace(Some(sample.into()));
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-// Numbers with their units, and DOM construction.
+// Numbers with their units.
 
 const NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
@@ -17,16 +17,3 @@ export function formatBytes(sizeBytes) {
   const exponent = Math.min(Math.floor(Math.log2(sizeBytes || 1) / 10), BYTE_UNITS.length - 1);
   return `${NUMBER_FORMAT.format(sizeBytes / 1024 ** exponent)} ${BYTE_UNITS[exponent]}`;
 }
-
-// `append` makes a text node of each string, so a name is never parsed as markup.
-function fillElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
-export const createHtml = (tag, attributes, ...children) =>
-  fillElement(document.createElement(tag), attributes, children);
-
-export const createSvg = (tag, attributes, ...children) =>
-  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);

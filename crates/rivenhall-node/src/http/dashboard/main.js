@@ -1,12 +1,13 @@
 // Polls the node's latest sample, and renders every section from it.
 
-import {
-  createHtml, formatBytes, formatCount, formatLatency, formatRate, formatTime,
-} from "./format.js";
+import { createHtml, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatLatency, formatRate, formatTime } from "./format.js";
 import { createPlot } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+// A sample is up to 1 s old when it is fetched, and the next poll follows 1 s later.
+const MAX_AGE_MS = 4000;
 
 const listQuantileSeries = (prefix) => [
   { field: `${prefix}_p99_ms`, label: "p99", tone: "primary" },
@@ -30,6 +31,11 @@ const PLOTS = [
 const HEALTH_STATES = [
   { label: "equivocated", tone: "evidence", applies: (member) => member.equivocating },
   { label: "offline", tone: "critical", applies: (member) => member.connection === "disconnected" },
+  {
+    label: "disk stalled",
+    tone: "critical",
+    applies: (member) => member.connection === "self" && latest.status.disk_stalled,
+  },
   { label: "lagging", tone: "warning", applies: (member) => member.lagging },
   { label: "no ack", tone: "warning", applies: (member) => !member.available },
   { label: "blocked", tone: "warning", applies: (member) => member.blocker },
@@ -37,8 +43,10 @@ const HEALTH_STATES = [
 ];
 
 let selectedNode = null;
-let members = [];
+let latest = null;
+let sampledAtMs = Date.now();
 
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const getElement = (id) => document.getElementById(id);
 const getHealth = (member) => HEALTH_STATES.find((state) => state.applies(member));
 const formatMember = (member) => `Node ${member.node} · ${member.firm}`;
@@ -46,14 +54,31 @@ const formatLag = (member) => `${member.lag_s} s, ${formatCount(member.lag_batch
 const formatRoundTrip = ({ round_trip_us }) =>
   formatLatency(round_trip_us && Math.round(round_trip_us / 100) / 10);
 
-// An unchanged section keeps its text selection, and any section keeps the keyboard focus.
 function updateSection(id, children) {
-  const [section, focusedId] = [getElement(id), document.activeElement.id];
-  const updated = section.cloneNode();
-  updated.append(...children);
-  if (updated.isEqualNode(section)) return;
-  section.replaceChildren(...children);
-  if (focusedId) getElement(focusedId).focus({ preventScroll: true });
+  updateChildren(getElement(id), [...createHtml("div", {}, ...children).childNodes]);
+}
+
+// A leading setting, such as tls.certificate, keeps its case.
+const capitalizeSentence = (text) => text.replace(/^[a-z](?=[a-z]* )/, (it) => it.toUpperCase());
+
+// Text between backticks is a command.
+const createTextWithCode = (text) =>
+  text.split("`").map((part, index) => (index % 2 ? createHtml("code", {}, part) : part));
+
+function renderConditions(conditions, tone) {
+  const formatFirm = (firm) => (firm === latest?.status.firm ? `${firm} (your firm)` : firm);
+  const createItem = ({ description, remedy, firms }) =>
+    createHtml(
+      "li",
+      {},
+      createHtml("strong", {}, capitalizeSentence(description)),
+      createHtml("span", { class: "muted" }, "Next step"),
+      createHtml("span", { class: "remedy" }, ...createTextWithCode(capitalizeSentence(remedy))),
+      createHtml("span", { class: "muted" }, "Call"),
+      createHtml("span", { class: "firms" }, firms.map(formatFirm).sort(compareNames).join(", ")),
+    );
+  getElement("conditions").className = `card ${tone}`;
+  updateSection("conditions", conditions.map(createItem));
 }
 
 function renderState(label, tone) {
@@ -72,9 +97,24 @@ function renderHeader({ status, conditions }) {
   renderState(label, tone);
   const committee = `committee ${status.committee_digest.slice(0, 8)}`;
   updateSection("identity", [`${formatMember(status)} · v${status.version} · ${committee}`]);
-  updateSection("updated", [`Updated ${formatTime(Date.now())} UTC`]);
-  getElement("conditions").className = `card ${tone}`;
-  updateSection("conditions", conditions.map((text) => createHtml("li", {}, text)));
+  updateSection("updated", [`Updated ${formatTime(sampledAtMs)} UTC`]);
+  renderConditions(conditions, tone);
+}
+
+// The last sample stays readable, because it may show why the node stopped.
+function renderAge() {
+  const ageMs = Date.now() - sampledAtMs;
+  if (!document.body.classList.toggle("stale", ageMs > MAX_AGE_MS)) return;
+  renderState("Node unreachable", "critical");
+  if (!latest) return;
+  const [age, { node, firm }] = [`${formatCount(ageMs / 1000)} s`, latest.status];
+  updateSection("updated", [`Data from ${formatTime(sampledAtMs)} UTC, ${age} old`]);
+  const condition = {
+    description: `no new data for ${age}: everything below is the node's last known state`,
+    remedy: `check your tunnel, then run \`systemctl status rivenhall@${node}\` on the node's host`,
+    firms: [firm],
+  };
+  renderConditions([condition, ...latest.conditions], "critical");
 }
 
 function createTile(title, value, detail, tone = "") {
@@ -87,9 +127,16 @@ function createTile(title, value, detail, tone = "") {
   );
 }
 
-function renderTiles({ status, points }) {
+function describeOwnLag({ current, lag_ms }) {
+  if (lag_ms == null) return "has not caught up since its start";
+  const lag = `${(lag_ms / 1000).toFixed(1)} s`;
+  return current ? `within ${lag} of its peers` : `last caught up ${lag} ago`;
+}
+
+function renderTiles({ status, recent }) {
   const { quorum, quorum_slack: slack, committee_size, disk_budget_bytes } = status;
-  const [point, own] = [points.at(-1) ?? {}, status.members[status.node]];
+  const point = recent ?? {};
+  const period = `last ${Math.round(point.interval_s ?? 0)} s`;
   updateSection("tiles", [
     createTile(
       "Quorum",
@@ -98,20 +145,20 @@ function renderTiles({ status, points }) {
       ["critical", "warning", "good"][Math.sign(slack) + 1],
     ),
     createTile(
-      "Delivered",
+      `Delivered, ${period}`,
       formatRate(point.delivered_per_s),
       `${formatCount(status.delivered_count)} messages in total`,
     ),
     createTile(
-      "Receipt p99",
+      `Receipt p99, ${period}`,
       formatLatency(point.receipt_p99_ms),
       `${formatBytes(status.queued_bytes)} queued`,
     ),
     createTile(
-      "Lag of this node",
-      `${own.lag_s} s`,
-      `${formatCount(own.lag_batch_count)} batches`,
-      own.lagging ? "warning" : "",
+      "This node",
+      status.current ? "Current" : status.disk_stalled ? "Disk stalled" : "Not current",
+      describeOwnLag(status),
+      status.current ? "" : "critical",
     ),
     createTile(
       "Disk",
@@ -128,21 +175,17 @@ function createMemberButton(member) {
   const attributes = {
     id: `member-${member.node}`,
     class: `member ${tone}`,
+    value: member.node,
     title: `${formatMember(member)}: ${label}`,
     "aria-pressed": member.node === selectedNode,
   };
-  const button = createHtml(
+  return createHtml(
     "button",
     attributes,
     createHtml("strong", {}, member.node),
     createHtml("span", {}, member.firm),
     createHtml("span", {}, tone === "good" ? distance : label),
   );
-  button.onclick = () => {
-    selectedNode = member.node === selectedNode ? null : member.node;
-    renderMembers();
-  };
-  return button;
 }
 
 function createMemberDetails(member) {
@@ -162,6 +205,7 @@ function createMemberDetails(member) {
 }
 
 function renderMembers() {
+  const { members } = latest.status;
   const createRegion = ([region, group]) => {
     const availableCount = group.filter((member) => member.available).length;
     const heading = createHtml("h3", {}, `${region} · ${availableCount} of ${group.length}`);
@@ -186,6 +230,13 @@ function renderTable(id, emptyText, rows) {
   updateSection(id, [elements.length > 0 ? createHtml("table", {}, ...elements) : placeholder]);
 }
 
+function describeConsumer({ lag_message_count, abandoned }) {
+  const lag = `${formatCount(lag_message_count)} messages behind`;
+  if (!abandoned) return latest.status.current ? lag : `${lag} this node, which is not current`;
+  const badge = createHtml("strong", { class: "badge warning" }, "Abandoned");
+  return createHtml("span", {}, badge, ` ${lag}, which may be deleted`);
+}
+
 function renderTables({ status, consumers }) {
   const listMemberRows = (describe) => status.members.map((it) => [formatMember(it), describe(it)]);
   const { archive, damaged_batch_count } = status;
@@ -199,8 +250,7 @@ function renderTables({ status, consumers }) {
     ["Abandoned nodes", status.abandoned_nodes.join(", ")],
     ["Damage", damaged_batch_count && `${damaged_batch_count} batches await repair`],
     ["Archive", archive && (archive.error ?? `${archive.pending_batch_count} batches pending`)],
-    ...consumers.map(({ name, lag_message_count }) =>
-      [`Consumer ${name}`, `${formatCount(lag_message_count)} messages behind`]),
+    ...consumers.map((consumer) => [`Consumer ${consumer.name}`, describeConsumer(consumer)]),
   ]);
   renderTable("evidence", "No member has equivocated or sent an invalid message.", [
     ...listMemberRows(({ equivocating }) => equivocating && "Signed two batches at one height"),
@@ -218,14 +268,21 @@ async function fetchData() {
 async function pollNode() {
   const data = await fetchData().catch(() => null);
   setTimeout(pollNode, POLL_INTERVAL_MS);
-  document.querySelector("main").classList.toggle("stale", !data);
-  if (!data) return renderState("Node unreachable", "critical");
+  if (!data) return;
+  [latest, sampledAtMs] = [data, Date.now() - data.age_ms];
   renderHeader(data);
   renderTiles(data);
   updateSection("plots", PLOTS.map((plot) => createPlot(plot, data.points)));
-  members = data.status.members;
   renderMembers();
   renderTables(data);
+  renderAge();
 }
 
+getElement("regions").onclick = ({ target }) => {
+  const button = target.closest("button");
+  if (!button) return;
+  selectedNode = selectedNode === Number(button.value) ? null : Number(button.value);
+  renderMembers();
+};
+setInterval(renderAge, POLL_INTERVAL_MS);
 pollNode();

@@ -1,10 +1,13 @@
 // A line plot over time, in SVG.
 
-import { createHtml, createSvg, formatTime } from "./format.js";
+import { createHtml, createSvg } from "./dom.js";
+import { formatTime } from "./format.js";
 
 const [WIDTH, HEIGHT] = [400, 140];
 const [LEFT, RIGHT, TOP, BOTTOM] = [56, 398, 8, 122];
 const MIN_SPAN_MS = 60_000;
+// A node samples once a second, unless it is paused or starved.
+const MAX_INTERVAL_S = 2.5;
 
 // Its half is a round number too.
 function computeAxisMaximum(value) {
@@ -12,12 +15,13 @@ function computeAxisMaximum(value) {
   return power * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * power >= value);
 }
 
-// A missing value leaves a gap. Each run starts with a dash, which makes an isolated value visible.
+// A missing value or sample leaves a gap. A run starts with a dash, to show an isolated value.
 function formatPath(points, field, getX, getY) {
   const formatSegment = (point, index) => {
     if (point[field] == null) return "";
     const position = `${getX(point.unix_ms).toFixed(1)} ${getY(point[field]).toFixed(1)}`;
-    return points[index - 1]?.[field] == null ? `M${position}h-3h3` : `L${position}`;
+    const isAfterGap = points[index - 1]?.[field] == null || point.interval_s > MAX_INTERVAL_S;
+    return isAfterGap ? `M${position}h-3h3` : `L${position}`;
   };
   return points.map(formatSegment).join("");
 }
