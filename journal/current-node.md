@@ -34,6 +34,15 @@ Readiness meant "accepts publishes", and clients took it for "has every message"
 - **A node that is catching up is never silent**, so failover after a second of silence never left it. The subscriber now polls
   the other nodes. Leaving on a timer instead would rotate for ever among nodes whose disks are full, which is when a consumer must read.
 
+## Does it flap?
+
+`/readyz` of every node was polled every 100 ms, in one run of each scenario on 8 cores of a busy machine.
+
+| Scenario | Load | Changes from ready to not ready |
+|---|---|---|
+| `overload.toml`, 4 nodes | 300,000/s offered, 82,000/s completed, p99 22 s | 0 |
+| `local-64.toml`, 21 nodes killed and restarted | p99 5.4 s | 0; the restarted nodes were ready 5.4 to 9.8 s after their ports opened |
+
 ## Limit
 
 The bound is relative to reports that have arrived. A node whose incoming links all queue for seconds learns that late.
