@@ -56,6 +56,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [api-manual](api-manual.md) | What a Java client needed from the manual |
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
 | [current-node](current-node.md) | A timed check against the peers' claims, in which silent peers count as ahead |
+| [client-waits](client-waits.md) | Each node gets a share of a timeout, and a partial output line is removed |
 | [reconciliation-digest](reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |
