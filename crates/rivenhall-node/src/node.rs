@@ -102,8 +102,9 @@ impl Node {
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
         let maintainer = Maintainer::new(&store)?;
         replica.handle_maintenance(Duration::ZERO, maintainer.create_initial_report()?);
-        let (maintenance, maintenance_thread) = Maintenance::new(maintainer);
-        supervisor.spawn_thread("maintenance", || maintenance_thread.run())?;
+        let (maintenance, [urgent_thread, background_thread]) = Maintenance::new(maintainer);
+        supervisor.spawn_thread("urgent-maintenance", || urgent_thread.run())?;
+        supervisor.spawn_thread("maintenance", || background_thread.run_in_background())?;
         let (engine_task, log_thread, engine) = Engine::new(
             replica,
             writer,

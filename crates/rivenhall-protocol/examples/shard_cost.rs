@@ -1,11 +1,12 @@
-//! Measures the size of a shard and the time to encode and verify a range of 2 KB messages.
+//! Measures the size of a shard and the time to encode, verify and rebuild a range of 2 KB messages.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
     Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Height, Limits, Member,
-    Message, NodeId, PeerMessage, Progress, Range, SigningKey, Tip, encode_range, encode_shard,
+    Message, NodeId, PeerMessage, Progress, Range, Rebuild, SigningKey, Tip, encode_range,
+    encode_shard,
 };
 
 const SENDER: NodeId = NodeId(0);
@@ -65,7 +66,9 @@ fn measure_duration<T>(operation: impl Fn() -> T) -> Duration {
 }
 
 fn main() {
-    println!("| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | Verify |");
+    println!(
+        "| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | Verify | Rebuild |"
+    );
     for node_count in [16, 64, 256] {
         let create_member = |node| Member {
             firm: format!("firm-{node}"),
@@ -80,13 +83,21 @@ fn main() {
             let frame = encode_range(&range).to_frame();
             let verify_range =
                 || PeerMessage::decode(frame.clone(), &committee).expect("the range is valid");
+            let holders =
+                committee.node_ids().step_by(committee.size() / committee.shard_threshold());
+            let shards = holders.map(|holder| range.compute_shard(holder, &committee)).collect();
+            let proof = range.proof.clone().verify(&committee).expect("the proof is valid");
+            let rebuild = Rebuild::new(proof.into(), shards);
+            let rebuild_range =
+                || rebuild.clone().run(&committee).range.expect("the shards are valid");
             println!(
-                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} |",
+                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} | {:.1?} |",
                 committee.shard_threshold(),
                 range.encoding.len() >> 10,
                 range.encoding.len() as f64 / stored_bytes as f64,
                 measure_duration(compute_shard),
                 measure_duration(verify_range),
+                measure_duration(rebuild_range),
             );
         }
     }

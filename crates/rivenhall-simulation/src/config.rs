@@ -131,6 +131,7 @@ impl Config {
 
     fn draw_retention(&mut self, random: &mut Random) {
         self.is_deleting = true;
+        self.store_options.stall_timeout = self.max_outage / 8;
         self.has_backlog = random.random_bool(0.8);
         // A node with an archive deletes without compacting.
         self.settings.has_archive = !self.has_backlog && random.random_bool(0.9);

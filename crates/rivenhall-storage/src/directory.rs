@@ -12,6 +12,8 @@ use crate::error::{Result, StorageError};
 use crate::file_system::{File, FileSystem};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// A commit's sync waits for what another file's sync has queued: 5 ms for this at 200 MB/s.
+const MAX_SYNC_BYTES: usize = 1 << 20;
 
 /// A segment and its index are named after the segment's first record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +148,7 @@ impl Directory {
     pub(crate) fn replace_file(&self, name: FileName, parts: &[&[u8]]) -> Result<u64> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
         let file = self.create_file(&temporary_name)?;
-        if let Err(error) = file.write_at(parts.iter().copied(), 0) {
+        if let Err(error) = file.write_gradually(parts) {
             if error.is_disk_full() {
                 self.remove_file(&temporary_name)?;
             }
@@ -207,6 +209,21 @@ impl NamedFile {
         let mut slices: Vec<_> =
             parts.into_iter().filter(|part| !part.is_empty()).map(IoSlice::new).collect();
         self.add_context("write", self.file.write_all_at(&mut slices, offset))
+    }
+
+    /// Writes `parts` from the start, and syncs before more than [`MAX_SYNC_BYTES`] are unsynced.
+    fn write_gradually(&self, parts: &[&[u8]]) -> Result<()> {
+        let (mut group, mut group_bytes, mut offset) = (Vec::new(), 0, 0);
+        for chunk in parts.iter().flat_map(|part| part.chunks(MAX_SYNC_BYTES / 4)) {
+            if group_bytes + chunk.len() > MAX_SYNC_BYTES {
+                self.write_at(group.drain(..), offset)?;
+                self.sync_data()?;
+                offset += std::mem::take(&mut group_bytes) as u64;
+            }
+            group.push(chunk);
+            group_bytes += chunk.len();
+        }
+        self.write_at(group, offset)
     }
 
     pub(crate) fn truncate(&self, size_bytes: u64) -> Result<()> {

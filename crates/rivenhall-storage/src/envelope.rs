@@ -93,6 +93,11 @@ pub(crate) fn encode_body(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard encodes every collection of known length")
 }
 
+pub(crate) fn count_body_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("postcard encodes every collection of known length")
+}
+
 /// Gives the envelopes at the start of `content` valid checksums, so that a fuzzer reaches the
 /// decoders. A body that is longer than `content` is shortened.
 #[cfg(feature = "simulation")]

@@ -208,6 +208,10 @@ impl SegmentReader {
         Self { read_ahead_bytes: READ_AHEAD_BYTES, ..self }
     }
 
+    pub(crate) fn set_read_ahead_bytes(&mut self, size_bytes: u64) {
+        self.read_ahead_bytes = size_bytes;
+    }
+
     pub(crate) fn size_bytes(&self) -> u64 {
         self.size_bytes
     }

@@ -40,6 +40,9 @@ pub struct StoreOptions {
     pub firm_shares: bool,
     /// G1: how long stable data stays readable, unless the budget needs its space.
     pub replay_retention: Duration,
+    /// G4: how long maintenance must be blocked before the disk counts as full. A consumer or a peer
+    /// that keeps up blocks the newest segment for a moment too.
+    pub stall_timeout: Duration,
     /// The upper limit of the segment size, which is derived from the budget.
     pub segment_bytes: u64,
     /// The log growth after which a checkpoint is due, unless checkpoints are large.
@@ -62,6 +65,8 @@ impl Default for StoreOptions {
             firm_shares: true,
             // Longer than a weekend with holidays.
             replay_retention: Duration::from_hours(7 * 24),
+            // Shorter than a publish waits for room, so that its refusal names the holders.
+            stall_timeout: Duration::from_secs(2),
             // A restart scans the active segment.
             segment_bytes: 1 << 30,
             // A restart replays this much in well under a second.

@@ -55,11 +55,13 @@ impl Fixture {
 
         let (peer_messages, messages) = mpsc::channel(1);
         let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
-        let (maintenance, maintenance_thread) = Maintenance::new(Maintainer::new(&store).unwrap());
+        let (maintenance, maintenance_threads) = Maintenance::new(Maintainer::new(&store).unwrap());
         let supervisor = Supervisor::default();
         let (engine_task, log_thread, engine) =
             Engine::new(replica, writer, store, maintenance, peer_inputs, supervisor.clone());
-        supervisor.spawn_thread("maintenance", || maintenance_thread.run()).unwrap();
+        for thread in maintenance_threads {
+            supervisor.spawn_thread("maintenance", || thread.run()).unwrap();
+        }
         supervisor.spawn_service("engine", engine_task.run());
         (Self { committee, disk, engine, peer_messages, supervisor }, log_thread)
     }

@@ -1,4 +1,4 @@
-//! BLAKE3 of many small inputs at once.
+//! BLAKE3 of many inputs at once.
 //!
 //! `blake3::hash` gives each 1 KiB chunk of one input a SIMD lane, so a 2 KB message uses 2 of 16
 //! lanes. This module fills the library's lanes with chunks of different inputs. The results are
@@ -6,11 +6,11 @@
 //!
 //! `blake3::platform` is exempt from semantic versioning, so the workspace pins the crate.
 
-use blake3::hazmat::{self, ChainingValue};
+use blake3::hazmat::{self, ChainingValue, HasherExt};
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 
-use crate::crypto::Digest;
+use crate::crypto::{Digest, Domain};
 
 // Tables 1 and 3 of the BLAKE3 specification.
 const IV: [u32; 8] = [
@@ -18,6 +18,7 @@ const IV: [u32; 8] = [
 ];
 const CHUNK_START: u8 = 1;
 const CHUNK_END: u8 = 2;
+const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
@@ -63,7 +64,7 @@ impl Lanes {
             self.chunk_index,
             IncrementCounter::No,
             self.flags,
-            CHUNK_START,
+            if self.flags & PARENT == 0 { CHUNK_START } else { 0 },
             self.last_block_flags,
             outputs.as_flattened_mut(),
         );
@@ -97,6 +98,68 @@ pub(crate) fn hash_blocks(
         if count < MAX_LANE_COUNT {
             return digests;
         }
+    }
+}
+
+/// [`Domain::hash`] of inputs of one size that arrive in parts, with one input in each lane.
+pub(crate) struct ParallelHasher {
+    domain: Domain,
+    remaining_bytes: usize,
+    chunk_count: u64,
+    /// For each complete subtree, largest first, the chaining value of every input.
+    subtrees: Vec<Vec<ChainingValue>>,
+}
+
+impl ParallelHasher {
+    pub(crate) fn new(domain: Domain, input_bytes: usize) -> Self {
+        Self { domain, remaining_bytes: input_bytes, chunk_count: 0, subtrees: Vec::new() }
+    }
+
+    /// Takes equally long parts, one per input, and returns the digests after the last ones. Earlier
+    /// parts must be whole chunks.
+    pub(crate) fn add_parts(&mut self, parts: &[&[u8]]) -> Option<Vec<Digest>> {
+        for offset in (0..parts[0].len()).step_by(CHUNK_LEN) {
+            let suffixes = parts.iter().map(|part| &part[offset..]);
+            if self.remaining_bytes <= CHUNK_LEN {
+                return Some(self.finish_inputs(suffixes));
+            }
+            let chunks = suffixes.map(|suffix| &suffix.as_chunks::<CHUNK_LEN>().0[0]);
+            let mut values = self.create_lanes(self.chunk_count, 0, CHUNK_END).compress(chunks);
+            self.remaining_bytes -= CHUNK_LEN;
+            self.chunk_count += 1;
+            for _ in 0..self.chunk_count.trailing_zeros() {
+                values = self.merge_subtree(&values, 0);
+            }
+            self.subtrees.push(values);
+        }
+        None
+    }
+
+    fn finish_inputs<'a>(&mut self, last_chunks: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+        if self.chunk_count == 0 {
+            return last_chunks.map(|chunk| self.domain.hash(chunk)).collect();
+        }
+        let offset = self.chunk_count * CHUNK_LEN as u64;
+        let mut values = Vec::from_iter(last_chunks.map(|chunk| {
+            self.domain.create_hasher().set_input_offset(offset).update(chunk).finalize_non_root()
+        }));
+        while self.subtrees.len() > 1 {
+            values = self.merge_subtree(&values, 0);
+        }
+        self.merge_subtree(&values, ROOT).into_iter().map(Digest).collect()
+    }
+
+    /// Removes the last subtree, and returns its parent with `right`.
+    fn merge_subtree(&mut self, right: &[ChainingValue], flags: u8) -> Vec<ChainingValue> {
+        let left = self.subtrees.pop().expect("each set bit of chunk_count has a subtree");
+        let pairs = Vec::from_iter(left.into_iter().zip(right).map(|(left, &right)| [left, right]));
+        let blocks = pairs.as_flattened().as_flattened().as_chunks::<BLOCK_LEN>().0;
+        self.create_lanes(0, PARENT | flags, 0).compress(blocks.iter())
+    }
+
+    fn create_lanes(&self, chunk_index: u64, flags: u8, last_block_flags: u8) -> Lanes {
+        let key = words_from_le_bytes_32(&self.domain.0);
+        Lanes { key, chunk_index, flags: KEYED_HASH | flags, last_block_flags }
     }
 }
 

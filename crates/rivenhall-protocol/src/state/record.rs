@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Digest;
 use crate::state::RecoveryRecord;
 use crate::state::logged_ack::LoggedAck;
 use crate::types::ack::{Ack, VerifiedAck};
@@ -174,6 +175,14 @@ enum Metadata<'a> {
     Recovery(Cow<'a, RecoveryRecord>),
     Abandonment(NodeId, bool),
     PeerAck(Cow<'a, LoggedAck>),
+    BatchWithFingerprints(Cow<'a, SignedHeader>, Cow<'a, [Digest]>),
+}
+
+/// Fingerprints may outlive their batch (D4). They are logged if they add at most 1/32 to it, so
+/// that its deletion hashes nothing.
+fn get_logged_fingerprints(batch: &VerifiedBatch) -> &[Digest] {
+    let fingerprints = batch.fingerprints();
+    if size_of_val(fingerprints) <= batch.body().len() / 32 { fingerprints } else { &[] }
 }
 
 impl Record {
@@ -184,7 +193,11 @@ impl Record {
             Self::PeerAck(ack) => Metadata::PeerAck(Cow::Borrowed(ack)),
             Self::Batch(batch) => {
                 payload = batch.body().clone();
-                Metadata::Batch(Cow::Borrowed(batch.signed_header()))
+                let header = Cow::Borrowed(batch.signed_header());
+                match get_logged_fingerprints(batch) {
+                    [] => Metadata::Batch(header),
+                    fingerprints => Metadata::BatchWithFingerprints(header, fingerprints.into()),
+                }
             }
             Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
@@ -211,7 +224,7 @@ impl Record {
                 ack.statement.validate(committee)?;
                 Self::PeerAck(ack.into_owned())
             }
-            Metadata::Batch(header) => {
+            Metadata::Batch(header) | Metadata::BatchWithFingerprints(header, _) => {
                 let batch = Batch { header: header.into_owned(), body: encoded.payload };
                 Self::Batch(Arc::new(batch.verify_content(committee)?))
             }
@@ -237,8 +250,18 @@ impl Record {
 
     /// Like [`Self::decode_header`], with the sender's signature.
     pub fn decode_signed_header(metadata: &[u8]) -> Result<SignedHeader, PeerFault> {
+        Ok(Self::decode_batch_metadata(metadata)?.0)
+    }
+
+    /// Like [`Self::decode_signed_header`], with the messages' fingerprints if they are logged.
+    pub fn decode_batch_metadata(
+        metadata: &[u8],
+    ) -> Result<(SignedHeader, Vec<Digest>), PeerFault> {
         match codec::decode(metadata)? {
-            Metadata::Batch(header) => Ok(header.into_owned()),
+            Metadata::Batch(header) => Ok((header.into_owned(), Vec::new())),
+            Metadata::BatchWithFingerprints(header, fingerprints) => {
+                Ok((header.into_owned(), fingerprints.into_owned()))
+            }
             _ => Err(PeerFault::Header("the record is not a batch")),
         }
     }
@@ -261,7 +284,9 @@ impl Record {
         const STATEMENT_BYTES: usize = 512;
         STATEMENT_BYTES
             + match self {
-                Self::Batch(batch) => batch.weight_bytes(),
+                Self::Batch(batch) => {
+                    batch.weight_bytes() + size_of_val(get_logged_fingerprints(batch))
+                }
                 Self::Ack(ack) => size_of_val(&ack.tips[..]) * 3 / 2,
                 Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
                 Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),

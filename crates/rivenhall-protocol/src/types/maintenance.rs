@@ -65,6 +65,8 @@ pub struct MaintenanceReport {
     pub has_firm_shares: bool,
     /// The records up to this index are about to be deleted, or copied if they are pinned.
     pub retired_index: LogIndex,
+    /// Whether every sealed segment is retired, so that more can be freed only as the log grows.
+    pub is_log_retired: bool,
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
     pub is_missing_shards: bool,
@@ -77,7 +79,8 @@ pub struct MaintenanceReport {
     pub snapshot_floor: Option<Vec<Height>>,
     /// D4: by chain, the space of the needed digests whose batches are deleted.
     pub digest_bytes: Vec<u64>,
-    /// G4: space is short, and maintenance cannot free any until these heights are stable.
+    /// G4: space is short, and maintenance has been unable to free any for a while, because these
+    /// heights are not stable.
     pub awaited: Option<Vec<Height>>,
 }
 

@@ -36,12 +36,8 @@ impl Outline {
         Self { chain: header.sender, height: header.height, runs, fingerprints, body_bytes }
     }
 
-    pub fn with_fingerprints(self, batch: &VerifiedBatch) -> Self {
-        Self {
-            fingerprints: Arc::clone(&batch.fingerprints),
-            body_bytes: batch.header().body_bytes,
-            ..self
-        }
+    pub fn with_fingerprints(self, header: &SignedHeader, fingerprints: Arc<[Digest]>) -> Self {
+        Self { fingerprints, body_bytes: header.body_bytes, ..self }
     }
 
     /// Bounds its size, both encoded and in memory.

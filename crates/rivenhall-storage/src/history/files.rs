@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::FileName;
-use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
+use crate::envelope::{Envelope, PREFIX_BYTES, count_body_bytes};
 use crate::error::Result;
 use crate::store::Store;
 
@@ -70,8 +70,8 @@ impl OutlineFile {
     }
 
     fn to_summary(&self) -> FileSummary {
-        let outlines = self.set.outlines.iter().map(|it| (it.chain, encode_body(it).len()));
-        let headers = self.headers.iter().map(|it| (it.sender, encode_body(it).len()));
+        let outlines = self.set.outlines.iter().map(|it| (it.chain, count_body_bytes(it)));
+        let headers = self.headers.iter().map(|it| (it.sender, count_body_bytes(it)));
         let mut chain_bytes = BTreeMap::new();
         for (chain, size_bytes) in outlines.chain(headers) {
             *chain_bytes.entry(chain).or_default() += size_bytes as u64;
@@ -124,13 +124,12 @@ impl Store {
     pub(crate) fn measure_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
         let mut digest_bytes = vec![0; self.committee.size()];
         for file in self.history.catalog.read().files.values() {
-            let mut chain_bytes = file.chain_bytes.clone();
+            let mut is_needed = vec![true; digest_bytes.len()];
             for (chain, heights) in file.ranges.iter() {
-                if Some(heights.start()) <= horizon.get(chain.index()) {
-                    chain_bytes.remove(&chain);
-                }
+                is_needed[chain.index()] &= Some(heights.start()) > horizon.get(chain.index());
             }
-            for (chain, size_bytes) in chain_bytes {
+            for (chain, size_bytes) in file.chain_bytes.iter().filter(|it| is_needed[it.0.index()])
+            {
                 digest_bytes[chain.index()] += size_bytes;
             }
         }
@@ -199,13 +198,14 @@ impl Store {
         replaced: Option<u64>,
     ) -> Result<()> {
         let last_number = self.history.catalog.read().last_file_number;
-        let is_present = self.history.catalog.read().files.contains_key(&last_number);
-        let last = if is_present && replaced != Some(last_number) {
+        let min_bytes = (self.get_segment_bytes() / MIN_SEGMENT_DIVISOR) as usize;
+        let may_be_small = (self.history.catalog.read().files.get(&last_number))
+            .is_some_and(|summary| summary.chain_bytes.values().sum::<u64>() < min_bytes as u64);
+        let last = if may_be_small && replaced != Some(last_number) {
             self.load_outline_file(last_number)?
         } else {
             None
         };
-        let min_bytes = (self.get_segment_bytes() / MIN_SEGMENT_DIVISOR) as usize;
         let merged = last.filter(|file| file.estimate_memory_bytes() < min_bytes);
         let mut file = OutlineFile::default();
         merged.as_deref().into_iter().chain([&addition]).for_each(|part| file.extend(part));

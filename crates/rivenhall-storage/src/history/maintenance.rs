@@ -59,7 +59,7 @@ impl HistoryMaintainer {
 
 /// Afterwards no search and no snapshot needs the deliveries of `segment`.
 pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()> {
-    let (reader, store) = (step.reader, &step.reader.store);
+    let (reader, store) = (&step.reader.keep_segments_open(), &step.reader.store);
     let _guard = store.history.write_lock.lock();
     let end = segment.progress.to_position(&store.committee);
     if is_within(&end, &store.history.catalog.read().horizon) {
@@ -155,9 +155,10 @@ fn add_delivery(
     let stored = reader.open_delivery(Arc::clone(delivery));
     let mut outline = Outline::new(delivery);
     if store.committee.get_firm_of(chain).len() > 1 {
-        outline = outline.with_fingerprints(&*stored.load_batch()?);
-    }
-    if height > base_height {
+        let (header, fingerprints) = stored.load_fingerprints()?;
+        outline = outline.with_fingerprints(&header, fingerprints);
+        file.headers.extend((height > base_height).then_some(header));
+    } else if height > base_height {
         file.headers.push(stored.load_signed_header()?);
     }
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));

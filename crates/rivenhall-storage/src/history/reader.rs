@@ -81,7 +81,8 @@ impl History for HistoryReader<'_> {
             return Ok(outline);
         }
         let delivery = self.load_delivery(chain, height)?;
-        Ok(Outline::new(&delivery).with_fingerprints(&*delivery.load_batch()?))
+        let (header, fingerprints) = delivery.load_fingerprints()?;
+        Ok(Outline::new(&delivery).with_fingerprints(&header, fingerprints))
     }
 
     fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{DiskUsage, Height, NodeId, Range, RangeId, covers_heights};
 
+use super::pace::Pace;
 use super::{Maintainer, Step};
 use crate::error::Result;
 use crate::shards::{EncodedShard, ShardEntry};
@@ -32,6 +33,7 @@ pub(super) enum Progress {
 
 #[derive(Default)]
 pub(super) struct Compaction {
+    pub(super) pace: Pace,
     unwritten: Vec<EncodedShard>,
     write_due_at: Duration,
     /// The free space that the next report withholds, and that the last one did.
@@ -72,7 +74,7 @@ impl Maintainer {
         let index = step.reader.load_index(segment)?;
         let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
         let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
-        let mut step_bytes = 0;
+        let (reader, mut step_bytes) = (step.reader.keep_segments_open(), 0);
         for id in BTreeSet::from_iter(ids) {
             let heights = step.dispensable[id.chain.index()].next()..=compactable[id.chain.index()];
             if self.find_entry(id).is_none()
@@ -81,12 +83,13 @@ impl Maintainer {
             {
                 if self.is_buffer_full() {
                     return self.write_shards(Progress::Incomplete);
-                } else if step_bytes >= MAX_STEP_BYTES {
+                } else if step_bytes >= MAX_STEP_BYTES || !self.compaction.pace.request_range() {
                     return Ok(Progress::Incomplete);
                 }
-                match step.reader.load_range(&last) {
+                match reader.load_range(&last) {
                     Ok(Some(range)) => {
                         step_bytes += range.encoding.len();
+                        self.compaction.pace.count_range(range.encoding.len());
                         self.add_shard(step, &range);
                     }
                     // The log starts within the range, which is reported as missing.

@@ -34,9 +34,7 @@ impl Maintainer {
         let live = self.collect_live_indexes(step, &kept)?;
         let mut carried = old.carried.clone();
         carried.retain(|index, _| live.contains(index));
-        if segment.is_none() && carried.len() == old.carried.len() {
-            return Ok(false);
-        }
+        let has_garbage = segment.is_some() || carried.len() < old.carried.len();
 
         let deleted = segment.map_or(&old.deleted, |segment| &segment.progress).clone();
         for (&chain, deliveries) in &mut kept {
@@ -63,6 +61,10 @@ impl Maintainer {
         let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
         let remaining_bytes = reserve_bytes.saturating_sub(moved.values().sum());
         moved.append(&mut self.select_sparse_records(&manifest, remaining_bytes)?);
+        // A segment's own records may have left no room for the sparse files in an earlier call.
+        if !has_garbage && moved.is_empty() {
+            return Ok(false);
+        }
         let max_used_bytes =
             (disk.capacity_bytes + reserve_bytes).saturating_sub(moved.values().sum());
         while store.files.get_used_bytes() > max_used_bytes && self.spares.remove_spare(&store)? {}

@@ -10,6 +10,7 @@ mod compaction;
 mod deletion;
 mod expiry;
 mod held;
+mod pace;
 mod retirement;
 mod scrub;
 mod spares;
@@ -26,6 +27,7 @@ use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::expiry::ReplayExpiry;
 use self::held::HeldSpaceMeter;
+use self::pace::Pace;
 use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
@@ -66,6 +68,8 @@ pub struct Maintainer {
     history: HistoryMaintainer,
     scrubber: Scrubber,
     held_space: HeldSpaceMeter,
+    /// The heights that all steps since that time have been blocked on.
+    blocked_since: Option<(Duration, Vec<Height>)>,
     next_budget_warning_at: Duration,
 }
 
@@ -88,6 +92,7 @@ impl Maintainer {
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
             held_space: HeldSpaceMeter::default(),
+            blocked_since: None,
             next_budget_warning_at: Duration::ZERO,
             store,
         })
@@ -125,7 +130,7 @@ impl Maintainer {
             Err(error) if error.is_disk_full() => self.spares.remove_spare(&self.store)?,
             result => result?,
         };
-        report.has_more_work |= is_reclaiming;
+        report.has_more_work |= is_reclaiming && !self.compaction.pace.is_waiting();
         // G5: a snapshot is stable here only once the consumers have passed it, but no peer needs it.
         let mut unneeded = step.dispensable.to_vec();
         raise_heights(&mut unneeded, &request.released_by_all);
@@ -139,13 +144,15 @@ impl Maintainer {
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
-        report.retired_index = self.store.catalog.read().retired.last_index;
+        let catalog = self.store.catalog.read();
+        report.retired_index = catalog.retired.last_index;
+        report.is_log_retired = catalog.count_retired() == catalog.sealed.len();
+        drop(catalog);
         report.peer_releases = self.peer_releases.clone();
         report.stable = self.stable.clone();
         report.digest_bytes = self.store.measure_digest_bytes(&request.horizon);
         report.snapshot_floor = Some(get_snapshot_floor(&step));
-        report.awaited =
-            (step.is_under_pressure && !is_reclaiming).then(|| self.get_awaited_heights());
+        report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
         Ok(report)
     }
 
@@ -190,7 +197,8 @@ impl Maintainer {
 
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
-        let (_, initial_bytes) = self.measure_log_limit()?;
+        let (disk, initial_bytes) = self.measure_log_limit()?;
+        self.compaction.pace = Pace::new(disk, self.store.get_segment_bytes());
         report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
@@ -215,7 +223,8 @@ impl Maintainer {
             // G4: until the next report, the files of all rounds share the reserve.
             let is_within_reserve =
                 initial_bytes.saturating_sub(limit_bytes) <= self.store.get_segment_bytes() / 2;
-            if !(disk.is_under_pressure() && is_within_reserve && self.reclaim_space(step)?) {
+            let is_due = disk.is_under_pressure() && !self.compaction.pace.is_waiting();
+            if !(is_due && is_within_reserve && self.reclaim_space(step)?) {
                 break;
             }
             // The log keeps sealing segments and taking spares meanwhile.

@@ -1,6 +1,7 @@
 //! G1 to G3: when the retention floor passes a segment, and when its file is deleted.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{Height, covers_heights};
 
@@ -75,8 +76,17 @@ impl Maintainer {
         Ok(true)
     }
 
+    /// Returns the awaited heights once they have blocked every step for `stall_timeout`. Until
+    /// then, publishes and catch-up wait for space.
+    pub(super) fn detect_stall(&mut self, is_blocked: bool, now: Duration) -> Option<Vec<Height>> {
+        let awaited = is_blocked.then(|| self.get_awaited_heights());
+        self.blocked_since.take_if(|(_, heights)| Some(&*heights) != awaited.as_ref());
+        let (blocked_at, heights) = self.blocked_since.get_or_insert((now, awaited?));
+        (now >= *blocked_at + self.store.options.stall_timeout).then(|| heights.clone())
+    }
+
     /// What has to be stable before the oldest data can go.
-    pub(super) fn get_awaited_heights(&self) -> Vec<Height> {
+    fn get_awaited_heights(&self) -> Vec<Height> {
         let catalog = self.store.catalog.read();
         let next = catalog.sealed.get(catalog.count_retired());
         next.map_or(&catalog.retired, |segment| &segment.progress).to_heights()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rivenhall_protocol::{
-    Batch, BatchId, Certificate, Committee, Delivery, Encoded, Header, LogIndex, NodeId, Patch,
-    Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
+    Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, Header, LogIndex, NodeId,
+    Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -129,6 +129,19 @@ impl StoredDelivery<'_> {
         let result = self.read_batch(self.batch, Extent::Metadata).map(|batch| batch.header);
         let result = self.retry_in_archive(result, Self::load_signed_header);
         self.apply_patch(result, |patch| patch.batch().signed_header().clone())
+    }
+
+    /// The header and the messages' fingerprints. Reads the body only if those are not logged.
+    pub(crate) fn load_fingerprints(&self) -> Result<(SignedHeader, Arc<[Digest]>)> {
+        if (self.chunk.is_some() || self.reader.get_cached_batch(self.batch).is_none())
+            && let Ok(record) = self.read_encoded(self.batch, Extent::Metadata)
+            && let Ok((header, fingerprints)) = Record::decode_batch_metadata(&record.metadata)
+            && fingerprints.len() == self.message_count as usize
+        {
+            return Ok((header, fingerprints.into()));
+        }
+        let batch = self.load_batch()?;
+        Ok((batch.signed_header().clone(), batch.fingerprints().into()))
     }
 
     /// The certificate whose first header is that of the batch.

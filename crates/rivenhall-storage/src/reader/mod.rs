@@ -4,6 +4,7 @@ mod certificates;
 mod delivered_batch;
 mod delivery;
 mod extract;
+mod open_segments;
 mod outgoing;
 mod queries;
 mod ranges;
@@ -18,6 +19,7 @@ pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
 pub(crate) use self::delivery::StoredDelivery;
 use self::delivery::{Extent, decode_raw_batch};
 pub(crate) use self::extract::Extract;
+use self::open_segments::OpenSegments;
 pub use self::subscription::{BatchVisitor, Subscription};
 use crate::archive::Archive;
 use crate::directory::FileName;
@@ -36,16 +38,17 @@ const MAX_DELIVERIES_PER_QUERY: usize = 256;
 pub struct StoreReader {
     pub(crate) store: Arc<Store>,
     is_local: bool,
+    open_segments: Option<Arc<OpenSegments>>,
 }
 
 impl StoreReader {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        Self { store, is_local: false }
+        Self { store, is_local: false, open_segments: None }
     }
 
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
     pub fn to_local(&self) -> Self {
-        Self { store: self.store.clone(), is_local: true }
+        Self { is_local: true, ..self.clone() }
     }
 
     fn get_archive(&self) -> Result<&Archive> {
@@ -115,6 +118,9 @@ impl StoreReader {
         index: LogIndex,
         read: fn(&mut SegmentReader, Position) -> Result<T>,
     ) -> Result<T> {
+        if let Some(value) = self.read_open_segment(index, read) {
+            return Ok(value);
+        }
         let get_generation = || self.store.catalog.read().manifest.generation;
         loop {
             let generation = get_generation();

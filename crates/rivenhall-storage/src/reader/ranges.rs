@@ -14,7 +14,7 @@ impl StoreReader {
     pub(super) fn load_range_response(&self, request: RangeRequest) -> Result<Encoded> {
         // In this order, a range that is compacted meanwhile is found as a shard.
         if !request.is_shard_only {
-            match self.locate_range(request.id) {
+            match self.keep_segments_open().locate_range(request.id) {
                 Ok(Some(range)) => return Ok(encode_range(&range)),
                 Err(error) if self.store.shards.get_entry(request.id).is_none() => {
                     return Err(error);

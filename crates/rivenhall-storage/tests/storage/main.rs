@@ -4,6 +4,7 @@ mod archive;
 mod budget;
 mod clock_steps;
 mod cluster;
+mod compaction_work;
 mod damage;
 mod deletion;
 mod direct_io;

@@ -165,6 +165,7 @@ impl Replica {
     pub(super) fn is_awaiting_space(&self) -> bool {
         let space = &self.outbox.space;
         self.retention.report.awaited.is_none()
+            && (self.retention.report.has_more_work || !self.retention.report.is_log_retired)
             && space.is_under_pressure()
             && space.is_low(&self.state)
     }

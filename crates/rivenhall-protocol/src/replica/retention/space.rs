@@ -18,6 +18,8 @@ const UNITS_PER_CAPACITY: u64 = 32;
 /// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
 /// 10 s at 100 MB/s with a budget of 6 GiB.
 const PRESSURE_LIMIT: u64 = 10;
+/// Maintenance runs at full speed and priority.
+const URGENT_LIMIT: u64 = 8;
 /// Quorums and certificates for heights above the next one to deliver.
 const EARLY_PROOF_LIMIT: u64 = 8;
 const PUBLISH_LIMIT: u64 = 5;
@@ -71,6 +73,20 @@ impl DiskUsage {
     /// G6: the part of the capacity that publishes may fill.
     pub(super) fn get_holdable_bytes(&self) -> u64 {
         self.capacity_bytes - self.get_unit_bytes() * PUBLISH_LIMIT
+    }
+
+    /// How much maintenance has to free to end the pressure.
+    pub fn get_deficit_bytes(&self) -> u64 {
+        (self.get_unit_bytes() * PRESSURE_LIMIT).saturating_sub(self.free_bytes)
+    }
+
+    /// Whether maintenance has fallen so far behind that it may no longer yield to live work.
+    pub fn is_maintenance_urgent(&self) -> bool {
+        self.get_deficit_bytes() >= self.get_urgent_deficit_bytes()
+    }
+
+    pub fn get_urgent_deficit_bytes(&self) -> u64 {
+        self.get_unit_bytes() * (PRESSURE_LIMIT - URGENT_LIMIT)
     }
 
     fn get_unit_bytes(&self) -> u64 {
@@ -175,11 +191,14 @@ impl DiskSpace {
     }
 
     /// R5: whether catch-up may store a batch of `sender`. Batches that are delivered together are
-    /// compacted together, so their shards must fit in the space that a full node has left.
+    /// compacted together, so their shards must fit in the space that a full node has left. Until then
+    /// they cannot be compacted, so they take at most half of the room for publishes.
     pub(crate) fn can_store_ahead(&self, sender: NodeId, state: &DurableState) -> bool {
         let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
         state.get_chain(sender).pending_count() == 0
-            || (pending_bytes as u64) < self.usage.get_unit_bytes() * DRAIN_LIMIT
+            || (pending_bytes as u64)
+                < (self.usage.get_unit_bytes() * DRAIN_LIMIT)
+                    .min(self.usage.get_bytes_above(PUBLISH_LIMIT))
     }
 
     /// The largest body of this node's next batch. It uses only the chain's share: a recovering peer

@@ -4,6 +4,7 @@
 //! it, so it is equal at all honest nodes. Signatures and certificates are not: a sender can sign
 //! one header in many ways, and each node has its own quorum. They travel in a [`RangeProof`].
 
+mod erasure;
 mod position;
 mod shard;
 

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
+use super::erasure::{decode_shards, encode_shard, get_shard_bytes};
 use super::{Range, RangeId, RangeProof, RangeResponse, VerifiedProof, VerifiedRange, check};
 use crate::crypto::merkle;
 use crate::crypto::{Digest, Domain};
@@ -59,11 +59,6 @@ impl Shard {
     }
 }
 
-/// The code works on 16-bit symbols.
-fn get_shard_bytes(encoding_bytes: usize, committee: &Committee) -> usize {
-    encoding_bytes.div_ceil(committee.shard_threshold()).next_multiple_of(2)
-}
-
 impl Range {
     pub fn compute_shard(&self, holder: NodeId, committee: &Committee) -> HashedShard {
         let id = self.proof.certificate.headers[0].range_id();
@@ -74,37 +69,13 @@ impl Range {
 impl HashedShard {
     /// Panics if `encoding` is empty or `holder` is not a member.
     pub fn new(id: RangeId, encoding: &[u8], holder: NodeId, committee: &Committee) -> Self {
-        Self::encode(id, encoding, holder, committee)
-            .expect("the shard count and size are supported")
-    }
-
-    fn encode(
-        id: RangeId,
-        encoding: &[u8],
-        holder: NodeId,
-        committee: &Committee,
-    ) -> Result<Self, reed_solomon_simd::Error> {
-        let threshold = committee.shard_threshold();
-        let shard_bytes = get_shard_bytes(encoding.len(), committee);
-        let unpadded = encoding.chunks_exact(shard_bytes);
-        let mut padded = unpadded.remainder().to_vec();
-        padded.resize((threshold - unpadded.len()) * shard_bytes, 0);
-        let originals = unpadded.chain(padded.chunks(shard_bytes));
-
-        let recovery_count = committee.size() - threshold;
-        let mut encoder = ReedSolomonEncoder::new(threshold, recovery_count, shard_bytes)?;
-        originals.clone().try_for_each(|data| encoder.add_original_shard(data))?;
-        let encoded = encoder.encode()?;
-        let shards: Vec<_> = originals.chain(encoded.recovery_iter()).collect();
-
-        let leaves: Vec<_> = shards.iter().map(|data| Domain::SHARD_LEAF.hash(data)).collect();
-        let shard = Shard {
-            id,
-            holder,
-            path: merkle::Tree::new(leaves.clone()).get_path(holder.index()),
-            data: Bytes::copy_from_slice(shards[holder.index()]),
-        };
-        Ok(Self { shard, root: merkle::compute_root(leaves) })
+        let (data, leaves) = encode_shard(encoding, holder, committee)
+            .expect("the shard count and size are supported");
+        let path = merkle::Tree::new(leaves.clone()).get_path(holder.index());
+        Self {
+            shard: Shard { id, holder, path, data: data.into() },
+            root: merkle::compute_root(leaves),
+        }
     }
 }
 
@@ -127,11 +98,17 @@ pub struct RebuildOutcome {
 }
 
 impl Rebuild {
+    /// `shards` have one root, and the first one came with `proof`.
+    pub fn new(proof: Arc<VerifiedProof>, shards: Vec<HashedShard>) -> Self {
+        Self { proof, proof_sender: shards[0].holder, root: shards[0].root, shards }
+    }
+
     pub fn run(self, committee: &Committee) -> RebuildOutcome {
         let (group, others): (Vec<_>, Vec<_>) =
             self.shards.iter().partition(|shard| shard.root == self.root);
-        let result = decode_shards(&group, committee)
-            .map_err(|_| PeerFault::Range("the shards have wrong sizes"))
+        let selected = group.iter().take(committee.shard_threshold()).map(|it| &it.shard);
+        let result = decode_shards(&Vec::from_iter(selected))
+            .ok_or(PeerFault::Range("the shards have wrong sizes"))
             .and_then(|encoding| self.proof.verify_encoding(&encoding, committee));
         let liars = match &result {
             Err(PeerFault::Signature(_)) => vec![self.proof_sender],
@@ -146,27 +123,4 @@ impl Rebuild {
         let id = self.proof.last_header().range_id();
         RebuildOutcome { id, range: result.ok().map(Arc::new), liars }
     }
-}
-
-/// Returns the padded encoding.
-fn decode_shards(
-    shards: &[&HashedShard],
-    committee: &Committee,
-) -> Result<Vec<u8>, reed_solomon_simd::Error> {
-    let threshold = committee.shard_threshold();
-    let recovery_count = committee.size() - threshold;
-    let mut decoder = ReedSolomonDecoder::new(threshold, recovery_count, shards[0].data.len())?;
-    let mut originals = vec![&[][..]; threshold];
-    for shard in shards {
-        let index = shard.holder.index();
-        if index < threshold {
-            decoder.add_original_shard(index, &shard.data)?;
-            originals[index] = &shard.data;
-        } else {
-            decoder.add_recovery_shard(index - threshold, &shard.data)?;
-        }
-    }
-    let decoded = decoder.decode()?;
-    decoded.restored_original_iter().for_each(|(index, data)| originals[index] = data);
-    Ok(originals.concat())
 }

@@ -168,7 +168,9 @@ impl History for Log {
 
     fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline, Infallible> {
         let delivery = self.get_delivery(chain, height);
-        Ok(Outline::new(delivery).with_fingerprints(&self.get_batch(delivery.batch)))
+        let batch = self.get_batch(delivery.batch);
+        Ok(Outline::new(delivery)
+            .with_fingerprints(batch.signed_header(), batch.fingerprints().into()))
     }
 
     fn load_signed_header(

@@ -1,0 +1,170 @@
+//! How much work compaction does at once, and when a blocked one counts as a full disk.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rivenhall_protocol::{
+    Committee, DurableState, Height, Limits, LogIndex, MaintenanceReport, MaintenanceRequest,
+    Member, NodeId,
+};
+use rivenhall_storage::{FileSystem, Maintainer, MemoryFileSystem, StoreOptions, open_store};
+
+use crate::cluster::{Cluster, create_key};
+use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS, format_node, read_file};
+
+const SEGMENT_BYTES: u64 = 256 << 10;
+const RANGE_BYTES: u64 = 32 << 10;
+const OPTIONS: StoreOptions = StoreOptions {
+    firm_shares: false,
+    segment_bytes: SEGMENT_BYTES,
+    checkpoint_interval_bytes: 1 << 20,
+    index_cache_bytes: 1 << 20,
+    ..SMALL_OPTIONS
+};
+
+/// Seven nodes, so a shard is half of its range.
+fn create_committee(limits: Limits) -> Arc<Committee> {
+    let create_member = |node| Member {
+        firm: format!("firm-{}", node / 2),
+        public_key: create_key(NodeId(node)).public_key(),
+    };
+    Arc::new(Committee::new((0..7).map(create_member).collect(), limits).unwrap())
+}
+
+/// The disk of `NODE` after 6 MiB of 2 KiB messages, from a firm whose fingerprints are retained.
+static DISK: LazyLock<(Arc<Committee>, MemoryFileSystem)> = LazyLock::new(|| {
+    let limits =
+        Limits { range_bytes: RANGE_BYTES as usize, window_batches: 8, ..Limits::default() };
+    let committee = create_committee(limits);
+    let mut cluster = Cluster::with_committee(committee.clone(), |_| OPTIONS);
+    cluster.run_until_ready();
+    for round in 0..192 {
+        cluster
+            .publish(NodeId(2), &format!("~1-{round}"), 1..=16, |number| vec![number as u8; 2048]);
+        cluster.run_until_delivered();
+    }
+    cluster.run_idle_steps();
+    (committee, cluster.nodes[NODE.index()].file_system.clone())
+});
+
+/// A store in which everything is released and nothing is stable.
+struct CompactingStore {
+    file_system: MemoryFileSystem,
+    state: DurableState,
+    maintainer: Maintainer,
+    request: MaintenanceRequest,
+}
+
+impl CompactingStore {
+    /// Disk pressure starts where the files fill about 62% of the budget.
+    fn open(used_percent: u64) -> Self {
+        let file_system = DISK.1.copy_disk();
+        let disk_budget_bytes = file_system.get_used_bytes() * 100 / used_percent;
+        let options = StoreOptions { disk_budget_bytes, ..OPTIONS };
+        let (state, _, reader) =
+            open_store(Arc::new(file_system.clone()), DISK.0.clone(), NODE, options).unwrap();
+        let mut request = MaintenanceRequest {
+            last_index: state.last_index(),
+            quorum_delivered: state.released_heights().to_vec(),
+            pinned: state.list_pinned_indexes().collect(),
+            ..Default::default()
+        };
+        // This fills a spare and runs the scrub, which is not due again until time passes.
+        let mut maintainer = Maintainer::new(&reader).unwrap();
+        while maintainer.run_step(&request, 0).unwrap().has_more_work {}
+        request.released = state.released_heights().to_vec();
+        Self { file_system, state, maintainer, request }
+    }
+
+    /// Also returns the number of bytes that the step has read.
+    fn run_step(&mut self) -> (MaintenanceReport, u64) {
+        let old_read_bytes = self.file_system.get_read_bytes();
+        let report = self.maintainer.run_step(&self.request, 0).unwrap();
+        self.request.checkpoint = report.is_checkpoint_due.then(|| self.state.clone());
+        (report, self.file_system.get_read_bytes() - old_read_bytes)
+    }
+
+    fn is_stalled_at(&mut self, now_ms: u64) -> bool {
+        self.request.now = Duration::from_millis(now_ms);
+        self.run_step().0.awaited.is_some()
+    }
+}
+
+#[test]
+fn small_deficit_compacts_part_of_a_segment_per_step_and_reads_each_body_once() {
+    let (mut store, mut total_bytes) = (CompactingStore::open(63), 0);
+    loop {
+        let (report, read_bytes) = store.run_step();
+        total_bytes += read_bytes;
+        assert!((RANGE_BYTES..SEGMENT_BYTES / 2).contains(&read_bytes), "{read_bytes}: {report:?}");
+        if report.retired_index > LogIndex(0) {
+            break;
+        }
+        assert!(!report.has_more_work && report.awaited.is_none(), "{report:?}");
+    }
+    assert!(total_bytes < 3 * SEGMENT_BYTES / 2, "{total_bytes}");
+}
+
+#[test]
+fn large_deficit_compacts_a_whole_segment_in_one_step() {
+    let (report, _) = CompactingStore::open(75).run_step();
+    assert!(report.has_more_work && report.retired_index > LogIndex(0), "{report:?}");
+}
+
+#[test]
+fn large_file_is_synced_after_each_mebibyte() {
+    let count_syncs = |size_bytes| {
+        let file_system = format_node(NODE);
+        let mut store = HistoryStore::open(file_system.clone(), OPTIONS).unwrap();
+        store.maintainer.write_checkpoint(LogIndex(0), &vec![0; size_bytes]).unwrap();
+        file_system.get_sync_count()
+    };
+    // A checkpoint has two copies.
+    assert_eq!(count_syncs(9 << 19) - count_syncs(1), 2 * 4);
+}
+
+/// A node that catches up fills its disk faster than its consumer commits.
+#[test]
+fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
+    let mut store = CompactingStore::open(75);
+    let delivered = std::mem::take(&mut store.request.released);
+    for (round, now_ms) in [(1, 1900), (2, 3800)] {
+        assert!(!store.is_stalled_at(now_ms));
+        store.request.released = delivered.iter().map(|&it| it.min(Height(10 * round))).collect();
+        while store.run_step().0.has_more_work {}
+    }
+    assert!(!store.is_stalled_at(5700));
+    assert!(store.is_stalled_at(5800));
+}
+
+/// A nearly full node retires segments whose ranges are still open, and carries them almost whole.
+/// When the fast chains' ranges close, all of those carry files become sparse at once.
+#[test]
+fn nearly_full_node_rewrites_every_sparse_carry_file() {
+    const PAYLOAD_BYTES: [u64; 6] = [6100, 6100, 6100, 12_000, 12_000, 12_000];
+    // Just after the end of a range of each fast chain, in the middle of one of each slow chain.
+    const ROUND_COUNT: u64 = 13 * 11 + 1;
+    let limits = Limits {
+        max_payload_bytes: 12 << 10,
+        max_batch_bytes: 48 << 10,
+        range_bytes: 128 << 10,
+        ..Limits::default()
+    };
+    let options = StoreOptions { disk_budget_bytes: 6 << 20, segment_bytes: 48 << 10, ..OPTIONS };
+    let mut cluster = Cluster::with_committee(create_committee(limits), |_| options);
+    cluster.run_until_ready();
+    cluster.isolate_node(NodeId(6));
+    for number in 1..=ROUND_COUNT {
+        for (node, size_bytes) in (0..).zip(PAYLOAD_BYTES) {
+            let create_payload = |_| vec![1; size_bytes as usize];
+            cluster.publish(NodeId(node), &format!("p{node}"), number..=number, create_payload);
+        }
+        cluster.run_until_delivered();
+    }
+    cluster.run_idle_steps();
+    let file_system = &cluster.nodes[0].file_system;
+    let names = file_system.list_files().unwrap().into_iter().filter(|it| it.ends_with(".carry"));
+    let carry_bytes: usize = names.map(|name| read_file(file_system, &name).len()).sum();
+    let open_bytes = 3 * (12 * PAYLOAD_BYTES[0] + PAYLOAD_BYTES[3]);
+    assert!((1..2 * open_bytes).contains(&(carry_bytes as u64)), "{carry_bytes} for {open_bytes}");
+}
