@@ -25,6 +25,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 /// Node `i` is in region `i % REGION_COUNT`.
 const REGION_COUNT: usize = 8;
 const OWN_NODE: NodeId = NodeId(0);
+/// The client's consumer commits its cursor this often.
+const CURSOR_INTERVAL_US: u64 = 50_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -319,6 +321,7 @@ fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
         batch_interval: Some(interval),
         ack_interval: Some(interval),
         regions: (0..committee.size()).map(|node| (node % REGION_COUNT).to_string()).collect(),
+        consumers: [get_consumer_name()].into(),
         ..Settings::default()
     };
     let state = DurableState::new(Arc::clone(committee), OWN_NODE);
@@ -345,10 +348,22 @@ fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
     replica
 }
 
+fn get_consumer_name() -> ConsumerName {
+    "default".parse().expect("the name is valid")
+}
+
+fn commit_deliveries(replica: &mut Replica) {
+    let members = replica.get_status().members.into_iter();
+    let cursor = members.map(|it| MessageId { sender: it.node, sequence: it.delivered_sequence });
+    let result = replica.commit_cursor(CommitId(0), get_consumer_name(), cursor.collect());
+    result.expect("the consumer is declared");
+}
+
 #[inline(never)]
 fn run_replica(arguments: &Arguments, traffic: &Traffic, totals: &mut Totals) -> Log {
     // A new committee has verified no signature yet.
     let committee = &create_committee(arguments.nodes);
+    committee.build_verification_tables();
     let mut replica = create_replica(committee, Duration::from_millis(arguments.interval_ms));
     let [mut decoders, mut encoders] =
         [(); 2].map(|()| vec![TipDictionary::new(committee); committee.size()]);
@@ -362,6 +377,9 @@ fn run_replica(arguments: &Arguments, traffic: &Traffic, totals: &mut Totals) ->
         }
         if !bundles.is_empty() || now >= replica.poll_timeout() {
             totals.time_work("cores: replica", || replica.advance(now));
+        }
+        if (step * STEP_US).is_multiple_of(CURSOR_INTERVAL_US) {
+            commit_deliveries(&mut replica);
         }
         let records = Vec::from_iter(std::iter::from_fn(|| replica.poll_record()));
         for (_, record) in &records {
