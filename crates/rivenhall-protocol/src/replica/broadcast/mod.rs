@@ -6,3 +6,4 @@ pub(super) mod intake;
 pub(super) mod lineage;
 pub(super) mod pacer;
 pub(super) mod tally;
+mod voters;

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::voters::Voters;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::state::logged_ack::AckStream;
@@ -25,12 +26,13 @@ struct QueuedAck {
 }
 
 /// One signer's best ack for a chain.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 struct Vote {
     incarnation: Incarnation,
     height: Height,
-    signer_index: usize,
-    queue_index: usize,
+    signer: NodeId,
+    /// How many of the signer's queued acks follow this one.
+    newer_count: u16,
 }
 
 /// Unproven heights of one chain, indexed by the node that claims them.
@@ -98,9 +100,10 @@ pub(crate) struct Tally {
     logged_acks: AckStream,
     quorum: usize,
     max_faulty: usize,
-    /// Both are indexed by chain.
+    /// These three are indexed by chain.
     claims: Vec<Claims>,
     supports: Vec<Support>,
+    voters: Vec<Voters>,
     /// The chains on which a recent ack may have completed a quorum.
     candidates: BTreeSet<NodeId>,
 }
@@ -120,6 +123,7 @@ impl Tally {
             quorum: committee.quorum(),
             max_faulty: committee.max_faulty(),
             supports: vec![Support::default(); node_count],
+            voters: vec![Voters::new(node_count); node_count],
             candidates: BTreeSet::new(),
         }
     }
@@ -158,21 +162,27 @@ impl Tally {
         {
             *count = None;
         }
-        let report_counts = &mut self.report_counts[signer.index()];
-        let chains = self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips).zip(0..);
-        for (((claims, support), tip), chain) in chains {
+        // A loop of its own, so that the cache misses on the claims overlap.
+        for ((claims, support), tip) in
+            self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips)
+        {
             let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
             support.signer_count += usize::from(tip.height > support.floor);
             support.signer_count -= usize::from(old_height > support.floor);
+        }
+        let report_counts = &mut self.report_counts[signer.index()];
+        let chains = self.voters.iter_mut().zip(&self.supports).zip(&ack.tips).zip(0..);
+        for (((voters, support), tip), chain) in chains {
             let is_vote = ack.statement.knowledge.is_vote(NodeId(chain), *tip);
+            voters.set_vote(signer, is_vote.then_some(tip));
             let report_count = &mut report_counts[usize::from(chain)];
             *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
             if is_vote && support.signer_count >= self.quorum && tip.height > support.floor {
                 self.candidates.insert(NodeId(chain));
             }
-            if has_lost_disk {
-                claims.delivered[signer.index()] = Height(0);
-            }
+        }
+        if has_lost_disk {
+            self.claims.iter_mut().for_each(|claims| claims.delivered[signer.index()] = Height(0));
         }
         self.insert_delivered(signer, &ack.progress.delivered);
         let queue = &mut self.queues[signer.index()];
@@ -220,13 +230,13 @@ impl Tally {
         outbox: &mut Outbox,
     ) {
         let chain = state.get_chain(sender);
+        self.voters[sender.index()].update_tips(chain);
         if self.count_signers_above(sender, chain.certified_height()) < self.quorum
             || chain.stored_height() <= chain.certified_height()
             || !outbox.space.can_store_proof(sender, state)
         {
             return;
         }
-        self.prefetch_tips(sender);
         let mut votes = self.find_quorum(sender, &[], state);
         if votes.is_none() && !recent_announcers.is_empty() {
             votes = self.find_quorum(sender, recent_announcers, state);
@@ -237,7 +247,9 @@ impl Tally {
         let batches = chain.uncertified_batches().take(batch_count).map(|it| it.index).collect();
         let mut acks = Vec::with_capacity(votes.len());
         for vote in votes {
-            let QueuedAck { ack, index } = &mut self.queues[vote.signer_index][vote.queue_index];
+            let queue = &mut self.queues[vote.signer.index()];
+            let queue_index = queue.len() - 1 - usize::from(vote.newer_count);
+            let QueuedAck { ack, index } = &mut queue[queue_index];
             acks.push(*index.get_or_insert_with(|| {
                 let index = LogIndex(state.last_index().0 + 1);
                 let ack = self.logged_acks.compress_ack(index, ack, state.committee());
@@ -247,13 +259,6 @@ impl Tally {
         acks.sort_unstable();
         outbox
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
-    }
-
-    /// The cache misses of this loop overlap. The search would wait for them one at a time.
-    fn prefetch_tips(&self, chain: NodeId) {
-        for queued in self.queues.iter().filter_map(VecDeque::back) {
-            std::hint::black_box(queued.ack.tips[chain.index()]);
-        }
     }
 
     fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
@@ -275,9 +280,19 @@ impl Tally {
         self.stale_counts[excluded.len().min(1)].update_counts(&self.queues, excluded, state);
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
-        votes.extend(
-            (0..self.queues.len()).filter_map(|it| self.find_vote(it, sender, excluded, state)),
-        );
+        let certified_height = state.get_chain(sender).certified_height();
+        let stale_counts = &self.stale_counts[excluded.len().min(1)].counts;
+        let (claims, voters) = (self.get_claims(sender), &self.voters[sender.index()]);
+        for (signer, &height) in state.committee().node_ids().zip(&claims.acked) {
+            let stale_count = stale_counts[signer.index()].expect("the counts are updated");
+            if let Some(tip) = voters.get_vote(signer, height).filter(|_| stale_count == 0) {
+                let vote = Vote { incarnation: tip.incarnation, height, signer, newer_count: 0 };
+                debug_assert_eq!(Some(vote), self.find_vote(signer, sender, 0, excluded, state));
+                votes.push(vote);
+            } else if height > certified_height {
+                votes.extend(self.find_vote(signer, sender, stale_count, excluded, state));
+            }
+        }
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
@@ -290,42 +305,26 @@ impl Tally {
     /// The signer's newest vote for a stored, uncertified batch of `sender`.
     fn find_vote(
         &self,
-        signer_index: usize,
+        signer: NodeId,
         sender: NodeId,
+        stale_count: usize,
         excluded: &[NodeId],
         state: &DurableState,
     ) -> Option<Vote> {
-        let certified_height = state.get_chain(sender).certified_height();
-        // Saves a cache miss on the ack.
-        if self.get_claims(sender).acked[signer_index] <= certified_height {
-            return None;
-        }
-        let stale_count = self.stale_counts[excluded.len().min(1)].counts[signer_index];
-        let report_count = usize::from(self.report_counts[signer_index][sender.index()]);
-        (self.queues[signer_index].iter().enumerate().rev())
-            .skip(report_count.max(stale_count.unwrap_or(0)))
-            .take_while(|(_, queued)| queued.ack.tips[sender.index()].height > certified_height)
-            .find_map(|(queue_index, _)| {
-                self.get_vote(signer_index, queue_index, sender, excluded, state)
+        let chain = state.get_chain(sender);
+        let report_count = usize::from(self.report_counts[signer.index()][sender.index()]);
+        (self.queues[signer.index()].iter().rev().enumerate())
+            .skip(report_count.max(stale_count))
+            .map(|(newer_count, it)| (newer_count as u16, it, it.ack.tips[sender.index()]))
+            .take_while(|(_, _, tip)| tip.height > chain.certified_height())
+            .find_map(|(newer_count, queued, tip)| {
+                let is_vote =
+                    chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
+                        && queued.ack.statement.knowledge.is_vote(sender, tip)
+                        && queued.is_current(excluded, state);
+                let (incarnation, height) = tip.slot();
+                is_vote.then_some(Vote { incarnation, height, signer, newer_count })
             })
-    }
-
-    /// `None` unless that ack votes for a stored batch of `sender`.
-    fn get_vote(
-        &self,
-        signer_index: usize,
-        queue_index: usize,
-        sender: NodeId,
-        excluded: &[NodeId],
-        state: &DurableState,
-    ) -> Option<Vote> {
-        let (chain, ack) = (state.get_chain(sender), &self.queues[signer_index][queue_index].ack);
-        let (statement, tip) = (&ack.statement, ack.tips[sender.index()]);
-        let is_vote = chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
-            && statement.knowledge.is_vote(sender, tip)
-            && self.queues[signer_index][queue_index].is_current(excluded, state);
-        let (incarnation, height) = (tip.incarnation, tip.height);
-        is_vote.then_some(Vote { incarnation, height, signer_index, queue_index })
     }
 }
 
