@@ -141,7 +141,17 @@ impl FreshnessTracker {
         });
         // A later report can refute a claim, or tell of a lost disk.
         for (chain, target) in state.committee().node_ids().zip(&mut check.target) {
-            *target = compute_target(chain, &reporters, spare_count, tally).min(*target);
+            let delivered = state.get_chain(chain).delivered_height();
+            let claims = tally.get_claims(chain).delivered.iter();
+            // Counting costs less than selecting, and shows that most chains need no target.
+            let may_be_behind = *target > delivered
+                && claims.filter(|&&height| height > delivered).count()
+                    > spare_count.min(state.committee().max_faulty());
+            *target = if may_be_behind {
+                compute_target(chain, &reporters, spare_count, tally).min(*target)
+            } else {
+                delivered
+            };
         }
         if state.delivered_heights().zip(&check.target).all(|(height, &target)| height >= target) {
             check.reached_index.get_or_insert(state.last_index());
