@@ -1,7 +1,6 @@
 //! Domain-separated BLAKE3 digests and Ed25519 keys.
 
 pub(crate) mod merkle;
-pub(crate) mod point_table;
 pub(crate) mod signed;
 pub(crate) mod simd_hash;
 pub(crate) mod verifier;

@@ -4,7 +4,6 @@
 //! `R = sB - kA`, which implies it and is quick to check with the tables. The library decides every
 //! other case, so nodes agree whichever tables they have built.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{LazyLock, OnceLock};
 
@@ -13,9 +12,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_zebra::VerificationKey;
 use parking_lot::Mutex;
+use rivenhall_curve::{DigitBits, PointTable, Sum, compute_sums};
 use sha2::{Digest as _, Sha512};
 
-use crate::crypto::point_table::{PointTable, Terms};
 use crate::crypto::signed::{Signable, Signed, build_signed_bytes};
 use crate::crypto::{Digest, PublicKey, Signature};
 use crate::types::committee::Committee;
@@ -26,27 +25,21 @@ use crate::types::ids::NodeId;
 /// within that time.
 const RECENT_SIGNATURE_COUNT: usize = 32;
 
-/// For the tables of all keys. It allows digits of 8 bits up to 102 nodes, and of 6 up to 304.
-const TABLE_BUDGET_BYTES: usize = 64 << 20;
-/// Smaller digits save almost no memory. At 1,000 nodes these take 78 MiB.
-const MIN_DIGIT_BITS: usize = 4;
-const MAX_DIGIT_BITS: usize = 8;
 /// Building a table costs as much as this many verifications without one. So an auditor's check of
 /// one certificate builds none.
 const TABLE_THRESHOLD_COUNT: u64 = 16;
 
-/// 2 MiB, which every verification reads.
+/// Every verification reads it, so it stays in the cache although it is larger than a key's.
 static BASE_POINT_TABLE: LazyLock<PointTable> =
-    LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT, 10));
+    LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT, DigitBits::Eight));
 
 /// One member's key, and caches that change no verdict.
 pub(crate) struct Verifier {
     key: VerificationKey,
     negated_point: EdwardsPoint,
-    digit_bits: usize,
+    digit_bits: DigitBits,
     table: OnceLock<PointTable>,
-    /// Valid signatures with their statements' digests, newest first.
-    recent: Mutex<VecDeque<(Digest, Signature)>>,
+    recent: Mutex<RecentSignatures>,
     verified_count: AtomicU64,
 }
 
@@ -55,13 +48,10 @@ impl Verifier {
     /// signature is valid for exactly those, so anybody could sign as such a node.
     pub(crate) fn new(key: PublicKey, node_count: usize) -> Option<Self> {
         let point = CompressedEdwardsY(key.0).decompress().filter(|it| !it.is_small_order())?;
-        let is_within_budget =
-            |&bits: &usize| node_count * PointTable::compute_size_bytes(bits) <= TABLE_BUDGET_BYTES;
-        let digit_bits = (MIN_DIGIT_BITS..=MAX_DIGIT_BITS).rfind(is_within_budget);
         Some(Self {
             key: VerificationKey::try_from(key.0).ok()?,
             negated_point: -point,
-            digit_bits: digit_bits.unwrap_or(MIN_DIGIT_BITS),
+            digit_bits: DigitBits::from_table_count(node_count),
             table: OnceLock::new(),
             recent: Mutex::default(),
             verified_count: AtomicU64::new(0),
@@ -89,6 +79,28 @@ impl std::fmt::Debug for Verifier {
     }
 }
 
+/// A ring buffer of valid signatures, with the digests of their statements.
+#[derive(Default)]
+struct RecentSignatures {
+    /// The first byte of each digest, so that a miss reads one cache line instead of 48.
+    tags: [u8; RECENT_SIGNATURE_COUNT],
+    entries: [Option<(Digest, Signature)>; RECENT_SIGNATURE_COUNT],
+    next_index: usize,
+}
+
+impl RecentSignatures {
+    fn contains(&self, digest: Digest, signature: Signature) -> bool {
+        let mut slots = self.tags.iter().zip(&self.entries);
+        slots.any(|(&tag, entry)| tag == digest.0[0] && *entry == Some((digest, signature)))
+    }
+
+    fn insert(&mut self, digest: Digest, signature: Signature) {
+        self.tags[self.next_index] = digest.0[0];
+        self.entries[self.next_index] = Some((digest, signature));
+        self.next_index = (self.next_index + 1) % RECENT_SIGNATURE_COUNT;
+    }
+}
+
 struct Entry<'a> {
     signer: NodeId,
     verifier: &'a Verifier,
@@ -99,15 +111,13 @@ struct Entry<'a> {
 
 impl Entry<'_> {
     /// `sB - kA`. `None` if the key has no table yet, or `s` is not reduced.
-    fn compute_commitment(&self, terms: &mut Terms) -> Option<EdwardsPoint> {
+    fn prepare_sum(&self) -> Option<Sum<'_>> {
         let key_table = self.verifier.get_table()?;
         let (commitment, response) = self.signature.0.split_last_chunk()?;
         let response = Scalar::from_canonical_bytes(*response).into_option()?;
         let hasher = Sha512::new_with_prefix(commitment).chain_update(self.verifier.key);
         let challenge = Scalar::from_hash(hasher.chain_update(&self.signed_bytes));
-        BASE_POINT_TABLE.collect_terms(&response, terms);
-        key_table.collect_terms(&challenge, terms);
-        Some(terms.take_sum())
+        Some([(response, &BASE_POINT_TABLE), (challenge, key_table)])
     }
 
     fn verify_without_table(&self) -> Result<(), PeerFault> {
@@ -133,7 +143,7 @@ impl<'a> SignatureBatch<'a> {
             (statement.signer(), statement.digest(), statement.signature);
         let verifier = self.committee.get_verifier(signer)?;
         ensure(statement.epoch() == self.committee.epoch(), PeerFault::Signature(signer))?;
-        if !verifier.recent.lock().contains(&(digest, signature)) {
+        if !verifier.recent.lock().contains(digest, signature) {
             let signed_bytes = build_signed_bytes(statement, self.committee);
             self.entries.push(Entry { signer, verifier, digest, signed_bytes, signature });
         }
@@ -148,24 +158,20 @@ impl<'a> SignatureBatch<'a> {
         self.list_unconfirmed().try_for_each(Entry::verify_without_table)?;
         for Entry { verifier, digest, signature, .. } in self.entries {
             verifier.verified_count.fetch_add(1, Ordering::Relaxed);
-            let mut recent = verifier.recent.lock();
-            recent.truncate(RECENT_SIGNATURE_COUNT - 1);
-            recent.push_front((digest, signature));
+            verifier.recent.lock().insert(digest, signature);
         }
         Ok(())
     }
 
-    /// The entries that the tables do not show to be valid. Encoding the points together takes one
-    /// field inversion instead of one each.
+    /// The entries that the tables do not show to be valid.
     fn list_unconfirmed(&self) -> impl Iterator<Item = &Entry<'a>> {
-        let mut terms = Terms::new();
-        let points =
-            Vec::from_iter(self.entries.iter().map(|it| it.compute_commitment(&mut terms)));
-        let computed = Vec::from_iter(points.iter().flatten().copied());
-        let mut encodings = EdwardsPoint::compress_batch_alloc(&computed).into_iter();
-        self.entries.iter().zip(points).filter_map(move |(entry, point)| {
-            let encoding = point.and_then(|_| encodings.next());
-            encoding.is_none_or(|it| !entry.signature.0.starts_with(&it.0)).then_some(entry)
+        let sums = Vec::from_iter(self.entries.iter().map(Entry::prepare_sum));
+        let prepared = Vec::from_iter(sums.iter().flatten().copied());
+        let mut encodings = compute_sums(&prepared).into_iter();
+        self.entries.iter().zip(sums).filter_map(move |(entry, sum)| {
+            let encoding = sum.and_then(|_| encodings.next());
+            let is_confirmed = encoding.is_some_and(|it| entry.signature.0.starts_with(&it.0));
+            (!is_confirmed).then_some(entry)
         })
     }
 }
