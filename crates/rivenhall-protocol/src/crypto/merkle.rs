@@ -6,22 +6,24 @@
 use crate::crypto::{Digest, Domain};
 
 /// The root of `leaves`, or the zero digest if there are none.
-pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
-    while leaves.len() > 1 {
-        leaves = compute_parents(&leaves);
+pub(crate) fn compute_root(leaves: Vec<Digest>) -> Digest {
+    let mut level = Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0));
+    while level.len() > 1 {
+        Domain::MERKLE_NODE.merge_pairs(&mut level);
     }
-    leaves.pop().unwrap_or_default()
+    Digest(level.pop().unwrap_or_default())
 }
 
 /// The levels below the root, leaves first.
-pub(crate) struct Tree(Vec<Vec<Digest>>);
+pub(crate) struct Tree(Vec<Vec<[u8; 32]>>);
 
 impl Tree {
-    pub(crate) fn new(mut level: Vec<Digest>) -> Self {
+    pub(crate) fn new(leaves: Vec<Digest>) -> Self {
+        let mut level = Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0));
         let mut levels = Vec::new();
         while level.len() > 1 {
-            let parents = compute_parents(&level);
-            levels.push(std::mem::replace(&mut level, parents));
+            levels.push(level.clone());
+            Domain::MERKLE_NODE.merge_pairs(&mut level);
         }
         Self(levels)
     }
@@ -29,7 +31,10 @@ impl Tree {
     /// The siblings of leaf `index`, from the bottom up.
     pub(crate) fn get_path(&self, index: usize) -> Vec<Digest> {
         let levels = self.0.iter().enumerate();
-        levels.filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied()).collect()
+        levels
+            .filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied())
+            .map(Digest)
+            .collect()
     }
 }
 
@@ -55,13 +60,6 @@ pub(crate) fn fold_path(
         leaf_count = leaf_count.div_ceil(2);
     }
     siblings.next().is_none().then_some(node)
-}
-
-fn compute_parents(level: &[Digest]) -> Vec<Digest> {
-    let (pairs, unpaired) = level.as_chunks();
-    let mut parents = Domain::MERKLE_NODE.hash_pairs(pairs.iter().copied());
-    parents.extend_from_slice(unpaired);
-    parents
 }
 
 #[cfg(test)]

@@ -63,16 +63,27 @@ impl Domain {
         Digest(hasher.finalize().into())
     }
 
-    /// Equals [`Self::hash`] of each block.
-    pub(crate) fn hash_blocks(self, blocks: impl Iterator<Item = [u8; 64]>) -> Vec<Digest> {
-        simd_hash::hash_blocks(&self.0, blocks)
+    /// Equals [`Self::hash`] of each input's block. `encode_input` must write the same range of bytes
+    /// for every input, and the others are zero.
+    pub(crate) fn hash_blocks<T>(
+        self,
+        inputs: impl Iterator<Item = T>,
+        encode_input: impl Fn(T, &mut [u8; 64]),
+    ) -> Vec<Digest> {
+        simd_hash::hash_blocks(&self.0, inputs, encode_input)
     }
 
     /// Equals [`Self::hash_pair`] of each pair.
     pub(crate) fn hash_pairs(self, pairs: impl Iterator<Item = [Digest; 2]>) -> Vec<Digest> {
-        self.hash_blocks(
-            pairs.map(|[left, right]| [left.0, right.0].as_flattened().as_chunks().0[0]),
-        )
+        self.hash_blocks(pairs, |[left, right], block| {
+            block[..32].copy_from_slice(&left.0);
+            block[32..].copy_from_slice(&right.0);
+        })
+    }
+
+    /// Replaces adjacent digests by their [`Self::hash_pair`]. An unpaired last one stays.
+    pub(crate) fn merge_pairs(self, digests: &mut Vec<[u8; 32]>) {
+        simd_hash::merge_pairs(&self.0, digests);
     }
 
     pub(crate) fn hash_pair(self, left: Digest, right: Digest) -> Digest {

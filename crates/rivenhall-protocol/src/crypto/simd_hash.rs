@@ -35,6 +35,12 @@ struct Lanes {
 }
 
 impl Lanes {
+    /// For `blake3::keyed_hash` of inputs of one block.
+    fn from_key(key: &[u8; 32]) -> Self {
+        let key = words_from_le_bytes_32(key);
+        Self { key, chunk_index: 0, flags: KEYED_HASH, last_block_flags: CHUNK_END | ROOT }
+    }
+
     /// The chaining value after the first `SIZE_BYTES` of each input.
     fn compress<'a, const SIZE_BYTES: usize>(
         self,
@@ -71,24 +77,34 @@ impl Lanes {
     }
 }
 
-/// `blake3::keyed_hash` of each block.
-pub(crate) fn hash_blocks(
+/// Replaces adjacent digests by their `blake3::keyed_hash`. An unpaired last one stays.
+pub(crate) fn merge_pairs(key: &[u8; 32], digests: &mut Vec<[u8; 32]>) {
+    let (lanes, pair_count) = (Lanes::from_key(key), digests.len() / 2);
+    let mut outputs = [ChainingValue::default(); MAX_LANE_COUNT];
+    for offset in (0..pair_count).step_by(MAX_LANE_COUNT) {
+        let blocks = &digests.as_flattened().as_chunks::<BLOCK_LEN>().0[offset..];
+        let count = blocks.len().min(MAX_LANE_COUNT);
+        let group: [_; MAX_LANE_COUNT] = std::array::from_fn(|lane| &blocks[lane.min(count - 1)]);
+        lanes.compress_into(&group[..count.next_power_of_two()], &mut outputs);
+        digests[offset..][..count].copy_from_slice(&outputs[..count]);
+    }
+    digests.drain(pair_count..2 * pair_count);
+}
+
+/// `blake3::keyed_hash` of each input's block. The blocks start as zeros, and are reused.
+pub(crate) fn hash_blocks<T>(
     key: &[u8; 32],
-    mut blocks: impl Iterator<Item = [u8; BLOCK_LEN]>,
+    mut inputs: impl Iterator<Item = T>,
+    encode_input: impl Fn(T, &mut [u8; BLOCK_LEN]),
 ) -> Vec<Digest> {
-    let lanes = Lanes {
-        key: words_from_le_bytes_32(key),
-        chunk_index: 0,
-        flags: KEYED_HASH,
-        last_block_flags: CHUNK_END | ROOT,
-    };
-    let mut digests = Vec::with_capacity(blocks.size_hint().0);
+    let lanes = Lanes::from_key(key);
+    let mut digests = Vec::with_capacity(inputs.size_hint().0);
     let mut group = [[0; BLOCK_LEN]; MAX_LANE_COUNT];
     let mut outputs = [ChainingValue::default(); MAX_LANE_COUNT];
     loop {
         let mut count: usize = 0;
-        for block in blocks.by_ref().take(MAX_LANE_COUNT) {
-            group[count] = block;
+        for input in inputs.by_ref().take(MAX_LANE_COUNT) {
+            encode_input(input, &mut group[count]);
             count += 1;
         }
         if count > 0 {
@@ -297,9 +313,16 @@ mod tests {
             let hash_block =
                 |block: &[u8; BLOCK_LEN]| Digest(blake3::keyed_hash(&key, block).into());
             assert_eq!(
-                hash_blocks(&key, blocks.iter().copied()),
+                hash_blocks(&key, blocks.iter(), |input, block| *block = *input),
                 Vec::from_iter(blocks.iter().map(hash_block))
             );
+            for unpaired in [None, Some([7; 32])] {
+                let mut digests = blocks.as_flattened().as_chunks().0.to_vec();
+                digests.extend(unpaired);
+                merge_pairs(&key, &mut digests);
+                let expected = blocks.iter().map(|block| hash_block(block).0).chain(unpaired);
+                assert_eq!(digests, Vec::from_iter(expected));
+            }
         }
     }
 }

@@ -157,7 +157,7 @@ impl AckProof {
         committee: &Committee,
     ) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
-        let leaf = Domain::ACK_LEAF.hash(&encode_leaf(&self.tip));
+        let leaf = hash_leaves(&[self.tip])[0];
         let root = merkle::fold_path(leaf, chain.index(), committee.size(), &self.path);
         let fault = PeerFault::Certificate("a tip is not part of its ack");
         ensure(root == Some(self.statement.tips_root), fault)
@@ -185,15 +185,11 @@ impl ReleaseProof {
     }
 }
 
+/// A leaf is padded with zeros to a block, the unit that SIMD lanes hash.
 fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
-    Domain::ACK_LEAF.hash_blocks(tips.iter().map(encode_leaf))
-}
-
-/// Padded to a block, the unit that SIMD lanes hash.
-fn encode_leaf(tip: &Tip) -> [u8; 64] {
-    let mut bytes = [0; 64];
-    bytes[..8].copy_from_slice(&tip.incarnation.0.to_le_bytes());
-    bytes[8..16].copy_from_slice(&tip.height.0.to_le_bytes());
-    bytes[16..48].copy_from_slice(&tip.digest.0);
-    bytes
+    Domain::ACK_LEAF.hash_blocks(tips.iter(), |tip, block| {
+        block[..8].copy_from_slice(&tip.incarnation.0.to_le_bytes());
+        block[8..16].copy_from_slice(&tip.height.0.to_le_bytes());
+        block[16..48].copy_from_slice(&tip.digest.0);
+    })
 }
