@@ -41,6 +41,12 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=60))]
     seconds: u64,
+    /// Makes the node lag: batches arrive this much later than acks
+    #[arg(long, default_value_t = 0)]
+    batch_delay_ms: u64,
+    /// Every eighth batch of a chain arrives this much later than the others
+    #[arg(long, default_value_t = 0)]
+    stripe_delay_ms: u64,
     /// How many replicas receive the traffic, one after another
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     repetitions: u32,
@@ -67,6 +73,11 @@ impl Regions {
     fn get_delay_us(&self, source: usize, destination: usize) -> u64 {
         self.round_trip_ms[source % REGION_COUNT][destination % REGION_COUNT] * 500
     }
+}
+
+enum SignedMessage {
+    Batch(Batch),
+    Ack(Ack),
 }
 
 enum Frame {
@@ -246,14 +257,20 @@ fn generate_traffic(committee: &Committee, arguments: &Arguments) -> Traffic {
 
     let (mut traffic, mut in_flight) = (Traffic::new(), BTreeMap::new());
     let mut dictionaries = vec![TipDictionary::new(committee); node_count];
-    let mut receive_messages = |((step, signer), (batch, ack)): ((u64, usize), (Batch, Ack))| {
-        let source = find_source(signer);
-        traffic.resize_with(step as usize + 1, BTreeMap::new);
-        traffic[step as usize].entry(NodeId(source as u16)).or_default().extend([
-            Frame::Batch(encode_batch(&batch.header, &batch.body).to_frame()),
-            Frame::CompactAck(dictionaries[source].encode_ack(&ack).to_frame()),
-        ]);
-    };
+    let mut receive_messages =
+        |((step, signer, _), message): ((u64, usize, u64), SignedMessage)| {
+            let source = find_source(signer);
+            let frame = match message {
+                SignedMessage::Batch(it) => {
+                    Frame::Batch(encode_batch(&it.header, &it.body).to_frame())
+                }
+                SignedMessage::Ack(it) => {
+                    Frame::CompactAck(dictionaries[source].encode_ack(&it).to_frame())
+                }
+            };
+            traffic.resize_with(step as usize + 1, BTreeMap::new);
+            traffic[step as usize].entry(NodeId(source as u16)).or_default().push(frame);
+        };
     let mut chains: Vec<Vec<SignedHeader>> = vec![Vec::new(); node_count];
     let mut peers: Vec<_> = committee.node_ids().skip(1).collect();
     peers.sort_by_key(|peer| get_phase_us(peer.index()));
@@ -285,9 +302,14 @@ fn generate_traffic(committee: &Committee, arguments: &Arguments) -> Traffic {
                 let offset_us = interval_us - get_phase_us(source);
                 arrival_us = (arrival_us + offset_us).next_multiple_of(interval_us / 2) - offset_us;
             }
-            in_flight.insert((arrival_us / STEP_US, node), (batch, ack));
+            let is_late_stripe = (round + node as u64).is_multiple_of(8);
+            let delay_ms =
+                arguments.batch_delay_ms + arguments.stripe_delay_ms * u64::from(is_late_stripe);
+            let batch_step = (arrival_us + delay_ms * 1000) / STEP_US;
+            in_flight.insert((batch_step, node, 2 * round), SignedMessage::Batch(batch));
+            in_flight.insert((arrival_us / STEP_US, node, 2 * round + 1), SignedMessage::Ack(ack));
             in_flight
-                .extract_if(..(now_us / STEP_US, 0), |_, _| true)
+                .extract_if(..(now_us / STEP_US, 0, 0), |_, _| true)
                 .for_each(&mut receive_messages);
         }
     }
