@@ -47,11 +47,11 @@ impl WorkList {
 impl Replica {
     /// Runs until no chain can move. A delivery can unblock any chain that is blocked.
     pub(crate) fn deliver_batches(&mut self, now: Duration) {
-        let WorkList(chains) = &mut self.outbox.work_list;
-        chains.extend(self.tally.take_candidates());
         let mut has_progressed = !self.snapshots.is_installing;
         while std::mem::take(&mut has_progressed) {
             let mut chains = std::mem::take(&mut self.outbox.work_list.0);
+            chains
+                .extend(self.tally.take_candidates(self.recovery.recent_announcers(), &self.state));
             chains.extend(self.fetcher.ranges.list_chains());
             for sender in chains {
                 let last_index = self.state.last_index();
@@ -111,6 +111,6 @@ impl Replica {
             && !self.outbox.space.can_store_proof(sender, &self.state);
         is_proof_blocked
             || chain.complete_height() > chain.delivered_height()
-            || self.intake.count_buffered(sender) > 0
+            || self.intake.holds_height(sender, chain.stored_height().next(), &self.state)
     }
 }

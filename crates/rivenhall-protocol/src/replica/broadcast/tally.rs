@@ -53,9 +53,6 @@ struct Support {
 /// counted once per ack, and not once per chain and step.
 #[derive(Clone, Debug, Default)]
 struct StaleCounts {
-    /// The sum of the known incarnations, which only rise.
-    incarnation_sum: u128,
-    excluded: Vec<NodeId>,
     /// By signer. `None` after its queue has changed.
     counts: Vec<Option<usize>>,
 }
@@ -67,10 +64,6 @@ impl StaleCounts {
         excluded: &[NodeId],
         state: &DurableState,
     ) {
-        let incarnation_sum = state.announcements().map(|it| u128::from(it.incarnation.0)).sum();
-        if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
-            *self = Self { incarnation_sum, excluded: excluded.to_vec(), counts: Vec::new() };
-        }
         self.counts.resize(queues.len(), None);
         for (count, queue) in self.counts.iter_mut().zip(queues) {
             let stale = queue.iter().rev().take_while(|it| !it.is_current(excluded, state));
@@ -96,6 +89,10 @@ pub(crate) struct Tally {
     report_counts: Vec<Vec<u16>>,
     /// Without and with excluded nodes.
     stale_counts: [StaleCounts; 2],
+    /// What `stale_counts` and `voters` were counted for: the sum of the known incarnations, which
+    /// only rise, and the excluded nodes.
+    incarnation_sum: u128,
+    excluded: Vec<NodeId>,
     max_queue_length: usize,
     logged_acks: AckStream,
     quorum: usize,
@@ -116,6 +113,8 @@ impl Tally {
         Self {
             queues: vec![VecDeque::new(); node_count],
             stale_counts: Default::default(),
+            incarnation_sum: 0,
+            excluded: Vec::new(),
             report_counts: vec![vec![0; node_count]; node_count],
             max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
@@ -128,7 +127,23 @@ impl Tally {
         }
     }
 
-    pub(crate) fn take_candidates(&mut self) -> BTreeSet<NodeId> {
+    /// B8: an announcement or its timeout changes which acks are votes, on every chain.
+    fn update_incarnations(&mut self, excluded: &[NodeId], state: &DurableState) {
+        let incarnation_sum = state.announcements().map(|it| u128::from(it.incarnation.0)).sum();
+        if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
+            (self.incarnation_sum, self.excluded) = (incarnation_sum, excluded.to_vec());
+            self.stale_counts = Default::default();
+            self.voters.iter_mut().for_each(|voters| voters.missing_count = 0);
+            self.candidates.extend(state.committee().node_ids());
+        }
+    }
+
+    pub(crate) fn take_candidates(
+        &mut self,
+        recent_announcers: &[NodeId],
+        state: &DurableState,
+    ) -> BTreeSet<NodeId> {
+        self.update_incarnations(recent_announcers, state);
         std::mem::take(&mut self.candidates)
     }
 
@@ -174,10 +189,11 @@ impl Tally {
         let chains = self.voters.iter_mut().zip(&self.supports).zip(&ack.tips).zip(0..);
         for (((voters, support), tip), chain) in chains {
             let is_vote = ack.statement.knowledge.is_vote(NodeId(chain), *tip);
-            voters.set_vote(signer, is_vote.then_some(tip));
+            let is_stored = voters.set_vote(signer, is_vote.then_some(tip));
             let report_count = &mut report_counts[usize::from(chain)];
             *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
-            if is_vote && support.signer_count >= self.quorum && tip.height > support.floor {
+            // A batch that is stored later adds its chain to the work list.
+            if is_stored && voters.missing_count == 0 && support.signer_count >= self.quorum {
                 self.candidates.insert(NodeId(chain));
             }
         }
@@ -231,12 +247,15 @@ impl Tally {
     ) {
         let chain = state.get_chain(sender);
         self.voters[sender.index()].update_tips(chain);
-        if self.count_signers_above(sender, chain.certified_height()) < self.quorum
+        if self.voters[sender.index()].missing_count > 0
+            || self.count_signers_above(sender, chain.certified_height()) < self.quorum
             || chain.stored_height() <= chain.certified_height()
             || !outbox.space.can_store_proof(sender, state)
         {
             return;
         }
+        self.update_incarnations(recent_announcers, state);
+        self.voters[sender.index()].missing_count = self.quorum;
         let mut votes = self.find_quorum(sender, &[], state);
         if votes.is_none() && !recent_announcers.is_empty() {
             votes = self.find_quorum(sender, recent_announcers, state);
@@ -270,7 +289,8 @@ impl Tally {
         support.signer_count
     }
 
-    /// The q highest votes of one sender incarnation (B8), highest first.
+    /// The q highest votes of one sender incarnation (B8), highest first. Lowers the chain's
+    /// `missing_count` to what this search lacked.
     fn find_quorum(
         &mut self,
         sender: NodeId,
@@ -281,6 +301,7 @@ impl Tally {
         let quorum = self.quorum;
         let mut votes = Vec::with_capacity(self.queues.len());
         let certified_height = state.get_chain(sender).certified_height();
+        let stored_height = state.get_chain(sender).stored_height();
         let stale_counts = &self.stale_counts[excluded.len().min(1)].counts;
         let (claims, voters) = (self.get_claims(sender), &self.voters[sender.index()]);
         for (signer, &height) in state.committee().node_ids().zip(&claims.acked) {
@@ -290,9 +311,13 @@ impl Tally {
                 debug_assert_eq!(Some(vote), self.find_vote(signer, sender, 0, excluded, state));
                 votes.push(vote);
             } else if height > certified_height {
-                votes.extend(self.find_vote(signer, sender, stale_count, excluded, state));
+                let skipped_count =
+                    stale_count.max(self.count_acks_ahead(signer, sender, stored_height));
+                votes.extend(self.find_vote(signer, sender, skipped_count, excluded, state));
             }
         }
+        let voters = &mut self.voters[sender.index()];
+        voters.missing_count = voters.missing_count.min(quorum.saturating_sub(votes.len()));
         // Incarnations never fall along a chain, so this order also groups them.
         votes.sort_by_key(|vote| Reverse(vote.height));
         let start = (votes.windows(quorum))
@@ -302,19 +327,47 @@ impl Tally {
         Some(votes)
     }
 
-    /// The signer's newest vote for a stored, uncertified batch of `sender`.
+    /// How many of the signer's newest acks are above `stored_height` on `chain`. Each probe is a cache
+    /// miss, and heights rise about evenly, so the search starts at an interpolation.
+    ///
+    /// If the heights fall within the queue (B4), the result may include an ack that is not above. The
+    /// quorum then waits for the newest ack's batch, as it does after an ack has left the queue.
+    fn count_acks_ahead(&self, signer: NodeId, chain: NodeId, stored_height: Height) -> usize {
+        let newest_height = self.get_claims(chain).acked[signer.index()];
+        if newest_height <= stored_height {
+            return 0;
+        }
+        let queue = &self.queues[signer.index()];
+        let get_height = |index: usize| queue[index].ack.tips[chain.index()].height;
+        let oldest_height = get_height(0);
+        if oldest_height > stored_height {
+            return queue.len();
+        }
+        let mut index = stored_height.count_above(oldest_height) * (queue.len() - 1)
+            / newest_height.count_above(oldest_height);
+        while get_height(index + 1) <= stored_height {
+            index += 1;
+        }
+        while get_height(index) > stored_height {
+            index -= 1;
+        }
+        queue.len() - 1 - index
+    }
+
+    /// The signer's newest vote for a stored, uncertified batch of `sender`, other than in its
+    /// `skipped_count` newest acks.
     fn find_vote(
         &self,
         signer: NodeId,
         sender: NodeId,
-        stale_count: usize,
+        skipped_count: usize,
         excluded: &[NodeId],
         state: &DurableState,
     ) -> Option<Vote> {
         let chain = state.get_chain(sender);
         let report_count = usize::from(self.report_counts[signer.index()][sender.index()]);
         (self.queues[signer.index()].iter().rev().enumerate())
-            .skip(report_count.max(stale_count))
+            .skip(report_count.max(skipped_count))
             .map(|(newer_count, it)| (newer_count as u16, it, it.ack.tips[sender.index()]))
             .take_while(|(_, _, tip)| tip.height > chain.certified_height())
             .find_map(|(newer_count, queued, tip)| {

@@ -17,12 +17,14 @@ pub(super) struct Voters {
     certified_height: Height,
     /// By signer. A clear bit proves nothing, because the batch may have arrived after the ack.
     bits: Vec<u64>,
+    /// No quorum exists before this many more acks have voted for one of `tips`.
+    pub(super) missing_count: usize,
 }
 
 impl Voters {
     pub(super) fn new(node_count: usize) -> Self {
         let bits = vec![0; node_count.div_ceil(64)];
-        Self { tips: VecDeque::new(), certified_height: Height(0), bits }
+        Self { tips: VecDeque::new(), certified_height: Height(0), bits, missing_count: 0 }
     }
 
     /// Must run after a change of `chain`, before [`Self::get_vote`].
@@ -35,17 +37,23 @@ impl Voters {
         if !self.tips.back().is_none_or(is_stored) {
             self.tips.clear();
             self.bits.fill(0);
+            self.missing_count = 0;
         }
-        let new_batches = chain.uncertified_batches().skip(self.tips.len());
-        self.tips.extend(new_batches.map(|batch| batch.header.tip()));
+        for batch in chain.uncertified_batches().skip(self.tips.len()) {
+            self.tips.push_back(batch.header.tip());
+            self.missing_count = 0;
+        }
     }
 
-    /// `vote` is the tip of the signer's newest ack, unless that only reports it.
+    /// `vote` is the tip of the signer's newest ack, unless that only reports it. Returns whether it
+    /// is a stored batch.
     #[inline]
-    pub(super) fn set_vote(&mut self, signer: NodeId, vote: Option<&Tip>) {
+    pub(super) fn set_vote(&mut self, signer: NodeId, vote: Option<&Tip>) -> bool {
         let is_stored = vote.is_some_and(|tip| self.get_tip(tip.height) == Some(tip));
         let (word, shift) = (&mut self.bits[signer.index() / 64], signer.index() % 64);
         *word = *word & !(1 << shift) | u64::from(is_stored) << shift;
+        self.missing_count = self.missing_count.saturating_sub(is_stored.into());
+        is_stored
     }
 
     /// The stored, uncertified batch that the signer's newest ack is known to vote for. `height` is
