@@ -61,3 +61,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |
 | [held-space-shares](held-space-shares.md) | A dynamic threshold for each firm, on the compacted size |
+| [retention-forecast](retention-forecast.md) | A budget that follows the volume, and the time until publishing stops |

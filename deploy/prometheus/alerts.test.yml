@@ -138,15 +138,47 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'rivenhall_retention_holders', values: 0x9 1x20 }
+      - { series: 'rivenhall_retention_holder_info{holder="node 3", firm="beta"}', values: 1x30 }
+      - { series: 'rivenhall_publishing_stops_in_seconds', values: 900000x9 7200x9 780x9 }
     alert_rule_test:
-      - { alertname: RivenhallRetentionHeld, eval_time: 14m }
+      - { alertname: RivenhallRetentionHeld, eval_time: 11m }
       - alertname: RivenhallRetentionHeld
-        eval_time: 15m
+        eval_time: 12m
         exp_alerts:
-          - exp_labels: { severity: warning }
+          - exp_labels: { severity: warning, holder: node 3, firm: beta }
             exp_annotations:
-              summary: "A node, a consumer or the archive is filling the disk."
+              summary: "Publishing stops in 2h 0m 0s: node 3 of beta holds data."
+              runbook: docs/runbook.md#full-disk
+      - { alertname: RivenhallPublishingStopsSoon, eval_time: 20m }
+      - alertname: RivenhallPublishingStopsSoon
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: critical, holder: node 3, firm: beta }
+            exp_annotations:
+              summary: "Publishing stops in 13m 0s: node 3 of beta holds data."
+              runbook: docs/runbook.md#full-disk
+
+  - interval: 1m
+    input_series:
+      - { series: 'rivenhall_firm_held_bytes{firm="beta"}', values: 10x9 60x20 }
+      - { series: 'rivenhall_firm_share_bytes', values: 50x30 }
+      - { series: 'rivenhall_consumer_never_connected{consumer="ledgr"}', values: 1x30 }
+    alert_rule_test:
+      - { alertname: RivenhallFirmOverShare, eval_time: 9m }
+      - alertname: RivenhallFirmOverShare
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, firm: beta }
+            exp_annotations:
+              summary: "The held messages of beta exceed its share of the disk."
+              runbook: docs/runbook.md#full-disk
+      - { alertname: RivenhallConsumerNeverConnected, eval_time: 1m }
+      - alertname: RivenhallConsumerNeverConnected
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning, consumer: ledgr }
+            exp_annotations:
+              summary: "Consumer ledgr has never connected, and holds every message."
               runbook: docs/runbook.md#full-disk
 
   - interval: 1m
@@ -255,4 +287,17 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The p99 of receipts exceeds 1 s."
+              runbook: docs/runbook.md#why-is-it-stuck
+
+  - interval: 1m
+    input_series:
+      - { series: 'rivenhall_disk_stalled', values: 0x9 1x20 }
+    alert_rule_test:
+      - { alertname: RivenhallDiskStalled, eval_time: 9m }
+      - alertname: RivenhallDiskStalled
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A write or sync of the log does not finish."
               runbook: docs/runbook.md#why-is-it-stuck

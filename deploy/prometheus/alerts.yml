@@ -34,6 +34,13 @@ groups:
           summary: "The node has a quorum, but refuses publishes or is not current."
           runbook: docs/runbook.md#why-is-it-stuck
 
+      - alert: RivenhallDiskStalled
+        expr: rivenhall_disk_stalled == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A write or sync of the log does not finish."
+          runbook: docs/runbook.md#why-is-it-stuck
+
       - alert: RivenhallMemberUnreachable
         expr: rivenhall_member_connected == 0
         for: 10m
@@ -83,11 +90,34 @@ groups:
           runbook: docs/runbook.md#compromised-node
 
       - alert: RivenhallRetentionHeld
-        expr: rivenhall_retention_holders > 0
-        for: 5m
+        expr: rivenhall_retention_holder_info * ignoring (holder, firm) group_left rivenhall_publishing_stops_in_seconds < 3 * 86400
+        for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "A node, a consumer or the archive is filling the disk."
+          summary: "Publishing stops in {{ $value | humanizeDuration }}: {{ $labels.holder }} of {{ $labels.firm }} holds data."
+          runbook: docs/runbook.md#full-disk
+
+      - alert: RivenhallPublishingStopsSoon
+        expr: rivenhall_retention_holder_info * ignoring (holder, firm) group_left rivenhall_publishing_stops_in_seconds < 3600
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Publishing stops in {{ $value | humanizeDuration }}: {{ $labels.holder }} of {{ $labels.firm }} holds data."
+          runbook: docs/runbook.md#full-disk
+
+      - alert: RivenhallFirmOverShare
+        expr: rivenhall_firm_held_bytes > ignoring (firm) group_left rivenhall_firm_share_bytes
+        labels: { severity: warning }
+        annotations:
+          summary: "The held messages of {{ $labels.firm }} exceed its share of the disk."
+          runbook: docs/runbook.md#full-disk
+
+      - alert: RivenhallConsumerNeverConnected
+        expr: rivenhall_consumer_never_connected == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} has never connected, and holds every message."
           runbook: docs/runbook.md#full-disk
 
       - alert: RivenhallConsumerStalled

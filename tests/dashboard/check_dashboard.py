@@ -69,6 +69,13 @@ def check_click_during_refresh(page: Page, deployment: Deployment) -> None:
     page.unroute_all(behavior="wait")
 
 
+def check_holders(page: Page, deployment: Deployment) -> None:
+    expect(page.locator("#retention")).to_contain_text("consumer ledger of firm-0")
+    deployment.publish_lines(1)
+    for text in ["Held data", "Publishing stopsin about", "Never connectedaudit, ledger"]:
+        expect(page.locator("#retention")).to_contain_text(text)
+
+
 def check_abandoned_consumer(page: Page, deployment: Deployment) -> None:
     deployment.run_command("retention abandon --profile=node-0/client.toml --consumer=audit")
     rows = page.locator("#retention tr")
@@ -197,6 +204,7 @@ def list_checks(node_count: int) -> list[Callable[[Page, Deployment], None]]:
     size_independent = [
         check_tiles_between_bursts,
         check_click_during_refresh,
+        check_holders,
         check_abandoned_consumer,
         check_paused,
         check_gap_in_plots,

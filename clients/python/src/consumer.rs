@@ -62,6 +62,8 @@ pub(crate) struct ConsumerStatus {
     blocking: bool,
     /// Whether an operator has given up on the consumer.
     abandoned: bool,
+    /// No client has committed under this name, which may be misspelled.
+    never_connected: bool,
     /// If false, a `lag_message_count` of 0 does not mean that the consumer has every message.
     node_current: bool,
 }
@@ -74,6 +76,7 @@ impl ConsumerStatus {
             lag_message_count: status.lag_message_count,
             blocking: status.blocking,
             abandoned: status.abandoned,
+            never_connected: status.never_connected,
             node_current: status.node_current,
         })
     }

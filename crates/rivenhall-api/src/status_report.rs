@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use bytesize::ByteSize;
 use rivenhall_protocol::{Committee, Digest, InvalidInput, NodeId, ShareUsage};
 use serde::Serialize;
 
@@ -37,6 +38,9 @@ pub struct StatusReport {
     pub disk_free_bytes: u64,
     pub earliest_cursor: String,
     pub retention_holders: Vec<String>,
+    pub holder_firms: BTreeMap<String, String>,
+    pub unconnected_consumers: Vec<String>,
+    pub publishing_stops_in_s: Option<u64>,
     pub held_bytes: u64,
     pub held_bytes_by_firm: BTreeMap<String, u64>,
     pub share_bytes: u64,
@@ -163,6 +167,9 @@ impl StatusReport {
             disk_free_bytes: retention.free_bytes,
             earliest_cursor: decode_cursor(&retention.earliest)?.to_token(committee),
             retention_holders: retention.holders,
+            holder_firms: retention.holder_firms.into_iter().collect(),
+            unconnected_consumers: retention.unconnected_consumers,
+            publishing_stops_in_s: retention.publishing_stops_in_s,
             held_bytes: retention.held_bytes,
             firms_over_share: shares.list_exceeding_firms().collect(),
             held_bytes_by_firm: shares.held_bytes,
@@ -179,6 +186,24 @@ impl StatusReport {
                 error: archive.error,
             }),
         })
+    }
+
+    /// Such as "node 3 of firm-1".
+    pub fn describe_holders(&self) -> impl Iterator<Item = String> {
+        self.holder_firms.iter().map(|(holder, firm)| format!("{holder} of {firm}"))
+    }
+
+    /// Such as "1.5 GiB; publishing stops in about 13 min".
+    pub fn describe_held_data(&self) -> String {
+        let forecast = match self.publishing_stops_in_s {
+            None => return ByteSize(self.held_bytes).to_string(),
+            Some(0) => "has stopped".to_owned(),
+            Some(seconds @ ..120) => format!("stops in about {seconds} s"),
+            Some(seconds @ ..7200) => format!("stops in about {} min", seconds / 60),
+            Some(seconds @ ..172_800) => format!("stops in about {} h", seconds / 3600),
+            Some(seconds) => format!("stops in about {} days", seconds / 86_400),
+        };
+        format!("{}; publishing {forecast}", ByteSize(self.held_bytes))
     }
 
     /// One sentence per blocked chain, the longest blocked first.

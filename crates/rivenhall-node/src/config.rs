@@ -103,9 +103,9 @@ pub struct TlsFiles {
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     pub data_directory: PathBuf,
-    /// The limit on the total size of the files in `data_directory`.
+    /// The limit on the total size of the files in `data_directory`. `None` selects most of its volume.
     #[serde(with = "size_text")]
-    pub disk_budget: ByteSize,
+    pub disk_budget: Option<ByteSize>,
     /// See [`StoreOptions::firm_shares`].
     pub firm_shares: bool,
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
@@ -126,7 +126,7 @@ impl Default for StorageConfig {
         let options = StoreOptions::default();
         Self {
             data_directory: "data".into(),
-            disk_budget: ByteSize(options.disk_budget_bytes),
+            disk_budget: None,
             replay_retention: options.replay_retention,
             firm_shares: options.firm_shares,
             direct_io: options.direct_io,
@@ -146,12 +146,14 @@ impl StorageConfig {
             ),
             (limits.get_min_range_budget_bytes(node_count), "eight ranges of limits.range_bytes"),
         );
-        if self.disk_budget.as_u64() < min_bytes {
+        if let Some(budget) = self.disk_budget.filter(|budget| budget.as_u64() < min_bytes) {
             let rule = format!("expected at least {}: {reason} for each node", ByteSize(min_bytes));
-            return Err(InvalidInput::new("storage.disk_budget", self.disk_budget, rule).into());
+            return Err(InvalidInput::new("storage.disk_budget", budget, rule).into());
         }
         Ok(StoreOptions {
-            disk_budget_bytes: self.disk_budget.as_u64(),
+            disk_budget_bytes: self
+                .disk_budget
+                .map_or(StoreOptions::VOLUME_BUDGET, |it| it.as_u64()),
             replay_retention: self.replay_retention,
             firm_shares: self.firm_shares,
             direct_io: self.direct_io,
@@ -255,9 +257,9 @@ impl NodeConfig {
         }
         let StorageConfig { disk_budget, batch_cache, .. } = self.storage;
         for (key, size) in
-            [("storage.disk_budget", disk_budget), ("storage.batch_cache", batch_cache)]
+            [("storage.disk_budget", disk_budget), ("storage.batch_cache", Some(batch_cache))]
         {
-            if size < MIN_STORAGE_SIZE {
+            if let Some(size) = size.filter(|&size| size < MIN_STORAGE_SIZE) {
                 let rule =
                     format!("expected at least {MIN_STORAGE_SIZE}, with a unit as in \"20GiB\"");
                 return Err(InvalidInput::new(key, size, rule));
@@ -295,19 +297,21 @@ mod size_text {
     use serde::{Deserialize, Deserializer, Serializer};
 
     pub(super) fn serialize<S: Serializer>(
-        size: &ByteSize,
+        size: &(impl Into<Option<ByteSize>> + Copy),
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
+        let Some(size) = (*size).into() else { return serializer.serialize_none() };
         let mut units = [(GIB, "GiB"), (MIB, "MiB")].into_iter();
         let exact_unit = units.find(|&(unit_bytes, _)| size.0.is_multiple_of(unit_bytes));
         let (unit_bytes, unit) = exact_unit.unwrap_or((1, "B"));
         serializer.collect_str(&format_args!("{}{unit}", size.0 / unit_bytes))
     }
 
-    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+    pub(super) fn deserialize<'de, D: Deserializer<'de>, T: From<ByteSize>>(
         deserializer: D,
-    ) -> Result<ByteSize, D::Error> {
+    ) -> Result<T, D::Error> {
         ByteSize::deserialize(deserializer)
+            .map(T::from)
             .map_err(|_| D::Error::custom("expected a size such as \"20GiB\""))
     }
 }

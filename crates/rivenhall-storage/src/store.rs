@@ -33,7 +33,7 @@ const REPLAYED_BATCHES_DIVISOR: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
-    /// The limit on the total size of the store's files.
+    /// The limit on the total size of the store's files, or [`Self::VOLUME_BUDGET`].
     pub disk_budget_bytes: u64,
     /// G6: limits each firm to a share of the budget. Without that, a firm that publishes nearly
     /// everything outlasts twice the absence, and any firm can stop all others.
@@ -56,6 +56,11 @@ pub struct StoreOptions {
     /// subscriber that falls behind at 100 MB/s may stay behind. Turn it on where small reads are
     /// fast and memory is scarce (see `journal/log-writes.md`).
     pub direct_io: bool,
+}
+
+impl StoreOptions {
+    /// Selects most of the space that other programs leave on the file system, and follows it.
+    pub const VOLUME_BUDGET: u64 = u64::MAX;
 }
 
 impl Default for StoreOptions {

@@ -152,7 +152,7 @@ async fn subscriber_leaves_a_node_whose_disk_is_full() {
     let mut cluster = Cluster::generate_with_small_ranges(2);
     cluster.start_nodes(1..NODE_COUNT).await;
     let mut config = cluster.load_config(0);
-    config.storage.disk_budget = "16 MiB".parse().unwrap();
+    config.storage.disk_budget = Some("16 MiB".parse().unwrap());
     config.consumers.insert("absent".parse().unwrap());
     cluster.start_node_with(config).await;
     let client = connect_to_firm(&cluster).await;

@@ -36,11 +36,13 @@ pub(super) async fn list_consumers(
     }
     consumers.retain(|name, _| caller.is_admin() || caller.may_use_consumer(&name.to_string()));
     let (staleness, _) = service.engine.get_freshness().await?;
+    let unconnected = service.engine.get_status().await?.retention.unconnected_consumers;
     let delivered = service.store.get_delivered_cursor();
     let consumers = consumers.into_iter().map(|(name, state)| proto::ConsumerStatus {
         name: name.to_string(),
         cursor: encode_cursor(&state.cursor),
         lag_message_count: state.cursor.count_uncovered(&delivered),
+        never_connected: unconnected.contains(&name),
         blocking: blocker == Some(ReleaseBlocker::Consumer(name)),
         abandoned: state.abandoned_at.is_some(),
         node_current: staleness.is_none(),

@@ -36,8 +36,12 @@ const NODE_METRICS: &[Definition<StatusReport>] = &[
     ("store_size_bytes", Gauge, "Files in the data directory", |it| it.store_size_bytes as f64),
     ("disk_budget_bytes", Gauge, "The effective disk budget", |it| it.disk_budget_bytes as f64),
     ("disk_free_bytes", Gauge, "Room without a deletion", |it| it.disk_free_bytes as f64),
-    ("retention_holders", Gauge, "Holders that prevent a needed deletion",
+    ("retention_holders", Gauge, "Nodes, consumers and archives that hold data",
         |it| it.retention_holders.len() as f64),
+    ("held_bytes", Gauge, "Space that holders keep the node from freeing", |it| it.held_bytes as f64),
+    ("firm_share_bytes", Gauge, "The limit on each firm's held bytes", |it| it.share_bytes as f64),
+    ("publishing_stops_in_seconds", Gauge, "Until a firm reaches its share or the disk is full",
+        |it| it.publishing_stops_in_s.map_or(f64::NAN, |seconds| seconds as f64)),
     ("missing_shards", Gauge, "Whether the node lacks shards", |it| it.missing_shards.into()),
     ("damaged_batches", Gauge, "Batches awaiting repair", |it| it.damaged_batch_count as f64),
     ("repaired_batches", Counter, "Repaired batches", |it| it.repaired_batch_count as f64),
@@ -98,6 +102,7 @@ impl Collector for Exposition {
         self.encode_node(&mut encoder)?;
         self.encode_dissemination(&mut encoder)?;
         self.encode_members(&mut encoder)?;
+        self.encode_retention(&mut encoder)?;
         self.encode_histograms(&mut encoder)
     }
 }
@@ -163,6 +168,19 @@ impl Exposition {
             })
         });
         encode_family(encoder, "member_faults", Counter, "Rejected peer messages", faults)
+    }
+
+    fn encode_retention(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let status = &self.sample.status;
+        let holders = (status.holder_firms.iter())
+            .map(|(holder, firm)| ([("holder", holder.clone()), ("firm", firm.clone())], 1.0));
+        encode_family(encoder, "retention_holder_info", Gauge, "Who holds data", holders)?;
+        let sizes = (status.held_bytes_by_firm.iter())
+            .map(|(firm, &size_bytes)| ([("firm", firm.clone())], size_bytes as f64));
+        encode_family(encoder, "firm_held_bytes", Gauge, "Held data by its publisher", sizes)?;
+        let consumers =
+            status.unconnected_consumers.iter().map(|it| ([("consumer", it.clone())], 1.0));
+        encode_family(encoder, "consumer_never_connected", Gauge, "It has no commit", consumers)
     }
 
     fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rivenhall_api::{MemberReport, StatusReport};
-use rivenhall_protocol::format_nodes;
+use rivenhall_protocol::{Warning, format_nodes};
 use serde::Serialize;
 
 const UNREACHABLE_REMEDY: &str = "have each firm start its nodes on their existing disks, or check their network and certificates";
 const STALLED_REMEDY: &str = "have each firm run `rivenhall status` on its stalled nodes";
+/// A holder alone is normal: a consumer that commits once a minute is one most of the time.
+const RETENTION_THRESHOLD_S: u64 = 3600;
 
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,8 +83,7 @@ pub(super) fn list_conditions(status: &StatusReport) -> Conditions {
         Advice::new(description, equivocation_remedy, &liars)
     });
     let quorum = if status.quorum_slack < 0 { Condition::NoQuorum } else { Condition::NoSlack };
-    let warnings =
-        (status.warnings.iter()).map(|it| Advice::from_message(it, "see the runbook", status));
+    let warnings = (status.warnings.iter()).map(|it| advise_on_warning(it, status));
     [
         (Condition::DiskStalled, advise_on_disk(status)),
         (quorum, advise_on_quorum(status)),
@@ -163,16 +164,24 @@ fn advise_on_blockers(status: &StatusReport) -> Option<Advice> {
 }
 
 fn advise_on_retention(status: &StatusReport) -> Option<Advice> {
-    // A consumer or the archive belongs to this node's firm.
-    let find_member = |holder: &String| {
-        let node = holder.strip_prefix("node ").and_then(|it| it.split(' ').next()?.parse().ok());
-        node.map_or(get_own_member(status), |node: usize| &status.members[node])
-    };
-    let holders = &status.retention_holders;
-    let description = format!("the disk is filling with data for {}", holders.join(", "));
-    let remedy = "bring each holder back, or give up on it with `rivenhall retention abandon`";
-    let members = Vec::from_iter(holders.iter().map(find_member));
-    (!holders.is_empty()).then(|| Advice::new(description, remedy, &members))
+    status.publishing_stops_in_s.filter(|&seconds| seconds < RETENTION_THRESHOLD_S)?;
+    let holders = status.describe_holders().reduce(|list, holder| format!("{list}, {holder}"))?;
+    let description =
+        format!("the disk is filling with data for {holders} ({})", status.describe_held_data());
+    let remedy =
+        "bring each holder back, or give up on it with `rivenhall retention abandon`".into();
+    let firms = BTreeSet::from_iter(status.holder_firms.values().cloned());
+    Some(Advice { description, remedy, firms: Vec::from_iter(firms) })
+}
+
+/// The other firm must act on an exceeded share, and this one on any other warning.
+fn advise_on_warning(warning: &str, status: &StatusReport) -> Advice {
+    let advice = Advice::from_message(warning, "see the runbook", status);
+    let is_named = |firm: &&String| Warning::ShareExceeded(firm.to_string()).to_string() == warning;
+    match status.firms_over_share.iter().find(is_named) {
+        Some(firm) => Advice { firms: vec![firm.clone()], ..advice },
+        None => advice,
+    }
 }
 
 fn advise_on_archive(status: &StatusReport) -> Option<Advice> {

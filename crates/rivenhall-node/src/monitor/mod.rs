@@ -5,6 +5,7 @@
 mod condition_log;
 mod conditions;
 mod expiry;
+mod forecast;
 mod history;
 mod status;
 
@@ -21,6 +22,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use self::condition_log::{ConditionLog, Event};
 use self::conditions::{Advice, list_conditions};
+use self::forecast::Forecast;
 use self::history::History;
 pub(crate) use self::history::Point;
 use crate::engine::{EngineHandle, EngineStopped};
@@ -44,6 +46,7 @@ pub(crate) struct NodeContext {
 pub(crate) struct Monitor {
     pub(crate) context: NodeContext,
     history: Mutex<History>,
+    forecast: Mutex<Forecast>,
     sample: watch::Sender<Option<Arc<Sample>>>,
 }
 
@@ -73,7 +76,12 @@ pub(crate) struct ConsumerLag {
 impl Monitor {
     pub(crate) fn new(context: NodeContext) -> Arc<Self> {
         let history = History::new(context.committee.size()).into();
-        Arc::new(Self { context, history, sample: watch::Sender::default() })
+        Arc::new(Self {
+            context,
+            history,
+            forecast: Mutex::default(),
+            sample: watch::Sender::default(),
+        })
     }
 
     pub(crate) async fn run(self: Arc<Self>) {
@@ -102,6 +110,8 @@ impl Monitor {
         let diagnoses = engine.diagnose_members().await?;
         let (now, delivered) = (Instant::now(), store.get_delivered_cursor());
         self.history.lock().append_sample(now, *node, diagnoses, &delivered, &engine.metrics);
+        let retention = engine.get_status().await?.retention;
+        self.forecast.lock().append_sample(now, retention);
         let status = StatusReport::new(self.get_status().await?, committee)
             .expect("the node encodes valid cursors and digests");
         let conditions = list_conditions(&status);

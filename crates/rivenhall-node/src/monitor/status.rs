@@ -4,13 +4,14 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
-use rivenhall_protocol::{Blocker, Holder, LimitKind, MemberStatus, RetentionStatus, Staleness};
-use rivenhall_storage::StoreReader;
+use rivenhall_protocol::{
+    Blocker, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
+};
 
 use super::expiry::list_expiry_warnings;
 use super::history::MemberHealth;
 use super::{Monitor, NodeContext};
-use crate::engine::EngineStopped;
+use crate::engine::{EngineStopped, Readiness};
 
 /// A lag or a blocker is reported from the third sample after its first, which is ten times the
 /// latency between the most distant regions.
@@ -30,6 +31,12 @@ impl Monitor {
         connected_peers.retain(|&peer| peer != u32::from(node.0));
         let members = self.encode_members(&status.members, staleness, lag);
         let available_count = members.iter().filter(|member| member.available).count();
+        let remaining_time = match readiness {
+            Readiness::Refusing(
+                RefusalReason::DiskFull { .. } | RefusalReason::ShareExceeded { .. },
+            ) => Some(Duration::ZERO),
+            _ => self.forecast.lock().estimate_remaining_time(),
+        };
         let expires_at = trust.get_current().expires_at;
         let warnings = status.warnings.iter().map(ToString::to_string);
         Ok(proto::GetStatusResponse {
@@ -56,7 +63,7 @@ impl Monitor {
             delivered: encode_cursor(&store.get_delivered_cursor()),
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: store.get_size_bytes(),
-            retention: Some(encode_retention(store, &status.retention)),
+            retention: Some(encode_retention(&self.context, &status.retention, remaining_time)),
             verified_signature_count: committee.count_verified_signatures(),
             queued_bytes: status.queued_bytes as u64,
             max_payload_bytes: committee.limits().max_payload_bytes as u64,
@@ -149,7 +156,15 @@ fn round_to_seconds(duration: Duration) -> u64 {
     duration.as_secs_f64().round() as u64
 }
 
-fn encode_retention(store: &StoreReader, status: &RetentionStatus) -> proto::RetentionStatus {
+fn encode_retention(
+    NodeContext { committee, node: own_node, store, .. }: &NodeContext,
+    status: &RetentionStatus,
+    remaining_time: Option<Duration>,
+) -> proto::RetentionStatus {
+    let holder_firms = status.holders.iter().map(|holder| {
+        let node = if let Holder::Node(node) = holder { node } else { own_node };
+        (holder.to_string(), committee.firm_name(*node).to_owned())
+    });
     proto::RetentionStatus {
         earliest: encode_cursor(&store.get_earliest_cursor()),
         budget_bytes: status.disk.budget_bytes,
@@ -165,6 +180,13 @@ fn encode_retention(store: &StoreReader, status: &RetentionStatus) -> proto::Ret
         }),
         missing_shards: status.is_missing_shards,
         holders: status.holders.iter().map(Holder::to_string).collect(),
+        holder_firms: holder_firms.collect(),
+        publishing_stops_in_s: remaining_time.map(|time| time.as_secs_f64().ceil() as u64),
+        unconnected_consumers: status
+            .unconnected_consumers
+            .iter()
+            .map(ToString::to_string)
+            .collect(),
         held_bytes: status.held_bytes,
         held_bytes_by_firm: status.shares.held_bytes.clone().into_iter().collect(),
         share_bytes: status.shares.share_bytes,

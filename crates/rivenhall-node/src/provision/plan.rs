@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use bytesize::ByteSize;
 use rivenhall_protocol::{Committee, InvalidInput, Limits, NodeId};
 
 use crate::config::{ListenAddresses, ProtocolConfig, StorageConfig};
@@ -55,7 +56,10 @@ impl ClusterPlan {
                 expires_at: get_distant_expiry(),
             }
         };
-        Ok(Self { nodes: (0..node_count).map(plan_node).collect(), ..Self::default() })
+        // The nodes share one volume with whatever else runs on the machine.
+        let storage =
+            StorageConfig { disk_budget: Some(ByteSize::gib(20)), ..StorageConfig::default() };
+        Ok(Self { nodes: (0..node_count).map(plan_node).collect(), storage, ..Self::default() })
     }
 
     pub(super) fn enumerate_nodes(&self) -> impl Iterator<Item = (NodeId, &NodePlan)> {

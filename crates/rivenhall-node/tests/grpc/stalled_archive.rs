@@ -30,7 +30,7 @@ async fn stalled_reads_delay_no_receipt_status_log_read_upload_or_shutdown() {
     let mut cluster = Cluster::generate_with_small_ranges(2);
     for node in 0..NODE_COUNT {
         let mut config = cluster.load_config(node);
-        config.storage.disk_budget = bytesize::ByteSize::mib(16);
+        config.storage.disk_budget = Some(bytesize::ByteSize::mib(16));
         config.archive = Some(ArchiveConfig {
             url: format!("file://{}", archive.path().display()),
             flush_interval: Some(std::time::Duration::from_millis(100)),

@@ -58,17 +58,25 @@ fn units_are_case_insensitive() {
     let cluster = generate_four_firms();
     for text in ["20gib", "20 GIB", "20480MiB"] {
         let config = load_edited_config(&cluster, "20GiB", text).unwrap();
-        assert_eq!(config.storage.disk_budget, ByteSize::gib(20), "{text}");
+        assert_eq!(config.storage.disk_budget, Some(ByteSize::gib(20)), "{text}");
     }
     let config = load_edited_config(&cluster, "[protocol]", "[protocol]\nack_interval = '5 MS'");
     assert_eq!(config.unwrap().protocol.ack_interval, Some(Duration::from_millis(5)));
+}
+
+#[tokio::test]
+async fn disk_budget_has_no_fixed_default() {
+    let cluster = generate_four_firms();
+    let config = load_edited_config(&cluster, "disk_budget = \"20GiB\"", "").unwrap();
+    assert_eq!(config.storage.disk_budget, None);
+    Node::start(config).await.unwrap().shutdown().await.unwrap();
 }
 
 #[test]
 fn saved_configuration_loads_unchanged() {
     let cluster = generate_four_firms();
     let mut config = cluster.load_config(3);
-    config.storage.disk_budget = ByteSize::b(1_234_567_891);
+    config.storage.disk_budget = Some(ByteSize::b(1_234_567_891));
     config.protocol.batch_interval = Some(Duration::from_micros(2500));
     let path = cluster.layout.directory().join("saved.toml");
     config.save(&path).unwrap();
@@ -119,7 +127,7 @@ async fn credentials_of_another_identity_are_refused_at_start() {
 async fn disk_budget_that_undelivered_batches_could_fill_is_refused_at_start() {
     let cluster = Cluster::generate_with_small_ranges(1);
     let mut config = cluster.load_config(3);
-    config.storage.disk_budget = ByteSize::mib(15);
+    config.storage.disk_budget = Some(ByteSize::mib(15));
     assert_contains_all(&get_start_error(config).await, &["storage.disk_budget", "16.0 MiB"]);
 }
 
@@ -127,6 +135,6 @@ async fn disk_budget_that_undelivered_batches_could_fill_is_refused_at_start() {
 async fn disk_budget_without_room_for_the_open_ranges_is_refused_at_start() {
     let cluster = generate_four_firms();
     let mut config = cluster.load_config(3);
-    config.storage.disk_budget = ByteSize::mib(67);
+    config.storage.disk_budget = Some(ByteSize::mib(67));
     assert_contains_all(&get_start_error(config).await, &["68.0 MiB", "limits.range_bytes"]);
 }

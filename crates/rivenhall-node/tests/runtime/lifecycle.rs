@@ -49,7 +49,7 @@ async fn node_at_its_disk_budget_refuses_publishes_until_the_budget_is_raised() 
     let mut cluster = Cluster::generate_with_small_ranges(1);
     cluster.start_nodes(0..3).await;
     let mut config = cluster.load_config(3);
-    config.storage.disk_budget = ByteSize::mib(16);
+    config.storage.disk_budget = Some(ByteSize::mib(16));
     config.consumers.insert("ledger".parse().unwrap());
     cluster.start_node_with(config).await;
     cluster.wait_until_ready().await;

@@ -139,7 +139,7 @@ impl Release {
             self.frontiers.pop_front();
         }
         // A new consumer takes over what only the archive has held so far.
-        if self.find_consumer_before(0).is_some() {
+        if self.list_consumers_before(0).next().is_some() {
             return;
         }
         let consumed = &self.frontiers[0].heights;
@@ -151,16 +151,19 @@ impl Release {
     }
 
     fn is_second_frontier_passed(&self) -> bool {
-        self.frontiers.len() > 1 && self.find_consumer_before(1).is_none()
+        self.frontiers.len() > 1 && self.list_consumers_before(1).next().is_none()
     }
 
-    /// A consumer that holds retention and has not passed the frontier at `index`.
-    fn find_consumer_before(&self, index: usize) -> Option<&ConsumerName> {
-        let next = &self.frontiers.get(index)?.cursor;
-        let is_behind = |consumer: &ConsumerState| {
-            consumer.abandoned_at.is_none() && !consumer.cursor.includes(next)
+    /// The consumers that hold retention and have not passed the frontier at `index`.
+    fn list_consumers_before(&self, index: usize) -> impl Iterator<Item = &ConsumerName> {
+        let frontier = self.frontiers.get(index);
+        let is_behind = move |consumer: &ConsumerState| {
+            consumer.abandoned_at.is_none()
+                && frontier.is_some_and(|it| !consumer.cursor.includes(&it.cursor))
         };
-        self.consumers.iter().find_map(|(name, consumer)| is_behind(consumer).then_some(name))
+        self.consumers
+            .iter()
+            .filter_map(move |(name, consumer)| is_behind(consumer).then_some(name))
     }
 
     fn get_consumer_mut(&mut self, name: &ConsumerName) -> &mut ConsumerState {
@@ -180,10 +183,18 @@ impl DurableState {
 
     /// `None` if everything that is delivered is released.
     pub fn find_release_blocker(&self) -> Option<ReleaseBlocker> {
+        self.list_release_blockers().into_iter().next()
+    }
+
+    /// Everything that holds the oldest unreleased delivery.
+    pub(crate) fn list_release_blockers(&self) -> Vec<ReleaseBlocker> {
         let is_first_released = self.release.heights == self.release.frontiers[0].heights;
-        match self.release.find_consumer_before(is_first_released.into()) {
-            Some(name) => Some(ReleaseBlocker::Consumer(name.clone())),
-            None => (!is_first_released).then_some(ReleaseBlocker::Archive),
+        let consumers = self.release.list_consumers_before(is_first_released.into());
+        let blockers = Vec::from_iter(consumers.cloned().map(ReleaseBlocker::Consumer));
+        if blockers.is_empty() && !is_first_released {
+            vec![ReleaseBlocker::Archive]
+        } else {
+            blockers
         }
     }
 

@@ -161,10 +161,14 @@ impl fmt::Display for Holder {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RetentionStatus {
     pub disk: DiskUsage,
-    /// Who has not released the oldest data. Empty while the disk has room.
+    /// Who keeps a full node from freeing space. While there is room, whoever is seconds behind.
     pub holders: Vec<Holder>,
     pub held_bytes: u64,
+    /// How much more may be held before the node is full.
+    pub room_bytes: u64,
     pub shares: ShareUsage,
+    /// The declared consumers that have never committed to this disk.
+    pub unconnected_consumers: Vec<ConsumerName>,
     pub abandoned_nodes: Vec<NodeId>,
     /// G2: the node counts as a lost disk until it has rebuilt its shards.
     pub is_missing_shards: bool,

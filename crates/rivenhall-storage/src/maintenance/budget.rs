@@ -28,6 +28,9 @@ const MIN_BATCH_COUNT: u64 = 8;
 /// One for the temporary file, and one for the growth of the state.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
 
+/// Without a configured budget, the rest stays free for the system's logs and other programs.
+const VOLUME_PERCENT: u64 = 80;
+
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A power of two, so that the size is steady while the file system's free space fluctuates.
@@ -53,7 +56,10 @@ impl Maintainer {
         let used_bytes = store.files.get_used_bytes();
 
         let room_bytes = used_bytes.saturating_add(store.directory.get_available_bytes()?);
-        let budget_bytes = store.options.disk_budget_bytes.min(room_bytes);
+        let budget_bytes = match store.options.disk_budget_bytes {
+            StoreOptions::VOLUME_BUDGET => room_bytes / 100 * VOLUME_PERCENT,
+            configured_bytes => configured_bytes.min(room_bytes),
+        };
         let segment_bytes = derive_segment_bytes(budget_bytes, &store.options);
         store.segment_bytes.store(segment_bytes, Ordering::Relaxed);
         let capacity_bytes = budget_bytes.saturating_sub(
@@ -73,7 +79,9 @@ impl Maintainer {
     /// A reduced budget shortens replay and slows catch-up long before it causes a refusal.
     pub(super) fn log_reduced_budget(&mut self, disk: DiskUsage, now: Duration) {
         let configured_bytes = self.store.options.disk_budget_bytes;
-        let is_limiting = disk.budget_bytes < configured_bytes && disk.is_under_pressure();
+        let is_limiting = configured_bytes != StoreOptions::VOLUME_BUDGET
+            && disk.budget_bytes < configured_bytes
+            && disk.is_under_pressure();
         if is_limiting && now >= self.next_budget_warning_at {
             self.next_budget_warning_at = now + WARNING_INTERVAL;
             tracing::warn!(

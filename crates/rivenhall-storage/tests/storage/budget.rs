@@ -127,6 +127,19 @@ fn file_system_smaller_than_the_budget_acts_as_the_budget() {
 }
 
 #[test]
+fn volume_budget_leaves_a_fifth_of_the_file_system_and_follows_its_size() {
+    let mut cluster = Cluster::new(create_options(StoreOptions::VOLUME_BUDGET));
+    for capacity_bytes in [1_000_000, 2_000_000] {
+        cluster.nodes[0].file_system.set_capacity_bytes(capacity_bytes);
+        cluster.run_idle_steps();
+        (0..2 * ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+        let disk = cluster.nodes[0].replica.get_status().retention.disk;
+        assert_eq!(disk.budget_bytes, capacity_bytes / 5 * 4);
+        assert!(cluster.nodes[0].file_system.get_peak_used_bytes() <= disk.budget_bytes);
+    }
+}
+
+#[test]
 fn node_deletes_stable_data_when_another_program_fills_the_file_system() {
     let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
     (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());

@@ -44,7 +44,7 @@ impl SupervisedNode {
             disk = Some(DiskEmulator::new(&storage.data_directory)?);
         }
         let process = spawn_process(&command, disk.as_ref())?;
-        record.disk_budget_bytes = storage.disk_budget.0;
+        record.disk_budget_bytes = storage.disk_budget.map_or(u64::MAX, |budget| budget.0);
         let monitor = Arc::new(Mutex::new(NodeMonitor::new(record, process.pid())));
         Ok(Self { index, command, monitor, disk, process, is_starting: true })
     }

@@ -42,6 +42,7 @@ impl ConsumerRow {
     fn new(node: NodeId, status: ConsumerStatus, committee: &Committee) -> Result<Self> {
         let state = match status {
             ConsumerStatus { abandoned: true, .. } => "abandoned",
+            ConsumerStatus { never_connected: true, .. } => "never-connected",
             ConsumerStatus { lag_message_count: 0, node_current: false, .. } => "node-behind",
             ConsumerStatus { lag_message_count: 0, .. } => "current",
             ConsumerStatus { blocking: true, .. } => "blocking",

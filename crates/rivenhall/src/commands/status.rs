@@ -45,6 +45,7 @@ fn format_summary(report: &StatusReport) -> String {
         format_list(listed.map(|member| format!("node {} of {}", member.node, member.firm)))
     };
     let abandoned = report.abandoned_nodes.iter().map(|node| format!("node {node}"));
+    let unconnected = report.unconnected_consumers.iter().map(|name| format!("consumer {name}"));
     let expiry = UNIX_EPOCH + Duration::from_secs(report.tls_expiry_unix_s);
     format_table([
         format!("Node:\t{node} of {firm}, version {version}"),
@@ -65,7 +66,9 @@ fn format_summary(report: &StatusReport) -> String {
         format!("Queued:\t{}", ByteSize(report.queued_bytes)),
         format!("On disk:\t{used} of {budget}, with room for {free}"),
         format!("Earliest:\t{}", report.earliest_cursor),
-        format!("Held by:\t{}", format_list(report.retention_holders.iter().cloned())),
+        format!("Held by:\t{}", format_list(report.describe_holders())),
+        format!("Held:\t{}", report.describe_held_data()),
+        format!("Never connected:\t{}", format_list(unconnected)),
         format!("Over share:\t{}", format_lines(describe_excesses(report))),
         format!("Abandoned:\t{}", format_list(abandoned)),
         format!(

@@ -98,7 +98,7 @@ async fn connections_above_the_open_file_limit_leave_descriptors_for_storage_and
     let workspace = Workspace::generate_with_small_ranges();
     let mut config = NodeConfig::load(workspace.get_path("node-0/node.toml")).unwrap();
     // A segment then has 2 MiB.
-    config.storage.disk_budget = bytesize::ByteSize::mib(64);
+    config.storage.disk_budget = Some(bytesize::ByteSize::mib(64));
     config.save(workspace.get_path("node-0/node.toml")).unwrap();
     let setup = format!("ulimit -n {OPEN_FILE_LIMIT}");
     let _node = create_node_command(&workspace, &setup).spawn().unwrap();

@@ -145,7 +145,34 @@ async fn flooding_firm_is_refused_and_named_and_the_other_firm_continues() {
     cluster.run(&format!("status {PROFILE}")).await.expect_output(&["Over share: firm-1 has"]);
     cluster.publish("node-0", "input input input", "").await.expect_success();
 
-    let abandon = "retention abandon --profile firm-1/client.toml --consumer default";
-    cluster.run(abandon).await.expect_success();
+    let subscribe =
+        "subscribe --profile firm-1/client.toml --consumer default --idle-timeout 300ms";
+    cluster.run(subscribe).await.expect_success();
     cluster.publish("node-3", "input", "").await.expect_success();
+}
+
+#[tokio::test]
+async fn stopped_member_and_misspelled_consumer_are_named_while_the_disk_is_nearly_empty() {
+    let workspace = Workspace::generate().await;
+    workspace.declare_consumer("ledgr");
+    // A budget above the file system's free space would follow the other tests' files.
+    let config = workspace.read_file("node-0/node.toml");
+    workspace.write_file("node-0/node.toml", config.replace("20GiB", "256MiB"));
+    (1..4).for_each(|node| workspace.enable_discarding(node));
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.kill_node(3).await;
+    wait_until(async || {
+        cluster.publish("node-1", "", "order").await.expect_success();
+        let status = &cluster.run(&format!("status --json {PROFILE}")).await.expect_json_lines()[0];
+        status["publishing_stops_in_s"].as_u64() > Some(0)
+            && status["held_bytes"].as_u64() > Some(0)
+            && status["holder_firms"] == json!({"consumer ledgr": "firm-0", "node 3": "firm-1"})
+    })
+    .await;
+    let expected = ["node 3 of firm-1", "publishing stops in", "Never connected: consumer ledgr"];
+    cluster.run(&format!("status {PROFILE}")).await.expect_output(&expected);
+
+    let subscribe = format!("subscribe {PROFILE} --consumer ledgr --count 1");
+    cluster.run(&subscribe).await.expect_success();
+    cluster.wait_for_status(0, "unconnected_consumers", json!([])).await;
 }

@@ -37,7 +37,7 @@ async fn stalled_member_and_application_positions_are_shown() {
         run_block_1
         run_block_2"#;
     let expected =
-        ["Unreachable: node 3 of firm-1", "firm-0/payments 0 3 0 4", "ledger 0 3 blocking"];
+        ["Unreachable: node 3 of firm-1", "firm-0/payments 0 3 0 4", "ledger 0 3 never-connected"];
     run_section(&Workspace::generate().await, "Why is it stuck?", scenario, &expected).await;
 }
 

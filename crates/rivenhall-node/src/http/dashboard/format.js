@@ -1,6 +1,7 @@
 // Numbers with their units.
 
 const NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const TIME_UNITS = [["days", 86400], ["h", 3600], ["min", 60]];
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en");
@@ -11,6 +12,12 @@ export function formatLatency(latencyMs) {
   if (latencyMs == null) return "–";
   const [value, unit] = latencyMs < 1000 ? [latencyMs, "ms"] : [latencyMs / 1000, "s"];
   return `${NUMBER_FORMAT.format(value)} ${unit}`;
+}
+
+export function formatDelay(delayS) {
+  if (delayS === null) return null;
+  const [unit, unitS] = TIME_UNITS.find(([, unitS]) => delayS >= 2 * unitS) ?? ["s", 1];
+  return delayS === 0 ? "now" : `in about ${formatCount(delayS / unitS)} ${unit}`;
 }
 
 export function formatBytes(sizeBytes) {

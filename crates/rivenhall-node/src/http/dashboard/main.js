@@ -1,7 +1,14 @@
 // Polls the node's latest sample, and renders every section from it.
 
 import { createHtml, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatLatency, formatRate, formatTime } from "./format.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDelay,
+  formatLatency,
+  formatRate,
+  formatTime,
+} from "./format.js";
 import { createPlot } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -163,8 +170,8 @@ function renderTiles({ status, recent }) {
     createTile(
       "Disk",
       formatBytes(status.store_size_bytes),
-      `of ${formatBytes(disk_budget_bytes)}, room for ${formatBytes(status.disk_free_bytes)}`,
-      status.retention_holders.length > 0 ? "warning" : "",
+      `of ${formatBytes(disk_budget_bytes)}, ${formatBytes(status.held_bytes)} held`,
+      status.publishing_stops_in_s === null ? "" : "warning",
     ),
   ]);
 }
@@ -240,13 +247,18 @@ function describeConsumer({ lag_message_count, abandoned }) {
 function renderTables({ status, consumers }) {
   const listMemberRows = (describe) => status.members.map((it) => [formatMember(it), describe(it)]);
   const { archive, damaged_batch_count } = status;
+  const holders = Object.entries(status.holder_firms).map((entry) => entry.join(" of "));
   renderTable("stalls", "No member lags, and no chain is blocked.", [
     ...listMemberRows(({ blocker: it }) =>
       it && `Batch ${it.height} has waited ${it.duration_s} s for ${it.waiting_for}`),
     ...listMemberRows((member) => member.lagging && `Lags by ${formatLag(member)}`),
   ]);
   renderTable("retention", "Nobody keeps this node from freeing space.", [
-    ["Held by", status.retention_holders.join(", ")],
+    ["Held by", holders.join(", ")],
+    ["Held data", holders.length > 0 && formatBytes(status.held_bytes)],
+    ["Publishing stops", formatDelay(status.publishing_stops_in_s)],
+    ["Over their share", status.firms_over_share.join(", ")],
+    ["Never connected", status.unconnected_consumers.join(", ")],
     ["Abandoned nodes", status.abandoned_nodes.join(", ")],
     ["Damage", damaged_batch_count && `${damaged_batch_count} batches await repair`],
     ["Archive", archive && (archive.error ?? `${archive.pending_batch_count} batches pending`)],

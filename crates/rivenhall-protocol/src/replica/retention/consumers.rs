@@ -13,6 +13,7 @@ impl Replica {
     /// Replaces [`Settings::consumers`](super::Settings). A new consumer holds whatever is not yet
     /// released. A removed one loses its cursor.
     pub fn declare_consumers(&mut self, names: BTreeSet<ConsumerName>) {
+        self.retention.connected_consumers.retain(|name| names.contains(name));
         // The record also releases a snapshot, which no single skip may do.
         if !self.state.consumers().keys().eq(&names) || self.state.is_release_due() {
             self.append_hold_change(HoldChange::Consumers(names));
@@ -26,7 +27,8 @@ impl Replica {
         name: ConsumerName,
         mut cursor: Cursor,
     ) -> Result<(), ConsumerError> {
-        let committed = &self.get_consumer(&name)?.cursor;
+        let committed = &self.get_consumer(&name)?.cursor.clone();
+        self.retention.connected_consumers.insert(name.clone());
         if self.outbox.is_full() {
             return Err(ConsumerError::Deferred);
         }

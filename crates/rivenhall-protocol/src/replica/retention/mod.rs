@@ -5,14 +5,16 @@ pub(super) mod consumers;
 pub(super) mod shares;
 pub(super) mod space;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::shares::Shares;
 use super::Replica;
 use crate::crypto::signed::{Hashed, Signed};
+use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{AckStatement, Progress, ReleaseProof};
-use crate::types::consumer::{CommitId, ReleaseBlocker};
+use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
 use crate::types::error::InvalidInput;
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{
@@ -41,9 +43,20 @@ pub(super) struct Retention {
     /// The delivered heights at the last two samples, the older first.
     delivery_samples: [Vec<Height>; 2],
     next_sample_at: Duration,
+    /// Those that have committed since the start. An empty cursor leaves no record.
+    connected_consumers: BTreeSet<ConsumerName>,
 }
 
 impl Retention {
+    fn list_unconnected_consumers(&self, state: &DurableState) -> Vec<ConsumerName> {
+        (state.consumers().iter())
+            .filter(|(name, it)| {
+                it.cursor.entries().next().is_none() && !self.connected_consumers.contains(name)
+            })
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
     pub(super) fn get_timeout(&self) -> Option<Duration> {
         (!self.is_step_running).then_some(self.next_step_at)
     }
@@ -190,12 +203,12 @@ impl Replica {
             .filter(|(_, released)| !covers_heights(released, awaited))
             .map(|(peer, _)| Holder::Node(peer));
         let is_released = covers_heights(self.state.released_heights(), awaited);
-        let local = self.state.find_release_blocker().filter(|_| !is_released);
+        let local = self.state.list_release_blockers().into_iter().filter(|_| !is_released);
         let local = local.map(|blocker| match blocker {
             ReleaseBlocker::Consumer(name) => Holder::Consumer(name),
             ReleaseBlocker::Archive => Holder::Archive,
         });
-        local.into_iter().chain(peers).collect()
+        local.chain(peers).collect()
     }
 
     pub(super) fn get_retention_status(&self) -> RetentionStatus {
@@ -204,6 +217,8 @@ impl Replica {
             disk: self.retention.report.disk,
             holders: self.list_holders(),
             held_bytes: self.retention.report.held.total_bytes,
+            room_bytes: self.retention.report.get_room_bytes(),
+            unconnected_consumers: self.retention.list_unconnected_consumers(&self.state),
             shares: self.retention.shares.usage.clone(),
             is_missing_shards: self.retention.report.is_missing_shards,
             damage: self.retention.report.damage,
