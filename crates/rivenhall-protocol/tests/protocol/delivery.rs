@@ -70,6 +70,34 @@ fn b5_receiver_that_gets_acks_before_batches_is_not_starved() {
 }
 
 #[test]
+fn b5_lagging_receiver_certifies_from_3_seconds_of_queued_acks() {
+    let fixture = Fixture::with_firms(64, 1);
+    let chain = fixture.create_chain(1, 200, "a");
+    let mut node = Node::new(&fixture, 0);
+    // 150 acks per signer. Their heights rise unevenly, so an interpolation errs in both directions.
+    let acked_heights = Vec::from_iter((1..=60).chain((62..=160).step_by(2)).chain(161..=200));
+    acked_heights.iter().for_each(|&height| node.receive_acks(1..=43, &chain[height - 1]));
+    for (batch, height) in chain.iter().zip(1..) {
+        node.receive_batches([batch]);
+        let expected_count = acked_heights.iter().rfind(|&&acked| acked <= height);
+        assert_eq!(Some(&node.list_delivered().len()), expected_count);
+    }
+}
+
+#[test]
+fn b5_votes_for_a_replaced_branch_do_not_count_for_its_replacement() {
+    let fixture = Fixture::new();
+    let [first, second] = ["a", "b"].map(|payload| fixture.create_chain(1, 2, payload));
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches(&first);
+    node.receive_acks([1], &first[1]);
+    node.receive_certificate(&second[..1]);
+    node.receive_batches(&second);
+    node.receive_acks([2, 3], &second[1]);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+#[test]
 fn b5_delivery_waits_for_body_parent_and_dependencies() {
     let fixture = Fixture::new();
     let first = fixture.draft_first(1).sign();

@@ -13,8 +13,11 @@ use crate::types::ack::VerifiedAck;
 use crate::types::committee::Committee;
 use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
 
-/// Shared equally by the signers (R4). At 64 nodes it holds 400 ms of acks.
-const ACK_BUDGET_BYTES: usize = 12 << 20;
+/// Shared equally by the signers (R4). At 64 nodes it holds 3.4 s of acks. A node that lags further
+/// depends on its peers' certificates.
+const ACK_BUDGET_BYTES: usize = 48 << 20;
+/// The part of the budget that is also used for acks whose batches are all stored.
+const RECENT_ACK_BYTES: usize = ACK_BUDGET_BYTES / 4;
 /// One chain's entry in an ack, in memory.
 const ACK_ENTRY_BYTES: usize = 72;
 
@@ -93,6 +96,7 @@ pub(crate) struct Tally {
     /// only rise, and the excluded nodes.
     incarnation_sum: u128,
     excluded: Vec<NodeId>,
+    recent_ack_count: usize,
     max_queue_length: usize,
     logged_acks: AckStream,
     quorum: usize,
@@ -110,13 +114,15 @@ impl Tally {
         let node_count = committee.size();
         let heights = vec![Height(0); node_count];
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
+        let count_rounds = |size_bytes: usize| (size_bytes / round_bytes).clamp(3, 256);
         Self {
             queues: vec![VecDeque::new(); node_count],
             stale_counts: Default::default(),
             incarnation_sum: 0,
             excluded: Vec::new(),
             report_counts: vec![vec![0; node_count]; node_count],
-            max_queue_length: (ACK_BUDGET_BYTES / round_bytes).clamp(3, 256),
+            recent_ack_count: count_rounds(RECENT_ACK_BYTES),
+            max_queue_length: count_rounds(ACK_BUDGET_BYTES),
             claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
             logged_acks: AckStream::default(),
             quorum: committee.quorum(),
@@ -202,7 +208,13 @@ impl Tally {
         }
         self.insert_delivered(signer, &ack.progress.delivered);
         let queue = &mut self.queues[signer.index()];
-        if queue.len() == self.max_queue_length {
+        let is_ahead = |queued: &QueuedAck| {
+            let mut chains = queued.ack.tips.iter().zip(&self.voters);
+            chains.any(|(tip, voters)| tip.height > voters.get_last_height())
+        };
+        while queue.len() == self.max_queue_length
+            || queue.len() >= self.recent_ack_count && !is_ahead(&queue[1])
+        {
             queue.pop_front();
         }
         queue.push_back(QueuedAck { ack, index });

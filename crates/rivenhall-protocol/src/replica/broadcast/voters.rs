@@ -63,6 +63,11 @@ impl Voters {
             .filter(|_| self.bits[signer.index() / 64] >> (signer.index() % 64) & 1 == 1)
     }
 
+    /// The highest height that is stored or certified.
+    pub(super) fn get_last_height(&self) -> Height {
+        self.certified_height + self.tips.len()
+    }
+
     fn get_tip(&self, height: Height) -> Option<&Tip> {
         self.tips.get(height.count_above(self.certified_height).checked_sub(1)?)
     }
