@@ -84,6 +84,9 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
     let phase = world.get_process(id).replica.phase();
     if world.machines[id.machine].is_faulty {
         if phase == Phase::Halted {
+            let node = world.machines[id.machine].node;
+            let has_twin = world.network.twin_machines[node.index()].is_some();
+            assert!(has_twin, "the replica of liar {node} halts at one of its forgeries");
             machine::stop_process(world, id.machine);
         }
         return;

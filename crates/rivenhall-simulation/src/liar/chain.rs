@@ -64,6 +64,8 @@ pub(super) struct ChainForger {
     victim_branch: Option<Branch>,
     /// Whether the main branch differs from the replica's chain.
     has_diverged: bool,
+    /// It is on neither branch, and may happen to be valid.
+    pub(super) has_bogus_opening: bool,
     /// The highest batch seen of each chain, the replica's included.
     newest_batches: BTreeMap<NodeId, (Incarnation, Height)>,
     producer_count: u64,
@@ -72,7 +74,7 @@ pub(super) struct ChainForger {
 impl ChainForger {
     /// Whether a certificate of this chain may name a batch that the replica lacks.
     pub(super) fn has_forged_branch(&self) -> bool {
-        self.has_diverged || self.victim_branch.is_some()
+        self.has_diverged || self.victim_branch.is_some() || self.has_bogus_opening
     }
 
     /// The tip of the branch that `peer` sees, unless that is the replica's chain.

@@ -21,7 +21,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rivenhall_protocol::{
     Committee, Encoded, FetchKind, NodeId, NumberCheck, PeerMessage, RangeResponse,
-    RecoveryMessage, SigningKey,
+    RecoveryMessage, SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -119,6 +119,12 @@ impl Liar {
             }
             PeerMessage::RangeResponse(response)
                 if response.id().chain == context.node && chain.has_forged_branch() =>
+            {
+                return None;
+            }
+            PeerMessage::Snapshot(message)
+                if matches!(**message, SnapshotMessage::Attestation(_))
+                    && chain.has_forged_branch() =>
             {
                 return None;
             }

@@ -104,6 +104,7 @@ impl Attempt {
         }
         let is_bogus = behavior == Behavior::BogusOpening;
         if is_bogus && context.rng.random_bool(0.75) {
+            chain.has_bogus_opening = true;
             let batch = sign_bogus_opening(opening, chain, context);
             context.peer_ids().for_each(|peer| context.send_batch(peer, &batch));
             return None;
