@@ -164,7 +164,9 @@ impl Node {
         let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
         let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
         let mut text = text.replace(&format!("{:?}", replica.counters()), "");
-        text.drain(text.find("router: Router").unwrap()..text.find("refetcher: ").unwrap());
+        text.drain(
+            text.find("router: Router").unwrap()..text.find("recovery: Recovery {").unwrap(),
+        );
         blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()
     }
 }

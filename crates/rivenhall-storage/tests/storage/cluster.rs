@@ -288,6 +288,12 @@ impl Cluster {
                 {
                     (self.falsify_offer)(sender, offer);
                 }
+                // A relay would bypass the blocked link.
+                if let PeerMessage::Ack(ack) = &message
+                    && self.blocked_link == Some((ack.signer(), receiver))
+                {
+                    continue;
+                }
                 if self.flooding_node == Some(receiver)
                     && matches!(message, PeerMessage::ShareExceeded(_))
                 {
