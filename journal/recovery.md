@@ -144,3 +144,8 @@ Listing the ways in which a tip can stay out of the log found three more stalls,
 
 The price is at small budgets. Deferral also covered a full quota; now superseded batches get a second quota, and liars that
 fill both delay the recovery until the budget is raised. An unlimited exemption would let them fill the disk for good.
+
+Shares of held space then added a stall. Nodes stop acking a flooding firm at different heights, so a recovered node adopted a
+tip that no quorum would ack, and never published. It cannot tell whether it had delivered that tip, so ignoring the chain breaks P4.
+Acking whatever `f+1` nodes have would let liars and the largest honest disk decide every share. Peers now exempt the tip of a
+node that probes, if it is of another firm, and only outside the reserve. Two colluding firms can thus reduce the others to their reserves.

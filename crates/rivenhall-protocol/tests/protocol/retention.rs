@@ -337,25 +337,47 @@ fn g6_notices_refuse_publishes_only_while_no_quorum_is_left_without_them() {
     assert_eq!(node.replica.find_outage(), None);
 }
 
-#[test]
-fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_room() {
-    let fixture = Fixture::with_firms(4, 1);
-    let mut node = Node::new(&fixture, 0);
+/// Chain 1 holds all but `free_bytes` of the disk.
+fn report_flood(node: &mut Node, free_bytes: u64) {
     let report = MaintenanceReport {
-        disk: DiskUsage {
-            capacity_bytes: CAPACITY_BYTES,
-            free_bytes: 7 << 30,
-            ..DiskUsage::default()
+        disk: DiskUsage { capacity_bytes: CAPACITY_BYTES, free_bytes, ..DiskUsage::default() },
+        held: HeldSpace {
+            chain_bytes: vec![0, CAPACITY_BYTES - free_bytes, 0, 0],
+            ..HeldSpace::default()
         },
-        held: HeldSpace { chain_bytes: vec![0, 9 << 30, 0, 0], ..HeldSpace::default() },
         has_firm_shares: true,
         ..MaintenanceReport::default()
     };
     node.replica.handle_maintenance(node.now, report);
+}
+
+#[test]
+fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_room() {
+    let fixture = Fixture::with_firms(4, 1);
+    let mut node = Node::new(&fixture, 0);
+    report_flood(&mut node, 7 << 30);
     let batches = [1, 2].map(|sender| fixture.draft_first(sender).sign());
     node.receive_batches(&batches);
     node.receive_acks([1, 2], &batches[0]);
     assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [0, 1]);
     node.receive_acks([3], &batches[0]);
     assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+/// Only node 6 has room for the flood of node 1, and the recovering node adopts its tip.
+#[test]
+fn s5_firm_over_its_share_blocks_no_other_firms_recovery_and_cannot_take_the_reserve() {
+    let fixture = Fixture::with_firms(7, 2);
+    for (recovering, free_bytes, is_settled) in
+        [(2, 7 << 30, true), (0, 7 << 30, false), (2, 11 << 29, false)]
+    {
+        let mut cluster = Cluster::new(&fixture);
+        cluster.nodes[..6].iter_mut().for_each(|node| report_flood(node, free_bytes));
+        cluster.nodes[6].receive_batches(&fixture.create_chain(1, 3, "a"));
+        cluster.nodes[recovering].restore_disk(0, true);
+        cluster.run_with_links(20 * SECOND, |source, destination| source != 1 && destination != 1);
+        let expected = if is_settled { Phase::Active } else { Phase::Settling { chain_count: 1 } };
+        assert_eq!(cluster.nodes[recovering].replica.phase(), expected);
+        assert_eq!(cluster.list_sequences(1)[recovering], if is_settled { 3 } else { 0 });
+    }
 }

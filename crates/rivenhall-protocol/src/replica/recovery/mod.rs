@@ -17,6 +17,7 @@ use self::exchange::Exchange;
 use self::settlement::Settlement;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
+use super::retention::shares::follow_settling_peer;
 use super::{Replica, intake};
 use crate::crypto::signed::{Hashed, Signed};
 use crate::state::DurableState;
@@ -142,6 +143,7 @@ impl Recovery {
                 }
             }
             RecoveryMessage::Probe(header) => {
+                follow_settling_peer(peer, header.sender, tally, state, outbox);
                 if let Some(evidence) = state.get_chain(header.sender).find_equivocation(&header) {
                     intake::store_evidence(evidence, state, outbox);
                 }

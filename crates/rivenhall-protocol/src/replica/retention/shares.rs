@@ -17,7 +17,7 @@ use crate::types::maintenance::{MaintenanceReport, ShareUsage};
 use crate::wire::PeerMessage;
 
 /// A quarter of the space is reserved in equal parts.
-const RESERVE_DIVISOR: u64 = 4;
+pub(super) const RESERVE_DIVISOR: u64 = 4;
 /// A notice is repeated, because a transport may drop any frame.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A notice ends by itself, in case its withdrawal is dropped.
@@ -142,5 +142,21 @@ pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut O
             allowance.quorum_height =
                 *heights.select_nth_unstable(committee.size() - committee.quorum()).1;
         }
+    }
+}
+
+/// S5: `peer` has recovered, and publishes only once its tip of `sender` is delivered. So that tip is
+/// exempt from the sender's limits, unless both are of one firm, which could exempt itself.
+pub(crate) fn follow_settling_peer(
+    peer: NodeId,
+    sender: NodeId,
+    tally: &Tally,
+    state: &DurableState,
+    outbox: &mut Outbox,
+) {
+    if !state.committee().get_firm_of(sender).contains(&peer) {
+        let claim = tally.get_claims(sender).acked[peer.index()];
+        let height = outbox.space.settling_heights.entry(sender).or_default();
+        *height = claim.min(state.get_max_pending_height(sender)).max(*height);
     }
 }

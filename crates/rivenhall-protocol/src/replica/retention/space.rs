@@ -5,11 +5,13 @@
 //! records. The limits on batches rise by a reserve for the proofs of those already stored, so that
 //! a full node can still deliver what it has acked.
 
-use super::shares::ChainAllowance;
+use std::collections::BTreeMap;
+
+use super::shares::{ChainAllowance, RESERVE_DIVISOR};
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
 use crate::types::committee::{Committee, Limits};
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{DiskUsage, MaintenanceReport};
 use crate::wire::tip_dictionary::count_shared_slots;
 
@@ -134,6 +136,10 @@ pub(crate) struct DiskSpace {
     digest_limited_chains: Vec<NodeId>,
     /// G6: by chain. Empty before the first measurement.
     pub(super) allowances: Vec<ChainAllowance>,
+    /// S5: by chain, the height that a settling peer waits for.
+    pub(super) settling_heights: BTreeMap<NodeId, Height>,
+    /// G6: the measured room beyond the reserve.
+    unreserved_bytes: u64,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -148,6 +154,8 @@ impl DiskSpace {
             unmeasured_bytes: 0,
             digest_limited_chains: Vec::new(),
             allowances: Vec::new(),
+            settling_heights: BTreeMap::new(),
+            unreserved_bytes: 0,
             is_write_blocked: false,
         }
     }
@@ -169,6 +177,8 @@ impl DiskSpace {
     pub(crate) fn finish_measurement(&mut self, report: &MaintenanceReport) {
         let free_bytes = report.disk.free_bytes.saturating_sub(self.unmeasured_bytes);
         self.usage = DiskUsage { free_bytes, ..report.disk };
+        let reserve_bytes = report.disk.get_holdable_bytes() / RESERVE_DIVISOR;
+        self.unreserved_bytes = report.get_room_bytes().saturating_sub(reserve_bytes);
         let limits = report.list_digest_limits(PEER_DIGEST_QUOTA, 2 * DIGEST_RESERVE);
         self.digest_limited_chains = (limits.zip(0..))
             .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
@@ -221,10 +231,15 @@ impl DiskSpace {
         // Exempt from the quota, so that batches that wait for this one cannot keep it out.
         let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
         let is_draining = is_deliverable || header.message_count == 0;
-        (is_deliverable || self.is_within_quota(header.sender, state))
-            && (is_draining || self.can_add_digests(header.sender, state))
+        let is_within_limits = (is_draining || self.can_add_digests(header.sender, state))
             && (self.allowances.get(header.sender.index()))
-                .is_none_or(|it| it.admits_batch(header, state))
+                .is_none_or(|it| it.admits_batch(header, state));
+        let is_awaited = || {
+            self.settling_heights.get(&header.sender) >= Some(&header.height)
+                && self.unmeasured_bytes < self.unreserved_bytes
+        };
+        (is_deliverable || self.is_within_quota(header.sender, state))
+            && (is_within_limits || is_awaited())
             && self.get_batch_room(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
     }
