@@ -10,6 +10,9 @@ use crate::liar::{CHAIN, COMMITTEE, create_key, sign_acks};
 
 /// Ends a search that does not converge, before it exhausts the memory.
 const MAX_NODE_STATES: usize = 100_000;
+/// They affect only outputs that the model drops.
+const IGNORED_COMPONENTS: [&str; 5] =
+    ["Peers", "Fetcher", "Router", "Forwarder", "FreshnessTracker"];
 const REPLY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -157,18 +160,26 @@ impl Node {
         }
     }
 
-    /// Covers the replica's whole state except its statistics and its routing, which affects only
-    /// outputs that the model drops.
+    /// Covers the replica's whole state except [`IGNORED_COMPONENTS`] and its statistics.
     fn compute_digest(&self) -> blake3::Hash {
         let Self { replica, disk, unsynced, delivered, now, .. } = self;
         let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
         let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
         let mut text = text.replace(&format!("{:?}", replica.counters()), "");
-        text.drain(
-            text.find("router: Router").unwrap()..text.find("recovery: Recovery {").unwrap(),
-        );
+        IGNORED_COMPONENTS.iter().for_each(|name| remove_struct(&mut text, name));
         blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()
     }
+}
+
+/// Removes the first struct called `name` from the `Debug` output `text`.
+fn remove_struct(text: &mut String, name: &str) {
+    let start = text.find(&format!(" {name} {{")).unwrap_or_else(|| panic!("no field is a {name}"));
+    let mut depth = 0;
+    let length = text[start..].find(|character| {
+        depth += i32::from(character == '{') - i32::from(character == '}');
+        character == '}' && depth == 0
+    });
+    text.drain(start..=start + length.unwrap());
 }
 
 /// No peer reveals anything in the start-up check (S2), which is the worst case.
