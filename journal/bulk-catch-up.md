@@ -5,7 +5,7 @@
 Repair has one request per chain outstanding, for at most 4 MiB. At 200 ms per response that is 21 MB/s, about the rate of the
 busiest chain at the reference load, so a node whose whole region was down would never gain on it. Shards take two round trips per
 2 MiB. The serving node also hashed each batch and verified each certificate again, which is as much work as the receiver's
-(5 to 15 ms per range). These rates are calculated; only the [CPU costs](../docs/catch-up.md#cost) are measured.
+(5 to 15 ms per range). These rates are calculated; only the [CPU costs](shards.md#cost-of-a-range) are measured.
 
 ## Options
 

@@ -68,3 +68,40 @@ a node that has chosen a relay.
 - The first detector started a trial only after a second, higher height was late, to leave single gaps
   to the fetchers. A victim that waits for an ignored request never reaches a higher height.
 - A relay for acks looked useless on random placements. An adversary does not choose at random.
+
+## What liars cost
+
+Liars can have their batches certified without the victims. Honest batches that depend on those must
+wait until the victims have them, which is what the [leases](../docs/relays.md#fetching-gaps) of rule R6 are for. The
+target is that honest senders' completion p99 exceeds that with the same nodes silent by at most the
+largest round trip, and does not grow.
+
+```
+rivenhall-testbed run scenarios/byzantine.toml --report lying.json
+rivenhall-testbed run scenarios/byzantine-silent.toml --report silent.json
+rivenhall-testbed compare lying.json silent.json --max-increase 266ms
+```
+
+`compare` prints both p99 values for each load phase and overall. It fails if the overall increase
+exceeds `--max-increase`, or if the increase in any phase exceeds that in the first by more than
+`--max-growth` (default 50 ms).
+
+The same comparison runs in simulated time, over random placements of 7 nodes in the regions of
+`data/regions.toml`. Every node sends 50 messages/s. Links have no bandwidth limit and computation takes
+no time, so the figures depend on no hardware.
+
+```
+cargo run --profile simulation -p rivenhall-simulation --example liar_latency -- \
+  --placements 8 --seconds 4 withhold_acks,delay_frames
+```
+
+| Behaviors of the 2 liars | Median increase of p99 | Largest | Placements above the target |
+|---|---|---|---|
+| `withhold_acks,selective_batches,selective_acks` | 54 ms | 243 ms | 1 of 8 |
+| `withhold_acks,delay_frames` | 37 ms | 242 ms | 1 of 8 |
+| `selective_acks` | -2 ms | 0 ms | 0 of 8 |
+| `withhold_acks,selective_batches,ignore_fetches` | 103 ms | 557 ms | 2 of 8 |
+
+These short runs include the search for a relay, in which each nearer liar that ignores requests costs
+its round trip and about 90 ms. Liars that keep changing their victims can cause that search again.
+Liars can also [fake congestion or loss](../docs/relays.md#limits).

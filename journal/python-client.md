@@ -27,7 +27,7 @@ system's random source.
 
 ## Speed
 
-The first version met the target ([figures](../docs/python.md#performance)), so nothing was tuned. CPU per 2 KiB message, of
+The first version met the target ([figures](#throughput)), so nothing was tuned. CPU per 2 KiB message, of
 all threads and with the benchmark's own loop:
 
 | Interface | Publish and await the receipt | Receive and compare |
@@ -50,3 +50,21 @@ maturin builds one package, so Cargo selects other features than for the workspa
 | An optional dependency on the node or the testbed, to get their features | `cargo tree` still differs in `rustix`, so the storage and node crates would compile again for nothing |
 | Listing the missing features | Any new dependency silently outdates the list |
 | **A `CARGO` wrapper that builds the workspace** | Only PyO3 and the module compile |
+
+## Throughput
+
+```sh
+clients/python/benchmarks/throughput.py target/release/rivenhall
+```
+
+Messages per second of one process: the range of three runs. It shares an 8-core AMD EPYC virtual machine with 4 nodes, with
+fsync, TLS and CPython 3.11. Payloads are random, every receipt is awaited, and every payload is read singly and compared.
+
+| Payload | Interface | Publish | Replay | Publish and receive at once |
+|---|---|---|---|---|
+| 100 B | blocking | 122,000 to 124,000 | 503,000 to 603,000 | 95,000 to 98,000 |
+| 100 B | asyncio | 84,000 to 86,000 | 266,000 to 410,000 | 61,000 to 74,000 |
+| 2 KiB | blocking | 86,000 to 97,000 | 276,000 to 317,000 | 76,000 to 80,000 |
+| 2 KiB | asyncio | 74,000 to 86,000 | 223,000 to 249,000 | 52,000 to 60,000 |
+| 1 MiB | blocking | 249 to 381 | 907 to 1,148 | 368 to 470 |
+| 1 MiB | asyncio | 253 to 342 | 851 to 1,082 | 278 to 389 |

@@ -20,7 +20,7 @@ at 64 nodes the 21 liars are more than `k = 16`. Of 43 responses, only 1 in 3.5 
 The log's records cannot be: Ed25519 lets a lying sender give each node another valid signature of one header, and each node has
 its own quorum. Dropping the signatures does not work either, since a rebuilt header is served to peers and used as evidence.
 Putting the parent's signature in each header would make them canonical, for 64 bytes on every live batch. Instead each shard has
-all signatures and a certificate beside it. That is why the [measured](../docs/catch-up.md#cost) gain at 64 nodes is 10.8 to 14.3
+all signatures and a certificate beside it. That is why the [measured](shards.md#cost-of-a-range) gain at 64 nodes is 10.8 to 14.3
 and not 16, and at 256 nodes only 10.5 to 20.5 of 64. A large committee should raise `range_bytes`.
 
 A peer's certificate may already have the maximum number of headers, which left no room to prepend the range's. The limit now
@@ -101,3 +101,21 @@ With that capacity the scenario completed on 8 quiet cores, but had two `OVERLOA
 compaction lagged, so publishes waited for space for longer than the 3 s timeout. A step either retired or deleted one segment, and each
 request waited for a commit, so the 9 segments a second that keep the disk level took at least 18 round trips through the engine and the log.
 Under pressure, a step now runs up to eight rounds. The shares of round trips and of maintenance's own syncs in that lag were not measured.
+
+## Cost of a range
+
+Measured before the encoder was striped. One range of 2 KB messages at the default limits, on one core of an AMD EPYC virtual machine. Times are the minimum of
+50 runs. *Verify* is the receiver's work for a whole range; with small batches, most of it is the sender's signatures.
+
+```sh
+cargo run --profile simulation -p rivenhall-protocol --example shard_cost
+```
+
+| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | Verify |
+|---|---|---|---|---|---|---|
+| 16 | 4 | 2 | 1071 KiB | 3.7 | 1.1 ms | 14.8 ms |
+| 16 | 4 | 100 | 2232 KiB | 4.0 | 2.1 ms | 3.8 ms |
+| 64 | 16 | 2 | 1083 KiB | 10.8 | 1.4 ms | 14.6 ms |
+| 64 | 16 | 100 | 2233 KiB | 14.3 | 2.8 ms | 5.2 ms |
+| 256 | 64 | 2 | 1132 KiB | 10.5 | 2.3 ms | 19.6 ms |
+| 256 | 64 | 100 | 2235 KiB | 20.5 | 3.6 ms | 10.0 ms |

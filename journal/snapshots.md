@@ -88,7 +88,7 @@ After the fixes above, 41 of about 93,500 seeds still stalled. The guess was a r
 that were traced had no disk loss. An abandoned node ran with `--rejoin` beside `f` silent liars, so it had `2f` offers,
 one too few for the exception. With `--rejoin` it also showed no warning.
 
-The selection had grown one condition per seed. It is now three limits and one timer, and [protocol](../docs/protocol.md#when-a-transfer-ends)
+The selection had grown one condition per seed. It is now three limits and one timer, and [`selection.rs`](../crates/rivenhall-protocol/src/replica/snapshots/selection.rs)
 lists the outcome of every case. The last case is a warning, so a blocked transfer no longer waits silently.
 
 | Question | Choice | Rejected |

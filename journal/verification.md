@@ -43,3 +43,38 @@ The targets for shard files, outline files and archive objects fix each envelope
 Bounds that the readers index by were checked before the first run. The fuzzer still found three defects within minutes: an endless
 loop if an outline file's two lists of ranges differ, a subscription that passed a gap in an archive index, and an allocation of 4 GB
 for a shard's stated size.
+
+## Results
+
+| Crash | Batches per branch | Proofs | The liar also | States | In `scripts/test` |
+|---|---|---|---|---|---|
+| Power loss | 1 | 1 | | 27,000 | Yes |
+| None | 1 | 0 | Announces an incarnation, and sends one opening on any parent | 45,000 | Yes |
+| Power loss | 1 | 2 | | 258,000 | No |
+| Power loss | 2 | 0 | | 578,000 | No |
+| Empty disk | 1 | 0 | Reports an empty tip to the recovering node | 368,000 | No |
+
+None of these searches found a fork.
+
+The script builds `crates/rivenhall-fuzz` with libFuzzer on stable Rust, with overflow checks. The seeds are the frames, records
+and files of a recorded run of seven nodes with a disk loss.
+
+| Target | Input | Further check | Inputs in 600 s on one core |
+|---|---|---|---|
+| `peer_frame` | A peer frame of any kind | It can be forwarded | 28 million |
+| `signed_frame` | The same, hashed and signed after the mutation | It can be forwarded | 12 million |
+| `compact_acks` | The compact acks of one connection | They pass through another connection unchanged | 25 million |
+| `replica` | A sequence of frames that one liar signs, to an active or recovering node with a store | The node does not halt, and restarts at the same heights | 0.2 million |
+| `log_record` | A record, behind its checksum | Its encoding is stable | 49 million |
+| `checkpoint` | A checkpoint, behind its checksum | Its encoding is stable | 24 million |
+| `store_file` | New content for one file of a store, such as a segment | Only original batches are served | 0.7 million |
+| `shard_file` | A shard file with a valid envelope, which a store opens, scrubs and serves | | 0.3 million |
+| `outline_file` | The same for an outline file or `base`, from which the store attests a snapshot | | 0.3 million |
+| `archive_object` | The same for an archive's index, patch or owner, read for subscriptions, certificates and retries | | 0.09 million |
+| `cursor` | A cursor, also with a valid checksum; an ID, name, requirement or pattern | A cursor names only members | 34 million |
+| `certificate` | A binary message certificate | It certifies no other content | 26 million |
+| `certificate_json` | The same as JSON | It certifies no other content | 32 million |
+| `evidence_json` | Exported evidence | It accuses no other node | 37 million |
+
+No input failed. Inputs have at most 32 KiB. Segment indexes and the manifest are fuzzed only in front of their checksums.
+An archive's parts are not fuzzed; their BLAKE3 hash is verified before they are decompressed.

@@ -1,5 +1,5 @@
 //! A node's status as `rivenhall status --json`, the metrics and the dashboard present it.
-//! `docs/cli.md` describes the fields.
+//! A field without a comment is described in `service.proto` or `retention.proto`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,7 +29,9 @@ pub struct StatusReport {
     pub quorum_slack: i32,
     pub tls_expiry_unix_s: u64,
     pub connected_peer_count: usize,
+    /// Delivered messages, counting both copies of a raced retry.
     pub delivered_count: u64,
+    /// Covers everything delivered. Pass it to `subscribe` for new messages only.
     pub cursor: String,
     pub queued_bytes: u64,
     pub verified_signature_count: u64,
@@ -57,6 +59,7 @@ pub struct StatusReport {
 #[derive(Serialize)]
 pub struct ArchiveReport {
     pub chunk_count: u64,
+    /// Delivered batches that wait for their upload.
     pub pending_batch_count: u64,
     pub owner: bool,
     pub error: Option<String>,
@@ -67,6 +70,7 @@ pub struct MemberReport {
     pub node: NodeId,
     pub firm: String,
     pub region: String,
+    /// `self`, `connected` or `disconnected`.
     pub connection: &'static str,
     pub round_trip_us: Option<u64>,
     pub delivered_count: u64,

@@ -64,6 +64,7 @@ pub enum FailureReason {
     /// The producer found the message invalid and did not send it.
     #[error(transparent)]
     InvalidInput(#[from] InvalidInput),
+    /// The code is the name of `reason`, which `publish.proto` describes.
     #[error("{} from node {node}: {description}", get_refusal_code(*reason))]
     NodeRefusal { node: NodeId, reason: RefusalReason, description: String },
     /// The producer stopped at an earlier message.
@@ -76,8 +77,10 @@ pub enum FailureReason {
          message again first"
     )]
     SequenceReserved(u64),
+    /// No receipt arrived for `timeout`. `cause` is the last refusal or connection error.
     #[error("timed out after {timeout:?} without a receipt: {cause}")]
     Timeout { timeout: Duration, cause: Arc<FailureReason> },
+    /// The code is `REJECTED`, `INVALID_RESPONSE` or `UNAVAILABLE`.
     #[error(transparent)]
     Connection(#[from] Error),
 }

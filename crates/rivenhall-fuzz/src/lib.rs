@@ -1,4 +1,4 @@
-//! Fuzz targets for the decoders, and their seed corpora. `docs/verification.md` lists them.
+//! Fuzz targets for the decoders, and their seed corpora. `journal/verification.md` lists them.
 
 mod draft;
 mod files;

@@ -1,6 +1,14 @@
 //! Runs the production protocol and storage against simulated faults and lying members.
 //!
-//! A seed determines a run completely. `docs/simulator.md` describes what a run does and checks.
+//! A seed determines a run completely. `docs/testing.md` describes what a run does and checks.
+//!
+//! A commit, read or maintenance step is atomic, so races within the store are not explored. At
+//! most one honest node is abandoned, and never in a seed with archives. An old disk that no peer
+//! reveals is restarted with `--restored` before it signs; twins cover the other outcome.
+//!
+//! To add a fault, list its function in `FAULTS`. A lie is a `Behavior` in `liar`, a check is
+//! called from `checks/mod.rs`, and a counter is a line in `coverage.rs` or the protocol's
+//! `counters.rs`.
 
 mod archive;
 mod backlog;

@@ -54,8 +54,10 @@ impl LiarCommand {
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct LiarConfig {
+    /// Chooses the victims and each random decision. Colluding nodes need equal values.
     #[serde(default)]
     seed: u64,
+    /// The IDs of all colluding nodes.
     #[serde(default)]
     liars: BTreeSet<NodeId>,
     behaviors: BTreeMap<Behavior, StartTime>,

@@ -13,20 +13,25 @@ pub struct ProducerOptions {
     /// The number of the first message: the next free one, or a used one to repeat its content.
     pub first_sequence: u64,
     /// How long the producer retries without receiving any receipt.
+    /// The default is 30 s.
     pub timeout: Duration,
     /// How long each node waits for `after`, `requires` or the preceding number. It is shortened
     /// as needed for all of the profile's nodes to answer within `timeout`.
+    /// The default is 5 s.
     pub dependency_timeout: Duration,
     /// How long a connected node may send no receipt before the producer tries another. A node
     /// that does not answer a status probe either is left after a third of it. It doubles with each
     /// such failover until a receipt arrives.
+    /// The default is 3 s. It is shortened to the node's share of `timeout`, but not below 1.5 s.
     pub failover_timeout: Duration,
     /// The limit on the size of all messages without an outcome. A larger message is sent alone.
+    /// The default is 64 MiB.
     pub window_bytes: usize,
     /// Whether each message is ordered after everything that the client has read or had certified.
+    /// The default is true.
     pub attach_observed: bool,
     /// Whether each receipt carries a verified certificate. Verification costs a quorum of
-    /// signature checks per message.
+    /// signature checks per batch and response.
     pub request_certificates: bool,
     /// The node to try first. The default is the last one that answered the client.
     pub preferred_node: Option<NodeId>,

@@ -44,8 +44,10 @@ pub struct SubscribeOptions {
     pub request_fingerprints: bool,
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
     /// gives up.
+    /// The default is 30 s.
     pub timeout: Duration,
     /// How long a node may be not ready, or behind the cursor, before another one is tried.
+    /// The default is 1 s.
     pub failover_timeout: Duration,
     /// The node to try first. The default is the last one that answered the client.
     pub preferred_node: Option<NodeId>,

@@ -1,4 +1,7 @@
 //! Who lies, how, and against whom.
+//!
+//! The *victims* are `n - q` honest nodes: as many as a quorum can do without. A behavior that
+//! rewrites the liar's own batches needs traffic through that liar.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

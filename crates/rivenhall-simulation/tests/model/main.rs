@@ -1,5 +1,13 @@
 //! An exhaustive search for a fork among four nodes, with the production replica. A lying sender
-//! controls the network. `docs/verification.md` explains the bounds.
+//! controls the network. `journal/verification.md` has the size of each search.
+//!
+//! The liar has two branches, and sends any of their batches to any node, in any order. A *proof*
+//! is one batch's certificate, or all its acks, sent to one node. One honest node crashes once, and
+//! a power loss keeps any prefix of its unsynced records. In every state, all batches that could be
+//! certified, and all deliveries, must be on one branch.
+//!
+//! Certificates use each node's first matching ack, and a recovering node gets its peers' replies
+//! to its last round in one step.
 
 mod liar;
 mod node;

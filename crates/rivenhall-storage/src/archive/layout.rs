@@ -1,4 +1,8 @@
 //! All that stays in memory of an archive: one entry for each disk that the node has had.
+//!
+//! A *generation* is a sequence of chunks in the delivery order of one log. Generations overlap,
+//! and a subscription changes from one to the next, and finally to the log, at a causally closed
+//! position.
 
 use rivenhall_protocol::{Cursor, MessageId};
 use serde::{Deserialize, Serialize};

@@ -2,6 +2,10 @@
 //!
 //! The neighbouring indexes say which batches it held. Each is fetched again as a patch, and the new
 //! index has no record of its own.
+//!
+//! An index cannot be rebuilt if it is the first after a snapshot, the last of its generation at a
+//! start, or one of over 16 adjacent ones, or if a liar's `requires` leave its order unknown. A
+//! rebuilt index serves no snapshot.
 
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;

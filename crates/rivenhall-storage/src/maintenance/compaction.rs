@@ -1,6 +1,10 @@
 //! G2: keeps this node's shard of every closed range that is below the retention floor and not
 //! stable. A shard is computed from the log before the floor passes it, or else from a range that
 //! the replica has downloaded.
+//!
+//! A range is encoded whole, so the stable start of each chain's open range is kept too. If the
+//! file system has less room than the minimum budget, that range stays uncompacted, and a node that
+//! loses its disk may be unable to rebuild its shard of it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

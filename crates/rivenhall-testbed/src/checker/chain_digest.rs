@@ -3,6 +3,10 @@
 //! A subscriber is shown one of the two copies of a retried message, so correct subscribers can have different gaps in
 //! a chain, and one digest per chain would raise false alarms. A chain is therefore split into aligned blocks, each
 //! with a digest of its sequence numbers and one of their contents. Equal sequence numbers must have equal contents.
+//!
+//! With 4 nodes and 4 producers, a block is one message below 50,000 messages per chain. In a
+//! larger block, observers with different gaps are not compared; `partially_compared_block_count`
+//! counts those. The only fork that can go unnoticed there is a pure exchange of IDs.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

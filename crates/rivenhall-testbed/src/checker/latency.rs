@@ -1,4 +1,8 @@
 //! Completion and receipt latency: percentiles of the common sample, and maxima of all messages.
+//!
+//! Percentiles are nearest-rank. Every recorder selects the same sample by hashing the producer
+//! index and offer number. The completion maximum also comes from the sample within a second of an
+//! outage, or if subscribers x producers x seconds exceeds 4 million.
 
 use std::ops::Range;
 

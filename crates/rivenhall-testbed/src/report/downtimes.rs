@@ -1,4 +1,7 @@
 //! When each node was down, and how long it took to catch up.
+//!
+//! A node is down from a kill until `/readyz` succeeds, and from a pause until the resume. It is
+//! then current once its subscriber has every sampled message that any other had a second earlier.
 
 use std::time::Duration;
 

@@ -27,48 +27,64 @@ use crate::{
     scenario::Scenario,
 };
 
-/// `docs/testbed.md` defines the keys. JSON has no infinity, so an infinite value is `null`.
+/// The field names are the JSON keys. JSON has no infinity, so an infinite value is `null`.
 #[derive(Debug, Serialize)]
 pub struct Report {
     passed: bool,
     violation_count: u64,
     violation_counts: BTreeMap<Promise, u64>,
+    /// The first few of each promise.
     violations: Vec<Violation>,
+    /// Other failures: an expired `drain_timeout`, a node's exit or a subscriber's error.
     errors: Vec<String>,
     missed_expectations: Vec<String>,
+    /// Machines whose record ends early. Their nodes count as crashed from then on.
     lost_hosts: Vec<usize>,
     seed: u64,
     node_count: usize,
     scheduled_count: u64,
+    /// Messages that were given to a client.
     offered_count: u64,
     certified_count: u64,
+    /// Messages that every subscriber has received.
     completed_count: u64,
+    /// Temporary refusals, which the clients retried.
     refusal_count: u64,
     #[serde(flatten)]
     counters: PublishCounters,
     partially_compared_block_count: u64,
+    /// From the start of the load to the last completion.
     duration_seconds: f64,
     throughput_per_second: f64,
+    /// With `load.message_count`, it mostly measures the publishers' windows.
     #[serde(flatten)]
     latency: Latency,
     excluded_sample_count: usize,
+    /// Of every message at every subscriber, outages included, rounded up by at most 1/16.
     delivery: Percentiles,
+    /// Filtered subscriptions are checked for content, but not for completeness.
     filtered_delivery: Percentiles,
+    /// No other completion, receipt or refusal figure includes the flooding firm.
     flood: Option<FloodReport>,
     max_current_after_seconds: Option<f64>,
+    /// Delay that is equally asymmetric on all of a machine's links cannot be measured.
     clock_error_ms: f64,
+    /// User and system time of all node processes, including start-up and killed processes.
     node_cpu_seconds: f64,
     cpu_us_per_message_and_node: f64,
     max_node_rss_bytes: u64,
     max_node_disk_bytes: u64,
+    /// Peer messages that honest nodes received from other regions, without TLS and TCP.
     cross_region_bytes: u64,
     cross_region_bytes_per_payload_byte: f64,
     testbed_cpu_seconds: f64,
     testbed_rss_bytes: u64,
+    /// How late the testbed's own timers fired. Far above 1 ms, it inflates the latencies.
     testbed_lag_mean_ms: f64,
     testbed_lag_max_ms: f64,
     phases: Vec<PhaseReport>,
     downtimes: Vec<DowntimeReport>,
+    /// One entry per second of send time.
     windows: Vec<PeriodLatency>,
     subscribers: Vec<SubscriberLatency>,
     hosts: Vec<HostReport>,

@@ -22,6 +22,7 @@ pub(crate) struct Fault {
 #[derive(Debug, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum FaultAction {
+    /// SIGKILL. The page cache survives, so this is no power loss.
     Kill {
         nodes: Vec<usize>,
     },
@@ -35,6 +36,7 @@ pub(crate) enum FaultAction {
         nodes: Vec<usize>,
     },
     /// Kills the nodes and discards what they have not synced.
+    /// Like `SlowDisk`, it slows down every write of these nodes, so do not measure speed with it.
     PowerLoss {
         nodes: Vec<usize>,
     },
@@ -49,12 +51,14 @@ pub(crate) enum FaultAction {
     OldDisk {
         nodes: Vec<usize>,
     },
+    /// Every sync takes `sync_delay` longer, until that is set to zero.
     SlowDisk {
         nodes: Vec<usize>,
         #[serde(deserialize_with = "super::deserialize_duration")]
         sync_delay: Duration,
     },
     /// Takes `percent` of every core of the nodes' machines.
+    /// It needs `CAP_SYS_NICE`.
     StarveCpu {
         nodes: Vec<usize>,
         percent: u32,
@@ -67,6 +71,8 @@ pub(crate) enum FaultAction {
         #[serde(deserialize_with = "super::deserialize_duration")]
         duration: Duration,
     },
+    /// Silently blocks peer traffic between the sides, and replaces an earlier partition. Nodes on
+    /// no side reach all. With `one_way`, only what a side sends to later sides is blocked.
     Partition {
         sides: Vec<Vec<usize>>,
         #[serde(default)]

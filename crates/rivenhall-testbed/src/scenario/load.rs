@@ -21,11 +21,13 @@ pub(crate) struct Load {
     pub phases: Vec<Phase>,
     /// A number of messages to publish as fast as they are accepted.
     pub message_count: Option<u64>,
+    /// Publisher connections: one per node by default, and at least one per firm.
     publishers: Option<usize>,
     /// The most bytes that one publisher has offered without an outcome.
     pub publisher_window: ByteSize,
     /// The part of a firm's traffic that its first node takes. Every node then has a publisher.
     pub first_node_percent: Option<f64>,
+    /// Publishers that send each message through a new unnamed producer and connection.
     pub short_lived: Option<ShortLived>,
     pub extra_clients: Option<ExtraClients>,
     pub flood: Option<Flood>,
@@ -34,7 +36,9 @@ pub(crate) struct Load {
     #[serde(rename = "accounts")]
     pub account_count: u32,
     pub account_skew: f64,
+    /// Messages that cancel a delivered order and name it in `requires`, up to 50.
     pub cancellation_percent: f64,
+    /// Sizes from 64 B to 1 MiB. The content is incompressible.
     pub payloads: Vec<PayloadSize>,
 }
 

@@ -33,14 +33,17 @@ const POSITIVE_DURATIONS: RangeInclusive<Duration> = Duration::from_millis(1)..=
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Scenario {
+    /// Seeds send times, content, jitter and loss. Process scheduling still differs between runs.
     #[serde(default)]
     pub(crate) seed: u64,
+    /// How long messages may stay incomplete after the last phase, fault and offer.
     #[serde(default = "get_default_drain_timeout", deserialize_with = "deserialize_duration")]
     pub(crate) drain_timeout: Duration,
     pub(crate) topology: Topology,
     #[serde(default)]
     pub(crate) network: Network,
     pub(crate) load: Load,
+    /// Additional subscribers that move to their firm's next node at every interval.
     pub(crate) roaming: Option<Roaming>,
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,

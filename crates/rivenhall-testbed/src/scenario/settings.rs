@@ -1,4 +1,6 @@
 //! The `[[node_settings]]` tables, whose keys are copied into `node.toml`.
+//!
+//! Later tables override earlier ones. `{directory}` in a value is the node's own directory.
 
 use serde::Deserialize;
 use toml::{Table, Value};

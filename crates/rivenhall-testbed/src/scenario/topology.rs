@@ -22,6 +22,7 @@ const LOCAL_REGION: &str = "local";
 pub(crate) struct Topology {
     #[serde(rename = "nodes")]
     pub node_count: usize,
+    /// One per node by default. Firms own consecutive nodes.
     firms: Option<usize>,
 }
 
@@ -71,13 +72,17 @@ pub(crate) fn format_firm_name(firm: usize) -> String {
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Network {
     /// Relative to the scenario file.
+    /// It has `regions` and a `round_trip_ms` matrix. Node i is in region i mod their count.
     regions_file: Option<PathBuf>,
     /// The subset of the file's regions to use; all of them by default.
     regions: Option<Vec<String>>,
+    /// Between regions: a uniform extra delay of up to this much in each direction.
     #[serde(deserialize_with = "super::deserialize_duration")]
     jitter: Duration,
+    /// Between regions: the packets of `mtu_bytes` that are lost in each direction, up to 20.
     loss_percent: f64,
     mtu_bytes: usize,
+    /// What one node can send to all of its peers together.
     pub node_bandwidth_mbit_s: Option<f64>,
     #[serde(skip)]
     matrix: RoundTripMatrix,

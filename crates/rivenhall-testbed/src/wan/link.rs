@@ -1,5 +1,10 @@
 //! The timing model of an emulated link: when a chunk of a TCP stream leaves its node, and how
 //! long it takes to arrive. Time is an argument; the sockets are in `proxy`.
+//!
+//! A proxy cannot drop packets of a stream, so loss adds the stall that TCP would: 1.25 round
+//! trips, and a doubling timeout for each lost retransmission. Slow start, tail loss and TCP's
+//! backoff after a partition are not emulated, and a one-way partition lets the other direction's
+//! data flow.
 
 use std::time::Duration;
 

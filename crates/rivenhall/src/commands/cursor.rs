@@ -70,6 +70,8 @@ pub(super) async fn run(command: Command) -> Result<()> {
     }
 }
 
+/// A range is orphaned if its sender has equivocated, the node is ready and not lagging, and at
+/// most f nodes claim more of that chain.
 fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) -> Result<Cursor> {
     let (mut checked, mut errors) = (Cursor::default(), Vec::new());
     for id in cursor.entries() {

@@ -4,6 +4,11 @@
 //! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
 //! records. The limits on batches rise by a reserve for the proofs of those already stored, so that
 //! a full node can still deliver what it has acked.
+//!
+//! Beyond the quota of undelivered batches, a node still stores a certified batch whose
+//! dependencies are delivered. A sender publishes only within its own share, `capacity / 4n`, so
+//! that a recovering peer has room for all senders at once. If the proofs outgrow their reserve,
+//! their deliveries wait for space.
 
 use std::collections::BTreeMap;
 

@@ -2,6 +2,9 @@
 //!
 //! It needs no trigger. Any node that lags polls for offers, and skips only what it has released
 //! before. Unless it has lost a disk, it has delivered all of that, and nothing happens.
+//!
+//! A floor stands still while this node holds it. That of a peer that has abandoned the node keeps
+//! moving, and each transfer that it overtakes starts again, until `retention reinstate`.
 
 mod attester;
 mod selection;

@@ -8,7 +8,15 @@
 //! | Released by this node | Its named consumers | By `--rejoin` |
 //! | Stable at an honest peer | An absent node's batches (P1) | Once it has blocked the node |
 //!
-//! `docs/protocol.md` shows why this terminates.
+//! With `2f + 1` honest floors, a false one adds no more batches than those differ by. If at most
+//! `f` peers lie, are stopped or lag, the floors of the other `2f` decide how the selection ends:
+//!
+//! - At most `f` are beyond what the node has delivered. The other `f` peers hold all that it
+//!   lacks, whole or as `k <= f` shards, so it needs no snapshot.
+//! - `f + 1` are within its release, and `2f + 1` peers respond. After the timeouts only the
+//!   release limits the position, and `f + 1` of the earliest floors belong to peers that attest
+//!   it.
+//! - Otherwise the status asks for `--rejoin`, which leads to the previous case.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
