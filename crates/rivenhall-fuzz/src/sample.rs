@@ -136,6 +136,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             producers: vec![(SessionId(1), producer.to_key())],
         }),
         PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
+        PeerMessage::LagReport { lag_ms: 300 },
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),
         request_chunk(SnapshotPart::Producers { offset: 0 }),

@@ -16,6 +16,8 @@ use crate::error::{NodeError, Result};
 
 /// A smaller value is a mistake in the unit.
 const MIN_STORAGE_SIZE: ByteSize = ByteSize::mib(1);
+/// The largest default payload once a second. A lower value is probably a count of messages.
+const MIN_GUARANTEED_RATE: ByteSize = ByteSize::mib(1);
 
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
@@ -164,7 +166,7 @@ impl StorageConfig {
 }
 
 /// Values that replace the defaults of [`Settings`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtocolConfig {
     #[serde(with = "duration_text")]
@@ -173,6 +175,9 @@ pub struct ProtocolConfig {
     pub ack_interval: Option<Duration>,
     #[serde(with = "duration_text")]
     pub unnamed_producer_lifetime: Option<Duration>,
+    /// Per second.
+    #[serde(with = "size_text")]
+    pub guaranteed_rate: ByteSize,
     /// Receives from every signer directly, without regional relays. That saves up to two hops
     /// inside a region. It is off because it multiplies the bytes across regions by the size of a
     /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
@@ -186,6 +191,20 @@ pub struct ProtocolConfig {
     pub is_rejoining: bool,
 }
 
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        Self {
+            batch_interval: None,
+            ack_interval: None,
+            unnamed_producer_lifetime: None,
+            guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
+            receive_directly: false,
+            disable_detours: false,
+            is_rejoining: false,
+        }
+    }
+}
+
 impl ProtocolConfig {
     pub(crate) fn to_settings(self, regions: Vec<String>) -> Settings {
         let Self { batch_interval, ack_interval, unnamed_producer_lifetime, is_rejoining, .. } =
@@ -197,6 +216,7 @@ impl ProtocolConfig {
             ack_interval,
             unnamed_producer_lifetime,
             is_rejoining,
+            guaranteed_bytes_per_second: self.guaranteed_rate.0,
             uses_detours: !self.disable_detours,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
@@ -272,6 +292,11 @@ impl NodeConfig {
                 [lifetime, MIN_PRODUCER_LIFETIME].map(humantime::format_duration);
             let rule = format!("expected at least {minimum}");
             return Err(InvalidInput::new("protocol.unnamed_producer_lifetime", lifetime, rule));
+        }
+        if self.protocol.guaranteed_rate < MIN_GUARANTEED_RATE {
+            let (rate, rule) =
+                (self.protocol.guaranteed_rate, format!("expected at least {MIN_GUARANTEED_RATE}"));
+            return Err(InvalidInput::new("protocol.guaranteed_rate", rate, rule));
         }
         for (parameter, interval) in [
             ("protocol.batch_interval", self.protocol.batch_interval),

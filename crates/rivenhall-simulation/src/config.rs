@@ -91,6 +91,7 @@ impl Config {
             max_outage: random.draw_duration(64 * MILLISECOND..=8 * SECOND),
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         };
+        config.settings.guaranteed_bytes_per_second = 16 * config.settings.max_queued_bytes as u64;
         if random.random_bool(0.92) {
             config.draw_retention(random);
         }

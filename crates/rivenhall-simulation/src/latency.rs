@@ -24,6 +24,7 @@ use crate::world::World;
 const LOAD_START: Duration = SECOND;
 /// When the transport closes a silent connection.
 const DISCONNECT_DELAY: Duration = Duration::from_secs(5);
+const FLOOD_QUEUE_BYTES: usize = 256 << 10;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -40,6 +41,8 @@ pub struct LatencyRun {
     /// Payloads are `burst_factor` times as large during this time since the start of the load.
     pub burst_period: Range<Duration>,
     pub burst_factor: usize,
+    /// If set, only this node bursts, and only while its queue is short, like a client with a window.
+    pub flooding_node: Option<NodeId>,
     /// Their messages and deliveries do not count.
     pub unmeasured_nodes: Vec<NodeId>,
     pub outage: Outage,
@@ -234,8 +237,15 @@ impl Publisher {
         let is_measured = !machine.is_faulty && !run.unmeasured_nodes.contains(&self.node);
         self.publish_times.extend(is_measured.then_some(world.now));
         let size_bytes = run.payload_sizes.get(self.node.index()).unwrap_or(&1);
-        let factor =
-            if run.burst_period.contains(&(world.now - LOAD_START)) { run.burst_factor } else { 1 };
+        let has_room = || {
+            machine
+                .process
+                .as_ref()
+                .is_some_and(|it| it.replica.get_status().queued_bytes < FLOOD_QUEUE_BYTES)
+        };
+        let is_bursting = run.burst_period.contains(&(world.now - LOAD_START))
+            && run.flooding_node.is_none_or(|node| node == self.node && has_room());
+        let factor = if is_bursting { run.burst_factor } else { 1 };
         let payload = vec![0; factor * size_bytes];
         let process = machine.process_id().expect("no process stops");
         let message = Message {

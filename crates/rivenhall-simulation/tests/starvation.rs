@@ -66,3 +66,20 @@ fn returning_node_is_current_sooner_than_it_was_away() {
     let (latencies_ms, copy_count) = measure_seconds(&run);
     assert!(latencies_ms[8] < 300 && copy_count < 1.05);
 }
+
+/// C2: the flood doubles the load for 7 s. Only one node, which no quorum needs, cannot carry that.
+#[test]
+fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
+    let mut run = LatencyRun {
+        flooding_node: Some(NodeId(8)),
+        unmeasured_nodes: vec![NodeId(8)],
+        burst_period: Duration::from_secs(2)..Duration::from_secs(9),
+        burst_factor: 27,
+        ..create_run(12, &[(0, 1.6)])
+    };
+    run.settings.guaranteed_bytes_per_second = 7_800_000;
+    let (latencies_ms, _) = measure_seconds(&run);
+    assert!(latencies_ms[3] > latencies_ms[1], "the flood caused no queue");
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700));
+    assert!(latencies_ms[11] < 200);
+}

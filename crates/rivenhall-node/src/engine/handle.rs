@@ -130,6 +130,8 @@ pub(crate) struct EngineHandle {
     /// The replica's time is the duration since this instant.
     pub(super) clock_origin: Instant,
     pub(crate) metrics: Arc<Metrics>,
+    /// C2: the highest that the engine has not taken yet.
+    pub(super) subscriber_lag_ms: Arc<AtomicU64>,
     /// By peer.
     pub(super) received_bytes: Arc<[AtomicU64]>,
 }
@@ -154,6 +156,7 @@ impl EngineHandle {
                 readiness,
                 clock_origin: Instant::now(),
                 metrics,
+                subscriber_lag_ms: Arc::default(),
                 received_bytes,
             },
             inputs,
@@ -234,6 +237,10 @@ impl EngineHandle {
     /// The size of all messages from `peer` since the start.
     pub(crate) fn get_received_bytes(&self, peer: NodeId) -> u64 {
         self.received_bytes[peer.index()].load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn report_subscriber_lag(&self, lag: Duration) {
+        self.subscriber_lag_ms.fetch_max(lag.as_millis() as u64, Ordering::Relaxed);
     }
 
     /// Changes after each commit that makes further deliveries readable from the store.

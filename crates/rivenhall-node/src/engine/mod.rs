@@ -15,6 +15,7 @@ use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -61,6 +62,7 @@ pub(crate) struct Engine {
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
     received_bytes: Arc<[AtomicU64]>,
+    subscriber_lag_ms: Arc<AtomicU64>,
 }
 
 impl Engine {
@@ -96,6 +98,7 @@ impl Engine {
             peer_inputs,
             unsynced_frames: VecDeque::new(),
             peers,
+            subscriber_lag_ms: handle.subscriber_lag_ms.clone(),
             received_bytes: handle.received_bytes.clone(),
         };
         (engine, log_thread, handle)
@@ -193,6 +196,8 @@ impl Engine {
     fn handle_client_inputs(&mut self, requests: &mut Vec<Request>) {
         let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.replica.handle_wall_clock(self.clock_origin.elapsed(), unix_time.as_millis() as u64);
+        let lag_ms = self.subscriber_lag_ms.swap(0, Ordering::Relaxed);
+        self.replica.handle_subscriber_lag(Duration::from_millis(lag_ms));
         requests.drain(..).for_each(|request| self.handle_request(request));
         for signal in self.client_inputs.signals.take_signals() {
             match signal {

@@ -11,6 +11,7 @@ mod connection;
 mod consumers;
 mod deliveries;
 mod dispatcher;
+mod lag_probe;
 mod matcher;
 mod pattern_index;
 mod protobuf;

@@ -10,12 +10,14 @@ use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
 use rivenhall_protocol::{Committee, Cursor, InvalidInput, MessageId};
 use rivenhall_storage::{StoreReader, Subscription};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
+use super::lag_probe::LagProbe;
 use super::reads::read_store;
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
@@ -92,6 +94,7 @@ impl SubscribeStream {
     }
 
     pub(super) async fn run(mut self, mut responses: ResponseSender) -> Result<(), Status> {
+        let mut lag_probe = LagProbe::default();
         loop {
             // Before the store is examined, so that a later commit ends the wait below.
             self.deliveries.mark_unchanged();
@@ -108,12 +111,17 @@ impl SubscribeStream {
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
             let has_unread = self.check_unread(&delivered);
             if response.batches.is_empty() && !is_finished && has_unread {
+                lag_probe.start(Instant::now(), delivered);
                 self.send_deliveries(response, &mut responses).await?;
+                self.service
+                    .engine
+                    .report_subscriber_lag(lag_probe.measure_lag(Instant::now(), &self.cursor));
             } else if !is_reported {
                 responses.reserve_and_send(&response).await;
             } else if is_finished {
                 return Ok(());
             } else {
+                lag_probe.handle_idle();
                 let matches = self.registration.as_ref().map(Registration::wait_for_change);
                 let change = tokio::select! {
                     change = self.deliveries.changed(), if matches.is_none() => change,

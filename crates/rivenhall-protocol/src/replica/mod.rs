@@ -184,6 +184,9 @@ impl Replica {
             PeerMessage::NumberCheck(NumberCheck::Response { round, numbers }) => {
                 self.batcher.handle_check_response(peer, round, numbers, state);
             }
+            PeerMessage::LagReport { lag_ms } => {
+                self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
+            }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
             }
@@ -258,6 +261,11 @@ impl Replica {
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
         self.peers.handle_queue_delay(peer, queue_delay);
+    }
+
+    /// C2: reports that a live subscriber is `lag` behind this node's deliveries.
+    pub fn handle_subscriber_lag(&mut self, lag: Duration) {
+        self.pacer.throttle.handle_subscriber_lag(lag);
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
@@ -338,6 +346,8 @@ impl Replica {
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
         self.advance_recovery(now);
+        let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
+        self.pacer.throttle.advance(now, lag, &self.state, &mut self.outbox);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
             self.pacer.handle_own_ack(now);
@@ -353,6 +363,7 @@ impl Replica {
             self.timeout,
             self.fetcher.get_timeout(self.pacer.ack_interval()),
             acker,
+            self.pacer.throttle.get_timeout(),
             self.batcher.get_timeout(),
             self.router.get_timeout(),
             self.forwarder.get_timeout(),
@@ -386,11 +397,11 @@ impl Replica {
         if self.peers.topology.has_relays() && pacer.batch_interval() == pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer.ack_interval());
         }
-        self.batcher.advance(now, pacer.batch_interval(), outage, key, state, outbox);
+        self.batcher.advance(now, pacer, outage, key, state, outbox);
         let last_index = state.last_index();
         // S2
         if self.recovery.can_sign() {
-            self.acker.advance(now, pacer.ack_interval(), key, tally, state, outbox);
+            self.acker.advance(now, pacer, key, tally, state, outbox);
         }
         state.last_index() > last_index
     }

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::types::output::{MemberStatus, Phase, RefusalReason, Status};
+use crate::types::warning::Warning;
 
 impl Replica {
     pub fn has_quorum(&self) -> bool {
@@ -47,6 +48,7 @@ impl Replica {
                 conflict_count: chain.conflict_count,
             }
         };
+        let throttled = self.pacer.throttle.get_cause().map(Warning::Throttled);
         Status {
             node: self.state.node(),
             phase: self.phase(),
@@ -55,7 +57,7 @@ impl Replica {
             is_disk_full: self.is_disk_full(),
             retention: self.get_retention_status(),
             queued_bytes: self.batcher.queued_bytes(),
-            warnings: self.list_warnings(),
+            warnings: self.list_warnings().into_iter().chain(throttled).collect(),
             members: self.state.committee().node_ids().map(get_member_status).collect(),
         }
     }

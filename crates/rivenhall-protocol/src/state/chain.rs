@@ -19,6 +19,12 @@ use crate::types::names::ProducerKey;
 use crate::types::snapshot::Skip;
 use crate::types::summary::Summary;
 
+/// C2: the work that messages cause a node, in bytes. Small ones cost more than their size.
+pub(crate) fn compute_cost(weight_bytes: u64, message_count: u64) -> u64 {
+    const MESSAGE_COST_BYTES: u64 = 256;
+    weight_bytes + message_count * MESSAGE_COST_BYTES
+}
+
 /// A batch that is in the log and not yet delivered. Its body is not in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PendingBatch {
@@ -43,6 +49,11 @@ pub(crate) struct PendingBatch {
 impl PendingBatch {
     pub(super) fn weight_bytes(&self) -> u64 {
         self.weight_offsets.end - self.weight_offsets.start
+    }
+
+    /// The cost of the whole chain before this batch.
+    pub(super) fn preceding_cost(&self) -> u64 {
+        compute_cost(self.weight_offsets.start, self.header.first_sequence.0 - 1)
     }
 }
 
@@ -139,6 +150,16 @@ impl Chain {
     /// The weight of the whole stored chain, delivered or not.
     pub(crate) fn stored_bytes(&self) -> u64 {
         self.pending.back().map_or(self.delivered_bytes, |batch| batch.weight_offsets.end)
+    }
+
+    pub(crate) fn stored_cost(&self) -> u64 {
+        compute_cost(self.stored_bytes(), self.stored_header().map_or(0, |it| it.last_sequence().0))
+    }
+
+    /// The cost of the whole chain up to the acked tip.
+    pub(crate) fn acked_cost(&self) -> u64 {
+        let next = self.get_pending(self.acked.height.next());
+        next.map_or_else(|| self.stored_cost(), PendingBatch::preceding_cost)
     }
 
     pub(super) fn count_pending_bytes_before(&self, batch: &PendingBatch) -> usize {

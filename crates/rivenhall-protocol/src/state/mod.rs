@@ -16,6 +16,7 @@ mod siblings;
 use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
+pub(crate) use self::chain::compute_cost;
 use self::copies::CopySearch;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;

@@ -10,11 +10,18 @@ use crate::types::summary::{ProducerRun, RequiredNumber};
 
 impl DurableState {
     /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next
-    /// record must then hold the new tips: that record is the decision.
-    pub(crate) fn extend_acked_tips(&mut self, counters: &mut Counters) -> bool {
+    /// record must then hold the new tips: that record is the decision. A chain also stops at the
+    /// cost that `get_max_cost` returns for it (C2).
+    pub(crate) fn extend_acked_tips(
+        &mut self,
+        get_max_cost: impl Fn(NodeId) -> u64,
+        counters: &mut Counters,
+    ) -> bool {
         let mut has_moved = false;
         for sender in self.committee.node_ids() {
-            while self.can_ack_next(sender, counters) {
+            while self.can_ack_next(sender, counters)
+                && self.get_chain(sender).acked_cost() < get_max_cost(sender)
+            {
                 self.chains[sender.index()].ack_next();
                 has_moved = true;
             }

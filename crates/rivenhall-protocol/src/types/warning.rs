@@ -32,6 +32,11 @@ pub enum Warning {
          acks; that firm must publish less until the holders have caught up"
     )]
     ShareExceeded(String),
+    #[error(
+        "the load exceeds protocol.guaranteed_rate and node {0} lags, so the heaviest firms are \
+         slowed; lower the load, or give that node and its subscribers more capacity"
+    )]
+    Throttled(NodeId),
     #[error("{0}")]
     Limit(LimitUsage),
 }

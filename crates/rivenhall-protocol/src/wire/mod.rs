@@ -54,6 +54,10 @@ pub enum PeerMessage {
     ShareExceeded(bool),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
+    /// C2: how far the sender and its subscribers are behind.
+    LagReport {
+        lag_ms: u16,
+    },
 }
 
 /// A message as a transport receives it.
@@ -116,6 +120,7 @@ enum Frame<'a> {
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
+    LagReport(u16),
 }
 
 impl Frame<'_> {
@@ -161,6 +166,7 @@ impl PeerMessage {
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
+            Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -243,6 +249,7 @@ impl PeerMessage {
             }
             Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
+            Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {

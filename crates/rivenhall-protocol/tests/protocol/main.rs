@@ -26,3 +26,4 @@ mod repair;
 mod retention;
 mod sending;
 mod sessions;
+mod throttling;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::pacer::Pacer;
 use super::tally::Tally;
 use crate::crypto::SigningKey;
 use crate::replica::outbox::Outbox;
@@ -28,22 +29,24 @@ pub(crate) struct Acker {
 }
 
 impl Acker {
-    /// Acks at once when idle, and at most once per `interval` under load.
+    /// Acks at once when idle, and at most once per interval under load.
     pub(crate) fn advance(
         &mut self,
         now: Duration,
-        interval: Duration,
+        pacer: &Pacer,
         key: &SigningKey,
         tally: &mut Tally,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
+        let interval = pacer.ack_interval();
         if let Some(extended_at) = self.extended_at.filter(|&time| now < time + interval) {
             self.timeout = extended_at + interval;
             return;
         }
+        let get_max_cost = |chain| pacer.throttle.get_max_cost(chain);
         // A tip that returns to its last acked value after a truncation needs a record too.
-        let has_moved = state.extend_acked_tips(&mut outbox.counters);
+        let has_moved = state.extend_acked_tips(get_max_cost, &mut outbox.counters);
         let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
         let newest = newest.filter(|ack| {
             state.acked_tips().eq(ack.tips.iter().copied())

@@ -6,4 +6,5 @@ pub(super) mod intake;
 pub(super) mod lineage;
 pub(super) mod pacer;
 pub(super) mod tally;
+mod throttle;
 mod voters;

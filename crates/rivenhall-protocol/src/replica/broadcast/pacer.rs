@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::throttle::Throttle;
 use crate::types::consumer::ConsumerName;
 
 /// At any committee size, a node has at most 6,700 acks a second to verify.
@@ -51,6 +52,8 @@ pub struct Settings {
     pub is_rejoining: bool,
     /// Publishes are refused while this many bytes wait for a batch.
     pub max_queued_bytes: usize,
+    /// C2: the committee's total rate below which no lag slows any chain.
+    pub guaranteed_bytes_per_second: u64,
     /// Nothing is released until all of these have committed it.
     pub consumers: BTreeSet<ConsumerName>,
     /// Whether nothing is released until `Replica::handle_archived` has reported it.
@@ -71,6 +74,8 @@ impl Default for Settings {
             unnamed_producer_lifetime: Duration::from_mins(20),
             is_rejoining: false,
             max_queued_bytes: 128 << 20,
+            // 66,000 messages of 2 KiB: a third above the reference load.
+            guaranteed_bytes_per_second: 150 << 20,
             consumers: BTreeSet::new(),
             has_archive: false,
             regions: Vec::new(),
@@ -81,6 +86,7 @@ impl Default for Settings {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
+    pub(crate) throttle: Throttle,
     settings: Settings,
     min_interval: Duration,
     sustained_interval: Duration,
@@ -102,6 +108,7 @@ impl Pacer {
             MIN_INTERVAL_PER_NODE.max(MIN_INTERVAL_PER_TIP * node_count as u32) * node_count as u32;
         let sustained_interval = SUSTAINED_INTERVAL_PER_NODE * node_count as u32;
         Self {
+            throttle: Throttle::new(settings.guaranteed_bytes_per_second, node_count),
             settings,
             min_interval,
             sustained_interval: sustained_interval.min(MAX_SUSTAINED_INTERVAL).max(min_interval),

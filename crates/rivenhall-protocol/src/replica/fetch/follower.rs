@@ -67,6 +67,10 @@ impl Follower {
         !self.samples.is_empty()
     }
 
+    pub(super) fn get_lag(&self, now: Duration) -> Duration {
+        self.samples.front().map_or(Duration::ZERO, |sample| now - sample.time)
+    }
+
     pub(super) fn get_step(&self, chain: NodeId) -> Option<Step> {
         self.steps.get(chain.index()).copied()
     }
@@ -84,7 +88,7 @@ impl Follower {
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         let now = view.now;
         self.update_samples(view);
-        let lag = self.samples.front().map_or(Duration::ZERO, |sample| now - sample.time);
+        let lag = self.get_lag(now);
         // Claims can wait in the same queues as batches, and then understate the lag.
         if lag < END_LAG {
             self.started_at = None;

@@ -76,6 +76,10 @@ impl Fetcher {
         self.is_active |= self.ranges.is_active();
     }
 
+    pub(super) fn get_lag(&self, now: Duration) -> Duration {
+        self.follower.get_lag(now)
+    }
+
     pub(super) fn is_following(&self) -> bool {
         self.follower.is_following()
     }

@@ -10,9 +10,10 @@ use std::time::Duration;
 use super::admission::Draft;
 use super::clearance::{CheckSender, Clearance};
 use super::handover::Handovers;
-use super::session::{Pause, Session};
+use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
+use crate::replica::broadcast::pacer::Pacer;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
@@ -77,6 +78,8 @@ pub(crate) struct Batcher {
     admissions: VecDeque<Admission>,
     /// The sum of each client's `admissions`.
     in_flight_bytes: BTreeMap<ClientId, usize>,
+    /// When the throttle first held back messages since `run_queue` was last empty.
+    throttled_since: Option<Duration>,
     is_striping: bool,
     drafted_at: Duration,
     next_draft_at: Duration,
@@ -249,12 +252,12 @@ impl Batcher {
         }
     }
 
-    /// Sends a batch at once when idle. Under load it sends one per `interval`, or as many as
+    /// Sends a batch at once when idle. Under load it sends one per interval, or as many as
     /// the queued messages fill.
     pub(crate) fn advance(
         &mut self,
         now: Duration,
-        interval: Duration,
+        pacer: &Pacer,
         outage: Option<RefusalReason>,
         key: &SigningKey,
         state: &mut DurableState,
@@ -280,7 +283,8 @@ impl Batcher {
         if self.get_draft_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        (self.drafted_at, self.next_draft_at, self.has_sent_draft) = (now, now + interval, false);
+        (self.drafted_at, self.next_draft_at, self.has_sent_draft) =
+            (now, now + pacer.batch_interval(), false);
         let split_bytes = self.choose_split_bytes(state);
         loop {
             let mut draft = Draft::new(state, outage.clone());
@@ -288,7 +292,11 @@ impl Batcher {
             draft.split_at(split_bytes);
             let unsynced_bytes =
                 state.own_chain().count_pending_bytes_after(outbox.durable_index());
-            if unsynced_bytes >= CHAIN_UNSYNCED_BYTES {
+            let is_throttled = pacer.throttle.is_throttled(state.node(), state);
+            if is_throttled {
+                self.shed_backlog(now);
+            }
+            if unsynced_bytes >= CHAIN_UNSYNCED_BYTES || is_throttled {
                 draft.mark_full();
             }
             self.fill_draft(now, &mut draft, outbox);
@@ -307,6 +315,22 @@ impl Batcher {
             if !is_full {
                 return;
             }
+        }
+    }
+
+    /// C2: refuses the session with the largest backlog whenever the queue has not drained for a
+    /// timeout, so that its client can tell overload from a slow committee.
+    fn shed_backlog(&mut self, now: Duration) {
+        if now < *self.throttled_since.get_or_insert(now) + OVERLOAD_TIMEOUT {
+            return;
+        }
+        self.throttled_since = None;
+        let sessions = self.sessions.values_mut().map(|(_, session)| session);
+        if let Some(session) =
+            sessions.filter(|it| it.is_awaiting_room()).max_by_key(|it| it.queued_bytes())
+        {
+            self.queued_bytes -= session.queued_bytes();
+            session.discard_queue();
         }
     }
 
@@ -336,6 +360,7 @@ impl Batcher {
             }
             self.serve_turn(now, turn, draft, outbox);
         }
+        self.throttled_since.take_if(|_| self.run_queue.is_empty());
     }
 
     fn serve_turn(

@@ -14,7 +14,7 @@ use crate::types::submission::Submission;
 
 /// How long a session may wait for room in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// D6: how long a session may wait for its clearance. It is below the clients' failover timeout, so
 /// that the outcome is a refusal and not unknown.
@@ -98,6 +98,18 @@ impl Session {
 
     pub(crate) fn mark_overflow(&mut self, producer: ProducerName, first_number: u64) {
         self.overflow.get_or_insert((producer, first_number));
+    }
+
+    /// The queued messages are refused like an overflow.
+    pub(crate) fn discard_queue(&mut self) {
+        if let Some(first) = self.queue.drain(..).next() {
+            self.overflow = Some((first.producer, first.first_number));
+            (self.queued_bytes, self.room_wait_start) = (0, None);
+        }
+    }
+
+    pub(crate) fn is_awaiting_room(&self) -> bool {
+        self.is_runnable() && self.room_wait_start.is_some()
     }
 
     pub(crate) fn wake(&mut self) {

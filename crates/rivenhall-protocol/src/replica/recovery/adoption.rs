@@ -205,7 +205,7 @@ fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
 
 /// S4: moves the tips as an ack would.
 fn adopt_tips(state: &mut DurableState, outbox: &mut Outbox) {
-    if state.extend_acked_tips(&mut outbox.counters) {
+    if state.extend_acked_tips(|_| u64::MAX, &mut outbox.counters) {
         let record = RecoveryRecord::Adoption(state.acked_tips().collect());
         outbox.append_record(state, Record::Recovery(record));
     }

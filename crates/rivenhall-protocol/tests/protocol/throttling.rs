@@ -1,0 +1,116 @@
+//! C2. Nodes 0 and 1 form the flooding firm, node 2 publishes lightly, and node 6 lags.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+/// Messages per second.
+const GUARANTEED_RATE: u64 = 400;
+const LIGHT_RATE: u64 = 50;
+/// With its metadata and the fixed cost, a message counts as about 2,500 bytes.
+const PAYLOAD_BYTES: usize = 2220;
+const STEP: Duration = Duration::from_millis(20);
+
+struct Load {
+    cluster: Cluster,
+    /// Indexed by node.
+    submitted_counts: [u64; 3],
+}
+
+impl Load {
+    /// The first `liar_count` nodes ignore every limit.
+    fn new(liar_count: u16) -> Self {
+        let fixture =
+            Fixture::with_limits(7, 2, Limits { max_batch_messages: 10, ..Limits::default() });
+        let settings = Settings {
+            guaranteed_bytes_per_second: GUARANTEED_RATE * 2500,
+            ack_interval: Some(STEP),
+            ..Settings::default()
+        };
+        let mut cluster = Cluster::with_settings(&fixture, &settings);
+        for id in 0..liar_count {
+            let settings = Settings { guaranteed_bytes_per_second: u64::MAX, ..settings.clone() };
+            cluster.nodes[usize::from(id)] = Node::with_settings(&fixture, id, settings);
+        }
+        Self { cluster, submitted_counts: [0; 3] }
+    }
+
+    /// Offers `rates` for one second, and returns how many messages of each node are delivered in it.
+    fn run_second(&mut self, rates: [u64; 3], subscriber_lag: Duration) -> [u64; 3] {
+        let get_counts =
+            |cluster: &Cluster| [0, 1, 2].map(|chain| cluster.list_sequences(chain)[3]);
+        let (old_counts, payload) = (get_counts(&self.cluster), "x".repeat(PAYLOAD_BYTES));
+        for _ in 0..50 {
+            for index in (0..3).filter(|&index| rates[index] > 0) {
+                let first_number = self.submitted_counts[index] + 1;
+                self.submitted_counts[index] += rates[index] / 50;
+                let producer = format!("p{index}");
+                let numbers = first_number..=self.submitted_counts[index];
+                let messages =
+                    Vec::from_iter(numbers.map(|it| create_message(&producer, it, &payload)));
+                self.cluster.nodes[index].queue_messages(1, &messages, Cursor::default());
+                self.cluster.nodes[index].advance_replica();
+            }
+            self.cluster.nodes[6].replica.handle_subscriber_lag(subscriber_lag);
+            self.cluster.run_for(STEP);
+        }
+        let new_counts = get_counts(&self.cluster);
+        [0, 1, 2].map(|index| new_counts[index] - old_counts[index])
+    }
+
+    fn is_refused(&mut self, index: usize) -> bool {
+        self.cluster.nodes[index].take_events(1).iter().any(|event| {
+            matches!(
+                event,
+                SessionEvent::Refused(Refusal { reason: RefusalReason::Overloaded, .. })
+            )
+        })
+    }
+}
+
+#[track_caller]
+fn assert_rates(actual: [u64; 3], expected: [u64; 3]) {
+    let is_close = |(actual, expected): (&u64, u64)| actual.abs_diff(expected) <= expected / 10;
+    assert!(actual.iter().zip(expected).all(is_close), "{actual:?}, expected {expected:?}");
+}
+
+#[test]
+fn c2_acks_hold_a_lying_firm_to_what_the_others_leave_until_the_lag_ends() {
+    let (mut load, rates) = (Load::new(2), [500, 500, LIGHT_RATE]);
+    assert_rates(load.run_second(rates, Duration::ZERO), rates);
+    load.run_second(rates, 60 * SECOND);
+    let share = (GUARANTEED_RATE - LIGHT_RATE) / 2;
+    assert_rates(load.run_second(rates, 60 * SECOND), [share, share, LIGHT_RATE]);
+    assert_eq!(
+        load.cluster.nodes[3].replica.get_status().warnings,
+        [Warning::Throttled(NodeId(6))]
+    );
+
+    load.cluster.run_for(3 * SECOND);
+    assert_eq!(load.cluster.list_sequences(0), [load.submitted_counts[0]; 7]);
+    load.cluster.run_for(2 * SECOND);
+    assert_eq!(load.cluster.nodes[3].replica.get_status().warnings, []);
+}
+
+#[test]
+fn c2_honest_node_sends_only_its_share_and_refuses_the_backlog() {
+    let mut load = Load::new(0);
+    for _ in 0..4 {
+        load.run_second([1500, 0, LIGHT_RATE], 60 * SECOND);
+        let chain = load.cluster.nodes[0].get_member(0);
+        assert!(chain.stored_height.0 <= chain.delivered_height.0 + 8, "{chain:?}");
+    }
+    assert_eq!([0, 2].map(|index| load.is_refused(index)), [true, false]);
+}
+
+#[test]
+fn c2_false_report_slows_nobody_below_the_guaranteed_rate() {
+    let (mut load, rates) = (Load::new(0), [300, 0, LIGHT_RATE]);
+    for _ in 0..3 {
+        for node in &mut load.cluster.nodes[..6] {
+            node.handle_frame(6, &PeerMessage::LagReport { lag_ms: u16::MAX });
+        }
+        assert_rates(load.run_second(rates, Duration::ZERO), rates);
+    }
+    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+}
