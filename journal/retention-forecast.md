@@ -27,6 +27,13 @@ A holder is therefore someone who has not released what the node had delivered t
 Free space does not predict it: a healthy node stays at 10/32 free, and so does a node that is compacting. The estimate uses the
 room after deletion and compaction that the [shares](held-space-shares.md) need anyway, and takes the first firm to reach its share.
 The window starts with the holding. A fixed window of a minute would, after 5 s, promise twelve times the true time.
+The first version took the rate from the falling room, which other programs' files also change; it now uses the held bytes.
+
+In one run with 7 local nodes, budgets of 200 MiB, one node absent and one firm publishing 4 MB/s, the first refusal came after 35.5 s:
+
+| At, s | 4 | 8 | 12 | 16 | 24 | 32 |
+|---|---|---|---|---|---|---|
+| Predicted end, s | 44 | 38 | 37 | 37 | 36 | 36 |
 
 Alerts depend on that time and not on the presence of a holder, because a consumer that commits once a minute is a holder most of the time.
 

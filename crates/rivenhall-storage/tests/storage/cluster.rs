@@ -38,6 +38,22 @@ pub(crate) fn create_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed([node.0 as u8 + 1; 32])
 }
 
+/// One node per firm, with limits that suit a budget of 2 MiB.
+pub(crate) fn create_committee(node_count: u16, range_bytes: usize) -> Arc<Committee> {
+    let create_member = |node| Member {
+        firm: format!("firm-{node}"),
+        public_key: create_key(NodeId(node)).public_key(),
+    };
+    let limits = Limits {
+        max_payload_bytes: 32 << 10,
+        max_batch_bytes: 96 << 10,
+        window_batches: 8,
+        range_bytes,
+        ..Limits::default()
+    };
+    Arc::new(Committee::new((0..node_count).map(create_member).collect(), limits).unwrap())
+}
+
 pub(crate) fn create_payload(number: u64) -> Vec<u8> {
     format!("instruction {number:0100}").into_bytes()
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Counter, Cursor, Limits, Member, NodeId, Outgoing, PeerMessage, RangeId,
-    RangeRequest, RangeResponse, Record, Shard,
+    Counter, Cursor, NodeId, Outgoing, PeerMessage, RangeId, RangeRequest, RangeResponse, Record,
+    Shard,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
-use crate::cluster::{Cluster, Node, create_key};
+use crate::cluster::{Cluster, Node, create_committee};
 use crate::fixture::{SMALL_OPTIONS, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 2 << 20;
@@ -36,19 +36,7 @@ fn create_compacted_cluster(range_bytes: usize) -> Cluster {
 }
 
 fn run_without_member(range_bytes: usize, archives: &[(NodeId, MemoryArchive)]) -> Cluster {
-    let create_member = |node| Member {
-        firm: format!("firm-{node}"),
-        public_key: create_key(NodeId(node)).public_key(),
-    };
-    let limits = Limits {
-        max_payload_bytes: 32 << 10,
-        max_batch_bytes: 96 << 10,
-        window_batches: 8,
-        range_bytes,
-        ..Limits::default()
-    };
-    let committee = Committee::new((0..10).map(create_member).collect(), limits).unwrap();
-    let mut cluster = Cluster::with_committee(Arc::new(committee), |_| OPTIONS);
+    let mut cluster = Cluster::with_committee(create_committee(10, range_bytes), |_| OPTIONS);
     archives.iter().for_each(|(node, archive)| cluster.reopen_node(*node, Some(archive)));
     cluster.run_until_ready();
     // The first batch of these chains is stable, and the rest of its range is not.

@@ -1,14 +1,11 @@
 //! G6 in a cluster: a flood stops only its own firm, and skewed traffic is no flood.
 
-use std::sync::Arc;
-
 use rivenhall_protocol::{
-    CommitId, Committee, ConsumerName, Holder, Limits, Member, NodeId, RefusalReason,
-    RetentionStatus, Settings,
+    CommitId, ConsumerName, Holder, NodeId, RefusalReason, RetentionStatus, Settings,
 };
 use rivenhall_storage::StoreOptions;
 
-use crate::cluster::{Cluster, create_key};
+use crate::cluster::{Cluster, create_committee};
 
 const BUDGET_BYTES: u64 = 2 << 20;
 const PAYLOAD_BYTES: u64 = 24 << 10;
@@ -16,19 +13,7 @@ const PAYLOAD_BYTES: u64 = 24 << 10;
 const FLOODER: NodeId = NodeId(3);
 
 fn create_cluster(node_count: u16) -> Cluster {
-    let create_member = |node| Member {
-        firm: format!("firm-{node}"),
-        public_key: create_key(NodeId(node)).public_key(),
-    };
-    let limits = Limits {
-        max_payload_bytes: 32 << 10,
-        max_batch_bytes: 96 << 10,
-        window_batches: 8,
-        range_bytes: 16 << 10,
-        ..Limits::default()
-    };
-    let committee = Committee::new((0..node_count).map(create_member).collect(), limits).unwrap();
-    Cluster::with_committee(Arc::new(committee), |node| StoreOptions {
+    Cluster::with_committee(create_committee(node_count, 16 << 10), |node| StoreOptions {
         disk_budget_bytes: if node == FLOODER { 64 * BUDGET_BYTES } else { BUDGET_BYTES },
         ..StoreOptions::default()
     })
