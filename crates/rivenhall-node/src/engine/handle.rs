@@ -16,8 +16,9 @@ use tokio::time::Instant;
 use super::consumers::ConsumerRequest;
 use crate::metrics::Metrics;
 
-/// The clients' quotas bound the bytes in this queue.
-const REQUEST_QUEUE_LENGTH: usize = 64;
+/// The clients' quotas bound this queue before it is full. Otherwise each request of a waiting stream
+/// would take a turn of its own, and a backlog would lower the throughput.
+const REQUEST_QUEUE_LENGTH: usize = 65_536;
 
 /// Four times the submissions that a Publish stream keeps unresolved. The channel allocates on
 /// demand, so an idle session does not pay for this.

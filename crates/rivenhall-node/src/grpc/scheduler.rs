@@ -7,7 +7,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Wake, Waker};
 
 use futures::task::AtomicWaker;
@@ -55,12 +55,21 @@ pub(super) struct Task {
     scheduler: Scheduler,
     parent: Option<Arc<Task>>,
     credit_bytes: AtomicUsize,
+    is_running: AtomicBool,
+    has_running_child: AtomicBool,
     waker: AtomicWaker,
 }
 
 impl Task {
     fn new(scheduler: Scheduler, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { scheduler, parent, credit_bytes: 0.into(), waker: AtomicWaker::new() })
+        Arc::new(Self {
+            scheduler,
+            parent,
+            credit_bytes: 0.into(),
+            is_running: false.into(),
+            has_running_child: false.into(),
+            waker: AtomicWaker::new(),
+        })
     }
 
     /// A call's bytes also count for its connection.
@@ -80,19 +89,40 @@ impl Task {
         let (mut future, waker) = (pin!(future), Waker::from(self.clone()));
         poll_fn(|context| {
             self.waker.register(context.waker());
-            future.as_mut().poll(&mut Context::from_waker(&waker))
+            self.set_running(true);
+            let result = future.as_mut().poll(&mut Context::from_waker(&waker));
+            self.set_running(false);
+            result
         })
         .await
+    }
+
+    fn set_running(&self, is_running: bool) {
+        self.is_running.store(is_running, Relaxed);
+        if let Some(parent) = &self.parent {
+            parent.has_running_child.store(is_running, Relaxed);
+        }
+    }
+
+    /// A hand-over between a connection and its call continues the same turn.
+    fn take_turn(&self) -> bool {
+        self.has_running_child.load(Relaxed)
+            || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
+            || self
+                .credit_bytes
+                .try_update(Relaxed, Relaxed, |it| it.checked_sub(TURN_BYTES))
+                .is_ok()
     }
 }
 
 impl Wake for Task {
     fn wake(self: Arc<Self>) {
         let Some(waker) = self.waker.take() else { return };
-        match self.credit_bytes.try_update(Relaxed, Relaxed, |it| it.checked_sub(TURN_BYTES)) {
-            Ok(_) => waker.wake(),
-            // Once the node stops, nothing releases the queue.
-            Err(_) => self.scheduler.queue.send(waker).unwrap_or_else(|error| error.0.wake()),
+        if self.take_turn() {
+            waker.wake();
+        } else if let Err(error) = self.scheduler.queue.send(waker) {
+            // The node is stopping, and nothing releases the queue.
+            error.0.wake();
         }
     }
 }
