@@ -101,7 +101,7 @@ pub(super) fn send_rejection(mut response: SendResponse<Bytes>, status: Status) 
 pub(super) struct ResponseSender {
     stream: Arc<Mutex<SendStream<Bytes>>>,
     pub(super) client: Arc<ClientQuotas>,
-    task: Arc<Task>,
+    pub(super) task: Arc<Task>,
     slots: Arc<Semaphore>,
     /// Bounded by `slots`.
     writes: mpsc::UnboundedSender<Write>,
@@ -149,7 +149,8 @@ impl ResponseSender {
 
     pub(super) async fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
-        Reservation { slot, active_bytes: self.client.active_bytes.acquire(size_bytes).await }
+        let acquisition = self.client.active_bytes.acquire(size_bytes);
+        Reservation { slot, active_bytes: self.task.prioritize(acquisition).await }
     }
 
     pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {

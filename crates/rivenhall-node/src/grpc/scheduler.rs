@@ -55,6 +55,7 @@ pub(super) struct Task {
     scheduler: Scheduler,
     parent: Option<Arc<Task>>,
     credit_bytes: AtomicUsize,
+    is_prioritized: AtomicBool,
     is_running: AtomicBool,
     has_running_child: AtomicBool,
     waker: AtomicWaker,
@@ -66,6 +67,7 @@ impl Task {
             scheduler,
             parent,
             credit_bytes: 0.into(),
+            is_prioritized: false.into(),
             is_running: false.into(),
             has_running_child: false.into(),
             waker: AtomicWaker::new(),
@@ -97,6 +99,15 @@ impl Task {
         .await
     }
 
+    /// For a wait that ends with a scarce permit, which must not then be held in the queue. If it is
+    /// cancelled, the call must end.
+    pub(super) async fn prioritize<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.is_prioritized.store(true, Relaxed);
+        let result = wait.await;
+        self.is_prioritized.store(false, Relaxed);
+        result
+    }
+
     fn set_running(&self, is_running: bool) {
         self.is_running.store(is_running, Relaxed);
         if let Some(parent) = &self.parent {
@@ -106,7 +117,8 @@ impl Task {
 
     /// A hand-over between a connection and its call continues the same turn.
     fn take_turn(&self) -> bool {
-        self.has_running_child.load(Relaxed)
+        self.is_prioritized.load(Relaxed)
+            || self.has_running_child.load(Relaxed)
             || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
             || self
                 .credit_bytes
@@ -134,7 +146,7 @@ mod tests {
     use super::*;
 
     /// How many turns 1,000 always ready tasks get during 100 turns that transfer `size_bytes` each.
-    async fn count_light_turns(size_bytes: usize) -> usize {
+    async fn count_light_turns(size_bytes: usize, is_prioritized: bool) -> usize {
         let (scheduler, release_tasks) = Scheduler::new();
         let (mut tasks, turn_count) = (tokio::task::JoinSet::new(), Arc::new(AtomicUsize::new(0)));
         tasks.spawn(release_tasks);
@@ -149,10 +161,14 @@ mod tests {
         }
         let connection = scheduler.create_task();
         let call = connection.create_child();
-        let transfer = connection.run(async move {
+        let transfer = connection.clone().run(async move {
             for _ in 0..100 {
                 call.add_credit(size_bytes);
-                yield_now().await;
+                if is_prioritized {
+                    connection.prioritize(yield_now()).await
+                } else {
+                    yield_now().await
+                }
             }
             turn_count.load(Relaxed)
         });
@@ -160,14 +176,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn bulk_transfer_waits_for_few_light_tasks_and_starves_none() {
-        let turn_count = count_light_turns(1 << 20).await;
-        assert!((90 * GROUP_LENGTH..200 * GROUP_LENGTH).contains(&turn_count), "{turn_count}");
+    async fn bulk_transfer_or_permit_holder_waits_for_few_light_tasks_and_starves_none() {
+        for turn_count in
+            [count_light_turns(1 << 20, false).await, count_light_turns(0, true).await]
+        {
+            assert!((90 * GROUP_LENGTH..200 * GROUP_LENGTH).contains(&turn_count), "{turn_count}");
+        }
     }
 
     #[tokio::test]
     async fn light_task_waits_for_all_earlier_ones() {
-        let turn_count = count_light_turns(100).await;
+        let turn_count = count_light_turns(100, false).await;
         assert!((99_000..102_000).contains(&turn_count), "{turn_count}");
     }
 }

@@ -155,6 +155,10 @@ impl SubscribeStream {
         responses: &mut ResponseSender,
     ) -> Result<(), Status> {
         let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
+        if self.subscription.is_none() {
+            self.subscription =
+                self.service.store.subscribe_cached(self.cursor.clone(), self.until.as_ref());
+        }
         if let Some(subscription) = &mut self.subscription {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
             let mut builder = ResponseBuilder::new(&self.view, max_bytes, TARGET_RESPONSE_BYTES);
@@ -188,7 +192,7 @@ impl SubscribeStream {
         responses.wait_for_slot().await;
         let has_filter = !self.view.patterns.is_empty();
         let turn = has_filter.then(|| responses.client.filtered_reads.acquire());
-        let _turn = OptionFuture::from(turn).await;
+        let _turn = responses.task.prioritize(OptionFuture::from(turn)).await;
         let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);

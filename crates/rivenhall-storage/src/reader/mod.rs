@@ -37,23 +37,34 @@ const MAX_DELIVERIES_PER_QUERY: usize = 256;
 #[derive(Clone)]
 pub struct StoreReader {
     pub(crate) store: Arc<Store>,
-    is_local: bool,
+    slowest_medium: Medium,
     open_segments: Option<Arc<OpenSegments>>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Medium {
+    Memory,
+    Disk,
+    Archive,
 }
 
 impl StoreReader {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        Self { store, is_local: false, open_segments: None }
+        Self { store, slowest_medium: Medium::Archive, open_segments: None }
     }
 
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
     pub fn to_local(&self) -> Self {
-        Self { is_local: true, ..self.clone() }
+        Self { slowest_medium: Medium::Disk, ..self.clone() }
     }
 
     fn get_archive(&self) -> Result<&Archive> {
         let archive = self.store.get_archive()?;
-        if self.is_local { Err(StorageError::NotLocal) } else { Ok(archive) }
+        self.check_medium(Medium::Archive).map(|()| archive)
+    }
+
+    fn check_medium(&self, medium: Medium) -> Result<()> {
+        if medium <= self.slowest_medium { Ok(()) } else { Err(StorageError::NotLocal) }
     }
 
     /// Covers every message whose delivery is durable.
@@ -233,6 +244,7 @@ impl StoreReader {
         if let Some(index) = unfinished.or_else(|| store.indexes.get(first_index)) {
             return Ok(index);
         }
+        self.check_medium(Medium::Disk)?;
         let index = Arc::new(
             match SegmentIndex::read_file(&store.directory, first_index, &store.identity.salt)? {
                 Some(index) => index,

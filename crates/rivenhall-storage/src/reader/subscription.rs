@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
 
-use super::{DeliveredBatch, StoreReader, StoredBatch};
+use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
@@ -72,6 +72,13 @@ impl StoreReader {
             seen_originals: BTreeMap::new(),
         };
         Ok(subscription.choose_source()?.then_some(subscription))
+    }
+
+    /// Like [`Self::subscribe_until`], but returns `None` unless the indexes that it needs are in memory.
+    pub fn subscribe_cached(&self, cursor: Cursor, until: Option<&Cursor>) -> Option<Subscription> {
+        let reader = Self { slowest_medium: Medium::Memory, ..self.clone() };
+        let subscription = reader.subscribe_until(cursor, until).ok()??;
+        Some(Subscription { reader: self.clone(), ..subscription })
     }
 
     fn find_first_uncovered(&self, cursor: &Cursor) -> Result<LogIndex> {
