@@ -20,7 +20,7 @@ use crate::trust::Trust;
 
 /// TCP, TLS and the hellos take three round trips, 1 s between the most distant regions. The rest
 /// is for retransmissions.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct AuthenticatedStream {
     pub(super) stream: PeerStream,
@@ -41,10 +41,13 @@ pub(super) async fn dial_peer(
     let trust = config.trust.get_current();
     // The resolver has its own timeouts, and asks its second name server only after 5 s.
     let addresses = lookup_host(&trust.peer_addresses[peer.index()]).await?.collect();
-    run_with_timeout(async {
+    run_with_timeout(compute_timeout(config), async {
         let peer_tls = &trust.peer_tls;
         let connect = |address| async move {
-            peer_tls.connect(peer, config.socket_options.connect(address).await?).await
+            // The peer's kernel answers this, however busy its process is.
+            let socket =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, config.socket_options.connect(address));
+            peer_tls.connect(peer, socket.await??).await
         };
         // Only one connection sends a hello, since each would replace the previous at the acceptor.
         let mut stream = race_addresses(addresses, HANDSHAKE_TIMEOUT, connect).await?;
@@ -64,7 +67,7 @@ pub(super) async fn accept_peer(
     config: &TransportConfig,
     socket: TcpStream,
 ) -> Result<(NodeId, AuthenticatedStream), ConnectionError> {
-    run_with_timeout(async {
+    run_with_timeout(compute_timeout(config), async {
         let trust = config.trust.get_current();
         let mut stream = trust.peer_tls.accept(socket).await?;
         let hello = read_hello(&mut stream).await?;
@@ -83,11 +86,18 @@ pub(super) async fn accept_peer(
     .await
 }
 
+/// A node that starts shares its CPU among handshakes with all peers. If they time out, their
+/// repetitions keep it overloaded.
+fn compute_timeout(config: &TransportConfig) -> Duration {
+    HANDSHAKE_TIMEOUT * config.committee.period_factor()
+}
+
 async fn run_with_timeout<T>(
+    timeout: Duration,
     handshake: impl Future<Output = Result<T, ConnectionError>>,
 ) -> Result<T, ConnectionError> {
-    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
-    result.unwrap_or(Err(ConnectionError::Timeout(HANDSHAKE_TIMEOUT)))
+    let result = tokio::time::timeout(timeout, handshake).await;
+    result.unwrap_or(Err(ConnectionError::Timeout(timeout)))
 }
 
 fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), ConnectionError> {

@@ -2,6 +2,7 @@
 //! and lets a new connection replace the old one, which a restarted peer has left half-open.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::connection::run_connection;
 use super::error::ConnectionError;
-use super::handshake::{AuthenticatedStream, accept_peer, dial_peer};
+use super::handshake::{AuthenticatedStream, HANDSHAKE_TIMEOUT, accept_peer, dial_peer};
 use super::{PeerEvent, Transport};
 use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
@@ -104,10 +105,7 @@ impl Link {
         let mut dial_delay = MIN_DIAL_DELAY;
         let mut disconnected_at = Instant::now();
         loop {
-            let permit = self.transport.dial_permits.acquire().await;
-            let result = dial_peer(&self.transport.config, self.peer).await;
-            drop(permit);
-            match result {
+            match self.dial_with_permit().await {
                 Ok(stream) => {
                     let connected_at = Instant::now();
                     let error = self.serve_stream(stream).await;
@@ -129,6 +127,17 @@ impl Link {
                 .await;
             dial_delay = MAX_DIAL_DELAY.min(2 * dial_delay);
         }
+    }
+
+    /// A slow handshake continues without its permit, so that stalled peers cannot hold all of them.
+    async fn dial_with_permit(&self) -> Result<AuthenticatedStream, ConnectionError> {
+        let permit = self.transport.dial_permits.acquire().await;
+        let mut dial = pin!(dial_peer(&self.transport.config, self.peer));
+        if let Ok(result) = tokio::time::timeout(HANDSHAKE_TIMEOUT, &mut dial).await {
+            return result;
+        }
+        drop(permit);
+        dial.await
     }
 
     async fn run_inbound(mut self, mut streams: mpsc::Receiver<AuthenticatedStream>) {
