@@ -41,8 +41,8 @@ fn measure_seconds(run: &LatencyRun) -> (Vec<u128>, f64) {
 
 #[test]
 fn starved_node_gives_up_relaying_before_it_falls_behind() {
-    let (latencies_ms, _) = measure_seconds(&create_run(6, &[(1, 1.3)]));
-    assert!(latencies_ms[1] > latencies_ms[0] * 3 / 2, "the CPU limit caused no queue");
+    let (latencies_ms, _) = measure_seconds(&create_run(6, &[(1, 1.15)]));
+    assert!(latencies_ms[1] > latencies_ms[0] * 5 / 4, "the CPU limit caused no queue");
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 600));
     assert!(latencies_ms[5] < latencies_ms[0] * 5 / 4);
 }

@@ -54,6 +54,7 @@ use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
+use crate::wire::feed::Lane;
 use crate::wire::number_check::NumberCheck;
 
 /// A node that signs nothing may have no work until its next input.
@@ -378,6 +379,9 @@ impl Replica {
 
     fn advance_dissemination(&mut self, now: Duration) {
         let outbox = &mut self.outbox;
+        if !self.fetcher.get_useful_lanes().contains(Lane::Acks) {
+            self.peers.handle_local_pause(now);
+        }
         let has_checked = self.peers.advance(now, self.pacer.ack_interval(), &self.tally, outbox);
         let view = create_view!(self, now);
         if has_checked {
@@ -386,7 +390,7 @@ impl Replica {
         for (peer, fetch) in self.fetcher.advance(view, outbox) {
             self.router.handle_fetch(peer, fetch, view, outbox);
         }
-        self.router.advance(self.fetcher.is_following(), view, outbox);
+        self.router.advance(self.fetcher.get_useful_lanes(), view, outbox);
         self.forwarder.advance(view, outbox);
     }
 

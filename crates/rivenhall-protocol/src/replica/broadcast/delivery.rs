@@ -89,7 +89,9 @@ impl Replica {
             {
                 return;
             }
-            if self.state.get_chain(chain).certified_height() < last_height {
+            if self.state.get_chain(chain).certified_height() < last_height
+                && self.outbox.space.can_store_proof(chain, &self.state)
+            {
                 self.outbox.counters.increment(Counter::RangeUsed);
                 let certificate = Arc::new(range.build_certificate());
                 self.handle_message(now, chain, PeerMessage::Certificate(certificate));

@@ -13,11 +13,14 @@ use crate::replica::view::View;
 use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
 use crate::types::position::{compute_intersection, is_within};
+use crate::wire::feed::LaneSet;
 
 /// At 100 MB/s, relays start to drop batches for a subscriber with this lag.
 const START_LAG: Duration = Duration::from_millis(1500);
 /// Above the longest round trip, so that following can get there.
 const END_LAG: Duration = Duration::from_millis(500);
+/// Beyond this lag, acks certify nothing that is stored, and the direct ones are enough as claims.
+const MAX_ACK_LAG: Duration = Duration::from_millis(3500);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// With a longer lag, ranges are in a close enough order.
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -50,6 +53,7 @@ pub(super) struct Follower {
     progressed_at: Duration,
     /// `None` while the node is live.
     started_at: Option<Duration>,
+    is_skipping_acks: bool,
     /// Indexed by chain. Empty if each chain is on its own.
     steps: Vec<Step>,
 }
@@ -61,6 +65,14 @@ impl Follower {
 
     pub(super) fn is_following(&self) -> bool {
         self.started_at.is_some()
+    }
+
+    pub(super) fn get_useful_lanes(&self) -> LaneSet {
+        match (self.is_following(), self.is_skipping_acks) {
+            (false, _) => LaneSet::ALL,
+            (true, false) => LaneSet::ACKS,
+            (true, true) => LaneSet::default(),
+        }
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -97,6 +109,8 @@ impl Follower {
             self.started_at = Some(now);
         }
         self.steps.clear();
+        self.is_skipping_acks =
+            lag >= if self.is_skipping_acks { MAX_ACK_LAG - START_LAG } else { MAX_ACK_LAG };
         // A chain that cannot be fetched must not stop the others.
         let Some(started_at) = self.started_at.filter(|_| now < self.progressed_at + START_LAG)
         else {

@@ -28,6 +28,7 @@ use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::range::{RangeResponse, RebuildOutcome};
+use crate::wire::feed::LaneSet;
 use crate::wire::{Fetch, FetchKind};
 
 /// A node that is behind has an offer for every claim, and its scans must not keep it behind. This
@@ -82,6 +83,11 @@ impl Fetcher {
 
     pub(super) fn is_following(&self) -> bool {
         self.follower.is_following()
+    }
+
+    /// The lanes whose pushed messages this node can use at its present lag.
+    pub(super) fn get_useful_lanes(&self) -> LaneSet {
+        self.follower.get_useful_lanes()
     }
 
     pub(super) fn get_timeout(&self, ack_interval: Duration) -> Option<Duration> {

@@ -53,6 +53,13 @@ impl Peers {
         }
     }
 
+    /// This node has not been receiving acks, so their absence says nothing about peers.
+    pub(crate) fn handle_local_pause(&mut self, now: Duration) {
+        let acks = &mut self.own_acks.acks;
+        acks.drain(..acks.len().saturating_sub(1));
+        acks.iter_mut().for_each(|(time, _)| *time = now);
+    }
+
     fn check_signer(&mut self, now: Duration, ack: &VerifiedAck, has_spare_relays: bool) {
         // An idle peer needs a round trip to respond, and a connection in slow start pauses for one.
         let timeout = self.get_bounded_round_trip(ack.signer()) + self.get_failure_timeout();
@@ -94,12 +101,6 @@ pub(super) struct OwnAcks {
 impl OwnAcks {
     pub(super) fn new(max_faulty: usize) -> Self {
         Self { acks: VecDeque::new(), max_faulty }
-    }
-
-    /// This node has not been reading its connections, so missing input says nothing about peers.
-    pub(super) fn handle_local_pause(&mut self, now: Duration) {
-        self.acks.drain(..self.acks.len().saturating_sub(1));
-        self.acks.iter_mut().for_each(|(time, _)| *time = now);
     }
 
     fn insert_ack(&mut self, now: Duration, ack: Option<&Arc<VerifiedAck>>, max_age: Duration) {

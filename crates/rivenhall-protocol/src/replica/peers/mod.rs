@@ -180,7 +180,7 @@ impl Peers {
         // A node that was paused, or whose disk is backlogged, has not read its connections.
         if lateness > self.stall_timeout || outbox.is_backlogged() {
             self.input_delay = self.input_delay.max(lateness.max(self.stall_timeout));
-            self.own_acks.handle_local_pause(now);
+            self.handle_local_pause(now);
         }
         outbox.counters.check(!self.is_congested(), Counter::Congested);
         if self.topology.has_relays() {

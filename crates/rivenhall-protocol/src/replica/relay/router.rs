@@ -65,8 +65,8 @@ pub(crate) struct Router {
     signers: Vec<SignerRoutes>,
     /// Indexed by peer: the last request on the current connection.
     requests: Vec<Option<Selections>>,
-    /// R5: a follower subscribes to acks only.
-    is_following: bool,
+    /// R5: a follower subscribes to no batches.
+    lanes: LaneSet,
     reported_overload_level: u8,
     has_changed: bool,
     next_repeat_at: Duration,
@@ -88,7 +88,7 @@ impl Router {
         Self {
             signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
-            is_following: false,
+            lanes: LaneSet::ALL,
             reported_overload_level: 0,
             has_changed: false,
             next_repeat_at: Duration::ZERO,
@@ -197,7 +197,7 @@ impl Router {
     /// Follows each check of the peer table.
     pub(crate) fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
         let View { now, peers, .. } = view;
-        let is_behind = self.is_following || peers.is_congested();
+        let is_behind = self.lanes != LaneSet::ALL || peers.is_congested();
         if is_behind {
             self.grace_ends_at = now + GRACE_PERIOD;
         }
@@ -240,7 +240,7 @@ impl Router {
         }
     }
 
-    pub(crate) fn advance(&mut self, is_following: bool, view: View, outbox: &mut Outbox) {
+    pub(crate) fn advance(&mut self, lanes: LaneSet, view: View, outbox: &mut Outbox) {
         let overload_level = view.peers[view.state.node()].overload_level;
         let is_repeat_due =
             view.now >= self.next_repeat_at || overload_level != self.reported_overload_level;
@@ -249,7 +249,7 @@ impl Router {
             self.next_repeat_at =
                 view.now + REPEAT_INTERVAL * view.state.committee().period_factor();
         }
-        self.has_changed |= std::mem::replace(&mut self.is_following, is_following) != is_following;
+        self.has_changed |= std::mem::replace(&mut self.lanes, lanes) != lanes;
         if std::mem::take(&mut self.has_changed) || is_repeat_due {
             self.send_requests(is_repeat_due, view, outbox);
         }
@@ -257,9 +257,9 @@ impl Router {
 
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
         let mut requests = vec![Selections::new(); self.signers.len()];
-        let lanes = if self.is_following { LaneSet::ACKS } else { LaneSet::ALL };
         for SignerRoutes { signer, routes, .. } in &self.signers {
-            for (lane, route) in Lane::list_all().zip(routes).filter(|it| lanes.contains(it.0)) {
+            for (lane, route) in Lane::list_all().zip(routes).filter(|it| self.lanes.contains(it.0))
+            {
                 for peer in route.list_peers() {
                     requests[peer.index()].entry(*signer).or_default().insert(lane);
                 }
