@@ -177,7 +177,7 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
         is_request(link, message) || (link.1 == 3 && matches!(message, PeerMessage::Batch(_)))
     });
     assert_eq!(load.publish_batches(4, is_request).list_cross_region_links(), [].into());
-    load.publish_batches(40, is_request);
+    load.publish_batches(50, is_request);
     let ack_count = std::cell::Cell::new(0);
     load.publish_batches(20, |link, message| {
         ack_count

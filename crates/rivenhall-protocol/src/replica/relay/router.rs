@@ -215,14 +215,17 @@ impl Router {
                     outbox.counters.increment(Counter::RelaySuspended);
                     suspensions.entry((route.source, is_acks)).or_default().record_failure(now);
                 }
+                // A source whose frames wait at this end has not failed.
                 let is_usable = |&relay: &NodeId| {
-                    peers.can_relay(relay)
-                        && suspensions.get(&(relay, is_acks)).is_none_or(|it| it.ends_at <= now)
+                    (relay == route.source && peers.has_queued_frames(relay))
+                        || (peers.can_relay(relay)
+                            && suspensions
+                                .get(&(relay, is_acks))
+                                .is_none_or(|it| it.ends_at <= now))
                 };
                 let source =
                     peers.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
-                // A new source would replay what is queued from the old one.
-                if source != route.source && !peers.has_queued_frames(route.source) {
+                if source != route.source {
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
                     self.has_changed = true;
