@@ -180,8 +180,11 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
     load.publish_batches(50, is_request);
     let ack_count = std::cell::Cell::new(0);
     load.publish_batches(20, |link, message| {
-        ack_count
-            .update(|it| it + usize::from(link.1 == 3 && matches!(message, PeerMessage::Ack(_))));
+        ack_count.update(|it| {
+            it + usize::from(
+                link.1 == 3 && matches!(message, PeerMessage::Ack(it) if it.signer() != NodeId(3)),
+            )
+        });
         is_request(link, message)
     });
     assert_eq!(ack_count.get(), 3, "expected one direct ack per peer and second");
