@@ -43,7 +43,6 @@ define_counters! {
     FollowingStarted => "R5: node starts to follow",
     Congested => "R6: check finds this node congested",
     RelayProbed => "R6: relay probed with a lease",
-    RelaySuspended => "R6: relay suspended for a signer",
     SourceReplaced => "R6: source replaced",
     LeaseRenewed => "R6: lease renewed",
     DetourLeased => "R6: detour leased under packet loss",

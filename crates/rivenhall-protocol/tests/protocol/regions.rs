@@ -129,27 +129,27 @@ fn r6_relay_that_fails_again_returns_later() {
         load.publish_batches(1, |_, _| false).batch_links.contains(&(3, 4))
     };
     for is_first_failure in [true, false] {
-        load.publish_batches(20, |link, _| link.1 == 3);
-        assert_eq!(is_relaying_after(&mut load, 80), is_first_failure);
+        load.publish_batches(40, |link, _| link.1 == 3);
+        // The relay missed the end of its subscriptions, which are repeated after 100 batches.
+        assert_eq!(is_relaying_after(&mut load, 110), is_first_failure);
     }
     assert!(is_relaying_after(&mut load, 160));
 }
 
 #[test]
-fn r6_relay_that_omits_batches_is_replaced_and_its_retry_delays_nothing() {
+fn r6_relay_that_omits_batches_delays_nothing_once_a_lease_covers_it() {
     let mut load = Load::new(1);
     let is_dropped = |(source, _): Link, message: &PeerMessage| {
         source == 3 && matches!(message, PeerMessage::Batch(it) if it.header().height.0 % 2 == 0)
     };
     load.publish_batches(60, is_dropped);
-    // This period includes the end of the first suspension.
-    let mut is_retried = false;
+    let mut is_still_source = false;
     for _ in 0..80 {
         let observations = load.publish_batches(1, is_dropped);
         load.assert_delivered_without_fetches(&observations, &[4, 5]);
-        is_retried |= observations.batch_links.contains(&(3, 4));
+        is_still_source |= observations.batch_links.contains(&(3, 4));
     }
-    assert!(is_retried);
+    assert!(is_still_source);
 }
 
 #[test]

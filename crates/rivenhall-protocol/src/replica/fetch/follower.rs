@@ -21,6 +21,8 @@ const START_LAG: Duration = Duration::from_millis(1500);
 const END_LAG: Duration = Duration::from_millis(500);
 /// Beyond this lag, acks certify nothing that is stored, and the direct ones are enough as claims.
 const MAX_ACK_LAG: Duration = Duration::from_millis(3500);
+/// Per chain, on average: `START_LAG` at the longest sustained batch interval.
+const MIN_BACKLOG_COUNT: usize = 75;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// With a longer lag, ranges are in a close enough order.
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -73,6 +75,11 @@ impl Follower {
             (true, false) => LaneSet::ACKS,
             (true, true) => LaneSet::default(),
         }
+    }
+
+    /// Whether responses queue at this node because it lacks so much.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.is_following() || self.missing_count >= MIN_BACKLOG_COUNT * self.known_position.len()
     }
 
     pub(super) fn is_behind(&self) -> bool {

@@ -129,7 +129,7 @@ impl GapFetcher {
             view.intake.list_buffered(self.chain).filter(|it| it.header().height <= target);
         let missing_count = target.count_above(gap.height).saturating_sub(buffered.count());
         let size_bytes = self.estimate_response_bytes(missing_count, view);
-        let is_bulk = follower.is_following() || size_bytes >= MIN_BULK_BYTES;
+        let is_bulk = follower.has_backlog() || size_bytes >= MIN_BULK_BYTES;
         // The last peer has not answered, or its lease has not helped (R6).
         if let Some(last) =
             self.last_request.take().filter(|it| view.now < it.sent_at + AGE_TIMEOUT)

@@ -1,7 +1,7 @@
 //! Where one feed comes from: its source, and the peers that send a second copy during a lease.
 //!
-//! A message that comes from elsewhere first is a sample. How long the source takes to follow
-//! decides whether the other peer's lease is renewed, and whether the source has failed.
+//! A message that comes from one of those first is a sample. How long the source takes to follow
+//! decides whether the other peer's lease is renewed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl Route {
     }
 
     pub(super) fn record_sample(&mut self, now: Duration, peer: NodeId, position: Position) {
-        if self.first_position < Some(position) {
+        if self.lease_ends.contains_key(&peer) && self.first_position < Some(position) {
             self.sample.get_or_insert(Sample { peer, position, received_at: now });
         }
     }
@@ -67,17 +67,12 @@ impl Route {
         self.sample = None;
     }
 
-    fn restart_source(&mut self, signer: NodeId, view: View) {
-        self.established_at =
-            view.now + view.peers.get_bounded_round_trip(signer) + view.peers.stall_timeout();
-        (self.first_position, self.sample) = (None, None);
-    }
-
     /// The old source keeps sending until the new one can be judged.
     pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
-        self.probe_peer(self.source, view.peers.get_bounded_round_trip(signer), view);
-        self.source = source;
-        self.restart_source(signer, view);
+        let start_delay = view.peers.get_bounded_round_trip(signer);
+        self.probe_peer(self.source, start_delay, view);
+        self.established_at = view.now + start_delay + view.peers.stall_timeout();
+        (self.source, self.first_position, self.sample) = (source, None, None);
         self.lease_ends.remove(&source);
     }
 
@@ -95,25 +90,15 @@ impl Route {
     }
 
     /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
-    pub(super) fn renew_lease(&mut self, view: View) -> bool {
-        let peer = self.find_leading_peer(view.peers.get_lateness_timeout(), view);
-        let peer = peer.filter(|peer| self.lease_ends.contains_key(peer));
-        peer.map(|peer| self.extend_lease(peer, view.now + LEASE_DURATION)).is_some()
+    pub(super) fn renew_lease(&mut self, View { now, peers, .. }: View) -> bool {
+        let sample = self.sample.take_if(|it| {
+            now >= it.received_at.max(self.established_at) + peers.get_lateness_timeout()
+        });
+        sample.map(|it| self.extend_lease(it.peer, now + LEASE_DURATION)).is_some()
     }
 
     /// Removes the leases that end by `deadline`, and returns whether there was one.
     pub(super) fn expire_leases(&mut self, deadline: Duration) -> bool {
         self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= deadline).count() > 0
-    }
-
-    /// Ends the sample if the source has failed to follow it, and returns whether it has.
-    pub(super) fn expire_sample(&mut self, view: View) -> bool {
-        self.find_leading_peer(view.peers.get_failure_timeout(), view).is_some()
-            && self.sample.take().is_some()
-    }
-
-    fn find_leading_peer(&self, min_lead: Duration, view: View) -> Option<NodeId> {
-        let Sample { peer, received_at, .. } = self.sample?;
-        (view.now >= received_at.max(self.established_at) + min_lead).then_some(peer)
     }
 }

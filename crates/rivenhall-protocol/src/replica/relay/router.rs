@@ -1,7 +1,7 @@
 //! Chooses this node's source for every feed, and keeps its peers informed of the choice.
 //!
-//! The source is the first relay of the [`Topology`] that can relay and is not suspended for the
-//! feed's signer, or else the signer.
+//! The source is the first relay of the [`Topology`] that can relay, or else the signer. If it
+//! omits messages or sends them late, a lease on another peer makes up for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,47 +22,17 @@ use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// Requests are repeated, because a transport may drop any frame.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
-/// A suspension doubles with each failure, unless the last one ended `MAX_SUSPENSION` ago.
-const MIN_SUSPENSION: Duration = Duration::from_secs(4);
-const MAX_SUSPENSION: Duration = Duration::from_secs(256);
 /// Relays drop batches for a subscriber that is behind. For this long afterwards, it blames no gap
 /// on them.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Suspension {
-    duration: Duration,
-    ends_at: Duration,
-}
-
-impl Suspension {
-    fn record_failure(&mut self, now: Duration) {
-        if let Some(elapsed) = now.checked_sub(self.ends_at) {
-            let factor = if elapsed < MAX_SUSPENSION { 2 } else { 0 };
-            self.duration = (factor * self.duration).clamp(MIN_SUSPENSION, MAX_SUSPENSION);
-            self.ends_at = now + self.duration;
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-struct SignerRoutes {
-    signer: NodeId,
-    /// Indexed by lane. Empty for this node itself.
-    routes: Vec<Route>,
-    /// By relay, and by whether its acks failed. A signer can withhold from honest relays, so a
-    /// failure counts for one signer only. A direct ack overtakes any queue of batches, so it is no
-    /// reason to move their feeds.
-    suspensions: BTreeMap<(NodeId, bool), Suspension>,
-}
 
 /// The lanes of each signer that one peer is to send.
 type Selections = BTreeMap<NodeId, LaneSet>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Router {
-    /// Indexed by signer.
-    signers: Vec<SignerRoutes>,
+    /// Indexed by signer and lane. This node's own feeds have none.
+    routes: Vec<Vec<Route>>,
     /// Indexed by peer: the last request on the current connection.
     requests: Vec<Option<Selections>>,
     /// R5: a follower subscribes to no batches.
@@ -82,11 +52,10 @@ impl Router {
     pub(crate) fn new(topology: &Topology, uses_detours: bool) -> Self {
         let create_routes = |signer| {
             let lane_count = if signer == topology.own_node { 0 } else { Lane::COUNT };
-            let routes = vec![Route::new(signer); lane_count];
-            SignerRoutes { signer, routes, suspensions: BTreeMap::new() }
+            vec![Route::new(signer); lane_count]
         };
         Self {
-            signers: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
+            routes: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
             lanes: LaneSet::ALL,
             reported_overload_level: 0,
@@ -133,7 +102,7 @@ impl Router {
         position: Position,
         is_new: bool,
     ) -> Option<NodeId> {
-        let route = self.signers[signer.index()].routes.get_mut(lane.index())?;
+        let route = self.routes[signer.index()].get_mut(lane.index())?;
         if peer == route.source {
             route.handle_source_message(position, lane == Lane::Acks);
         } else if is_new && now >= self.grace_ends_at {
@@ -154,27 +123,21 @@ impl Router {
         if view.now < self.grace_ends_at || !self.record_fetch(fetch, view) {
             return;
         }
-        let (round_trip, topology) =
-            (view.peers.get_bounded_round_trip(peer), &view.peers.topology);
+        let round_trip = view.peers.get_bounded_round_trip(peer);
         if fetch.kind == FetchKind::Batches {
-            let routes = &mut self.signers[fetch.chain.index()].routes;
+            let routes = &mut self.routes[fetch.chain.index()];
             let late_lanes =
                 fetch.list_heights().map(|height| view.guess_lane(fetch.chain, height));
             let late_sources: BTreeSet<_> =
                 late_lanes.filter_map(|lane| Some(routes.get(lane.index())?.source)).collect();
             for route in routes.iter_mut().filter(|route| late_sources.contains(&route.source)) {
-                // From another region, only a feed's relay takes a second copy.
-                let is_relay = route.source == fetch.chain || !topology.is_local(route.source);
-                if is_relay || topology.is_local(peer) {
-                    route.probe_peer(peer, round_trip, view);
-                }
+                route.probe_peer(peer, round_trip, view);
             }
         } else if view.now >= self.next_ack_lease_at {
             // Any signer's acks may be the late ones, for all chains at once. Only their leases will
             // be renewed.
             self.next_ack_lease_at = view.now + round_trip + view.peers.get_failure_timeout();
-            let routes =
-                self.signers.iter_mut().filter_map(|it| it.routes.get_mut(Lane::Acks.index()));
+            let routes = self.routes.iter_mut().filter_map(|it| it.get_mut(Lane::Acks.index()));
             routes.for_each(|route| route.probe_peer(peer, round_trip, view));
         }
         outbox.counters.increment(Counter::RelayProbed);
@@ -202,26 +165,18 @@ impl Router {
             self.grace_ends_at = now + GRACE_PERIOD;
         }
         self.detours.iter_mut().for_each(|detours| detours.advance(view));
-        for &mut SignerRoutes { signer, ref mut routes, ref mut suspensions } in &mut self.signers {
+        for (signer, routes) in (0..).map(NodeId).zip(&mut self.routes) {
             for (lane, route) in Lane::list_all().zip(routes) {
-                let is_acks = lane == Lane::Acks;
                 if is_behind {
                     route.discard_sample();
                 }
                 if route.renew_lease(view) {
                     outbox.counters.increment(Counter::LeaseRenewed);
                 }
-                if route.expire_sample(view) && route.source != signer {
-                    outbox.counters.increment(Counter::RelaySuspended);
-                    suspensions.entry((route.source, is_acks)).or_default().record_failure(now);
-                }
                 // A source whose frames wait at this end has not failed.
                 let is_usable = |&relay: &NodeId| {
-                    (relay == route.source && peers.has_queued_frames(relay))
-                        || (peers.can_relay(relay)
-                            && suspensions
-                                .get(&(relay, is_acks))
-                                .is_none_or(|it| it.ends_at <= now))
+                    peers.can_relay(relay)
+                        || (relay == route.source && peers.has_queued_frames(relay))
                 };
                 let source =
                     peers.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
@@ -259,12 +214,12 @@ impl Router {
     }
 
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
-        let mut requests = vec![Selections::new(); self.signers.len()];
-        for SignerRoutes { signer, routes, .. } in &self.signers {
+        let mut requests = vec![Selections::new(); self.routes.len()];
+        for (signer, routes) in (0..).map(NodeId).zip(&self.routes) {
             for (lane, route) in Lane::list_all().zip(routes).filter(|it| self.lanes.contains(it.0))
             {
                 for peer in route.list_peers() {
-                    requests[peer.index()].entry(*signer).or_default().insert(lane);
+                    requests[peer.index()].entry(signer).or_default().insert(lane);
                 }
             }
         }
