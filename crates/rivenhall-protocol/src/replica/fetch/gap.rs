@@ -62,7 +62,8 @@ struct Attempt {
     /// The first height that this node needs; above `fetch.first` if the request probes for a fork.
     first_needed: Height,
     sent_at: Duration,
-    /// The chain's stored bytes at that time.
+    /// This node's height and the chain's stored bytes at that time.
+    height: Height,
     stored_bytes: u64,
     /// Consecutive requests without progress. A request counts until its response shows some.
     failure_count: u32,
@@ -70,9 +71,10 @@ struct Attempt {
 
 impl Attempt {
     /// R3: a claim that its peer does not back up costs one request, with backoff.
-    fn allows_retry(&self, now: Duration) -> bool {
+    fn allows_retry(&self, now: Duration, height: Height) -> bool {
         let Some(exponent) = self.failure_count.checked_sub(1) else { return true };
-        now >= self.sent_at + MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(16)))
+        height > self.height
+            || now >= self.sent_at + MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(16)))
     }
 }
 
@@ -275,6 +277,14 @@ impl GapFetcher {
                 || ackers.count() >= view.state.committee().quorum())
     }
 
+    /// Whether the next batch is certified and has arrived, and the disk has no capacity for it yet.
+    fn is_awaiting_space(&self, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        let next_batch = view.intake.list_buffered(self.chain).next();
+        chain.certified_height() > chain.stored_height()
+            && next_batch.is_some_and(|batch| chain.is_extended_by(batch.header()))
+    }
+
     /// The highest batch that is missing below one that has arrived.
     fn find_last_missing(&self, view: View) -> Option<Height> {
         (self.kind == FetchKind::Batches)
@@ -294,6 +304,7 @@ impl GapFetcher {
         let has_capacity = self.get_height(view)
             <= chain.delivered_height() + limits.window_batches
             && match self.kind {
+                FetchKind::Batches if self.is_awaiting_space(view) => false,
                 FetchKind::Batches if chain.pending_bytes() > limits.window_bytes => false,
                 FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
                 FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
@@ -301,7 +312,10 @@ impl GapFetcher {
         offers.retain(|offer| {
             // The batch of another branch is only compared, so it needs no capacity.
             (has_capacity || offer.last <= self.get_height(view))
-                && self.attempts.get(&offer.peer).is_none_or(|it| it.allows_retry(view.now))
+                && self
+                    .attempts
+                    .get(&offer.peer)
+                    .is_none_or(|it| it.allows_retry(view.now, self.get_height(view)))
                 && self.is_turn_due(offer.peer, offer.first, age, view)
         });
     }
@@ -345,10 +359,13 @@ impl GapFetcher {
             }
             self.exclude_batches(&mut fetch, peer, age, view);
         }
-        let (sent_at, stored_bytes) = (view.now, chain.stored_bytes());
+        let (sent_at, height, stored_bytes) =
+            (view.now, self.get_height(view), chain.stored_bytes());
         let failure_count = failure_count + 1;
-        self.attempts
-            .insert(peer, Attempt { fetch, first_needed, sent_at, stored_bytes, failure_count });
+        self.attempts.insert(
+            peer,
+            Attempt { fetch, first_needed, sent_at, height, stored_bytes, failure_count },
+        );
         outbox.counters.increment(match self.kind {
             FetchKind::Batches => Counter::BatchesFetched,
             FetchKind::Certificate => Counter::CertificateFetched,
@@ -380,7 +397,10 @@ impl GapFetcher {
         scheduler: &mut Scheduler,
         view: View,
     ) -> Option<bool> {
-        let (height, remaining) = (self.get_height(view), self.find_offer(peer, view));
+        let (height, remaining) = (
+            self.get_height(view),
+            self.find_offer(peer, view).filter(|_| !self.is_awaiting_space(view)),
+        );
         let subject = self.subject();
         let attempt = (self.attempts.get_mut(&peer))
             .filter(|attempt| attempt.fetch == fetch && scheduler.has_request(peer, subject))?;

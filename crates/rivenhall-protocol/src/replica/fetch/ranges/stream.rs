@@ -11,8 +11,8 @@ use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
-/// With default ranges and 200 ms per response, one chain catches up at 80 MB/s.
-const MAX_DOWNLOADS: usize = 8;
+/// With default ranges and 400 ms to gather their shards, one chain catches up at 80 MB/s.
+const MAX_DOWNLOADS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
