@@ -8,7 +8,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [dependency-representation](dependency-representation.md) | A varint vector clock in each header |
 | [durable-state](durable-state.md) | One apply function, one durability rule, salted leaves |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
-| [replica-cost](replica-cost.md) | A work list of chains, and running counts of votes |
+| [replica-cost](replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |
 | [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
@@ -19,7 +19,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [peer-handshakes](peer-handshakes.md) | One firm's authorities per handshake; the busiest source loses its connection |
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
-| [signature-verification](signature-verification.md) | One batch per bundle of frames, and a cache of valid signatures |
+| [signature-verification](signature-verification.md) | Tables in SIMD lanes against the library's batches, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [scale](scale.md) | Compressed acks in the log, a failed trial with 1,000 nodes, and the limits at 10,000 |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |

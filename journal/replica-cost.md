@@ -45,3 +45,42 @@ Quorum and delivery records looked large, with 43 references per batch. They are
 The profile is mostly cache misses: the first read of each ack, and 43 acks per quorum. The lateness check still copies all
 claims, 64 KiB every 70 ms, which did not show at this size. Acks could share their digests in the log as they do on a
 connection, but a certificate must be readable from single records.
+
+## A node that lags
+
+On 64 machines, a node that fell 0.5 s behind delivered nothing for seconds while its CPU use rose. Acks are small, so they stay on
+time when batches are late. Each ack then made all 64 chains candidates, and each search walked 42 acks of 63 signers in vain.
+`--batch-delay-ms` and `--stripe-delay-ms` reproduce it. Cores in the state machine, in three runs on a busy machine:
+
+| Batches are late by | Before | After |
+|---|---|---|
+| Nothing | 0.044, 0.062, 0.067 | 0.050, 0.034, 0.044 |
+| 0.6 s | 0.52, 0.43, 0.38 | 0.088, 0.176, 0.112 |
+| 2 s, and every eighth by 2.2 s | 7.3, 6.5, 6.5 | 0.148, 0.083, 0.067 |
+
+A failed search now records how many votes it lacked. The next one waits for that many votes for stored batches, a new batch or a change
+of incarnations. It finds a signer's vote by interpolation, and a chain that waits for a missing batch leaves the work list. These three
+were measured only together. Lagging still costs about twice as much as being live.
+
+The queues held 0.84 s of acks, so a node further behind had to fetch a certificate for every chain. An ack whose batches are missing
+now stays for up to 3.4 s. A test shows the effect, and its gain on a cluster was not measured.
+
+## Reading each ack once
+
+The quorum search read every signer's ack again for each batch, with four cache misses per signer. Tips are now compared with the
+stored batches on arrival. Cores in the state machine, each row on top of the previous, in three alternating runs on an idle machine:
+
+| Change | 64 nodes, 20 ms | 1,000 nodes, 400 ms |
+|---|---|---|
+| None | 0.037, 0.033, 0.031 | 0.38, 0.41, 0.41 |
+| One bit per chain and signer | 0.033, 0.031, 0.028 | 0.23, 0.29, 0.35 |
+| The two changes below, which are outside the state machine | 0.033, 0.033, 0.032 | 0.25, 0.29, 0.27 |
+| The claims updated in a loop of their own | 0.041, 0.031, 0.036 | 0.22, 0.23, 0.23 |
+| Freshness counts claims before it selects one | 0.036, 0.036, 0.034 | 0.20, 0.20, 0.20 |
+
+None of them shows at 64 nodes. At 1,000 nodes I also tried:
+
+| Change | Cores before | After | Kept |
+|---|---|---|---|
+| Merkle levels hashed in place (decoding) | 0.286, 0.285, 0.299 | 0.271, 0.276, 0.291 | Yes. It is within the noise, but removes an allocation per level. |
+| Tips compressed in two passes without a branch (encoding) | 0.045, 0.049, 0.056 | 0.048, 0.052, 0.051 | No. I had blamed mispredictions for the time of its cache misses. |

@@ -92,3 +92,28 @@ In order, scaled from the figures at 1,000:
 5. **The mesh.** 50 million connections, and 5 minutes to detect a silent one.
 
 Aggregation removes the first four. Headers then remain, with 30 KB of dependencies each, and need differences from their parents.
+
+The later changes below and in [replica-cost](replica-cost.md) lower constants, and leave this order. Starting also becomes a limit:
+10,000 handshakes would take a node about 40 s of CPU, and its key tables 530 MiB.
+
+## Why the trial with 1,000 nodes failed
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Handshakes share a node's CPU, so they time out together after 5 s, and are repeated. The limit of 64 dials does not protect the node that accepts. | Reproduced with `rivenhall dev --nodes 256` on 8 cores, which is twice the trial's handshakes per core | The timeout is 5 s per 64 nodes |
+| A node that was behind [searched for quorums in vain](replica-cost.md#a-node-that-lags), and could not recover. | Reproduced at 64 nodes. For the trial it is a guess. | Fixed there |
+| A node had 0.25 cores. At 1 s intervals, the protocol alone needs 0.25 to 0.4. | `replica_cost` | None |
+
+| Handshake timeout at 256 nodes | Connections lost while starting | Ready after |
+|---|---|---|
+| 5 s, one run | 9,685 | 48 s |
+| 20 s, one run before and one after it | 13; 164 | 39 s; 43 s |
+
+The trial itself has not been repeated.
+
+## 64 nodes on one machine, again: not reached
+
+At 2,000 messages/s for 10 s every message now completes, with a p99 of 3.0 and 3.3 s in two runs. They had 8 cores of a machine
+whose other cores were busy, and a profiler. Signatures are 2% of the profile and the state machine 5%. The kernel takes 47%, of which
+15 points are the first touch of huge pages, and the testbed takes 1.4 cores. So no cheaper ack can reach 600 ms here. An idle node
+took 1.2% of a core on that machine, with a flat profile in which the kernel has 40%.

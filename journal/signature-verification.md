@@ -53,3 +53,37 @@ That did not last with 64 keys and payloads passing through the cache. Cores to 
 
 I had replaced the batches by 8-bit tables on the first figure alone. They are still the default, although the last row is faster.
 `experiments/ifma-batches.patch` has that verifier.
+
+## Own field arithmetic, in SIMD lanes
+
+Ed25519 was half of `replica_cost`'s profile at one message per batch. The tables above were bound by the library's point type: it has
+no addition of affine points, and its SIMD backends are private. Cores to decode and verify, at 64 nodes, 20 ms and 3,000 messages/s,
+in three alternating runs. The second machine was busy with other work, and equal code differed there by a factor of 1.9.
+
+| Verifier | Key tables | Idle machine, apparently without IFMA | Busy machine with IFMA |
+|---|---|---|---|
+| The tables above | 40 MiB | 0.149, 0.144, 0.156 | 0.137, 0.173, 0.208 |
+| The library's batches | None | 0.185, 0.186, 0.197 | |
+| The same, with its IFMA backend compiled in | None | 0.191, 0.189, 0.188 | |
+| **Affine tables, one lane** (other CPUs) | 24 MiB | | 0.100, 0.176, 0.146 |
+| **Affine tables, eight IFMA lanes** | 3.4 MiB | | 0.080, 0.063, 0.076 |
+
+The gain of the single lane is within that noise. The sum alone, with 4-bit key tables on the busy machine, in µs per signature:
+
+| Bundle size | 1 | 2 | 8 |
+|---|---|---|---|
+| Eight IFMA lanes | 7.0 to 9.5 | 4.6 to 6.1 | 2.8 to 6.6 |
+| Four AVX2 lanes, `experiments/avx2-lanes.patch` | 20 to 27 | 17 to 23 | 15 to 16 |
+| One lane | 17 to 18 | 16 | 14 to 16 |
+
+- I first wrote only the IFMA code, with the library's batches for other CPUs, because the earlier table showed no clear difference.
+  On the first machine that version ran at the library's speed, 28% slower than before. I infer that it lacks IFMA.
+- AVX2 needs 100 multiplications and a long carry chain per product, and gained nothing. It was not tried on a CPU without AVX-512.
+- The lanes hold parts of one signature, not eight signatures, because a direct connection's bundle has only two.
+- `ed25519-simd` 0.1 was not tried: it compiles only for CPUs with IFMA.
+
+The price is 600 lines of arithmetic, in a crate of its own because it needs `unsafe` to select instructions. It can only confirm a
+signature, by reproducing its `R`. So a wrong sum costs time, as the library then decides. A forger would have to control the wrong
+result. Tests compare the field with big integers at the limb boundaries, and the sums with the library for every torsion component.
+
+Verifying fewer acks would now save under 0.01 cores, so [it stays unbuilt](scale.md#verifying-only-the-deciding-acks-not-built).
