@@ -41,6 +41,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// three TCP retransmissions.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// 160 ms of a subscription at 100 MB/s. On a machine that is short of CPU, even a local round trip
+/// takes tens of milliseconds.
+const RESPONSE_WINDOW_BYTES: u32 = 16 << 20;
+
 /// The maximum of HTTP/2, so that subscriptions that the application does not read cannot block
 /// receipts on the same connection. The stream windows bound the memory.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -150,7 +154,7 @@ impl Connector {
         let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
         Endpoint::from_static("http://rivenhall")
             .origin(origin.parse().expect("a node's TLS name is a URI authority"))
-            .initial_stream_window_size(transport::STREAM_WINDOW_BYTES)
+            .initial_stream_window_size(RESPONSE_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)

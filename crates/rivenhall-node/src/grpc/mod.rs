@@ -50,7 +50,7 @@ use crate::supervisor::Supervisor;
 
 /// A response is closed once it reaches this size. With one more message of the largest size, it
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.
-const TARGET_RESPONSE_BYTES: usize = 1 << 20;
+const TARGET_RESPONSE_BYTES: usize = 2 << 20;
 
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
 /// and clients resume on another node.

@@ -188,11 +188,11 @@ async fn retries_after_dropped_streams_deliver_each_message_once() {
 async fn stalled_subscriber_blocks_no_receipt_and_loses_no_message() {
     let (_cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
-    let requests = (1..=10).map(|number| create_large_request("bulk", number));
-    publish_all(&client, requests).await.assert_certified(1..=10);
+    let requests = (1..=24).map(|number| create_large_request("bulk", number));
+    publish_all(&client, requests).await.assert_certified(1..=24);
     assert_eq!(
-        list_numbers(&subscription.read_until(&[create_id(0, 10)]).await),
-        Vec::from_iter(1..=10)
+        list_numbers(&subscription.read_until(&[create_id(0, 24)]).await),
+        Vec::from_iter(1..=24)
     );
 }
 
@@ -201,21 +201,21 @@ async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     let (_cluster, client) = start_quorum().await;
     // These receipts exceed the client's window and the node's send buffer.
     let mut requests = Vec::new();
-    for numbers in [1..=200, 201..=400] {
+    for numbers in (0..7).map(|index| index * 200 + 1..=index * 200 + 200) {
         requests.push(prepare_large_certificates(&client, "bulk", numbers).await);
     }
-    requests.extend((401..=440).map(|number| create_large_request("bulk", number)));
+    requests.extend((1401..=1440).map(|number| create_large_request("bulk", number)));
     let mut call = PublishCall::open(&client, stream::iter(requests)).await;
-    // The node reads 0 to 29 further requests before the receipts block it, because the second
+    // The node reads 0 to 29 further requests before the receipts block it, because the seventh
     // request keeps 3.3 MiB of the stream's 32 MiB. The required message has sequence 1.
-    wait_for_status(&client, |status| status.delivered[0].sequence > 400).await;
+    wait_for_status(&client, |status| status.delivered[0].sequence > 1400).await;
     for number in 1..=20 {
         publish_all(&client, [create_request("orders", number..=number)])
             .await
             .assert_certified(number..=number);
     }
     let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
-    assert!(bulk_count <= 429, "{bulk_count}");
+    assert!(bulk_count <= 1429, "{bulk_count}");
     call.read_to_end().await.unwrap();
-    call.assert_certified(1..=440);
+    call.assert_certified(1..=1440);
 }

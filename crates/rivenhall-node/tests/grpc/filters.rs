@@ -78,7 +78,7 @@ async fn stalled_subscription_loses_no_match() {
     // The first batches fill the window, and the others exceed the matches that the node remembers.
     for number in (1..=480).step_by(3) {
         let mut request = create_orders(number);
-        if number < 20 {
+        if number < 56 {
             request.messages.iter_mut().for_each(|it| it.payload = vec![0; 1 << 20].into());
         }
         publish_all(&client, [request]).await.assert_certified(number..=number + 2);

@@ -225,6 +225,14 @@ impl Subscription {
     /// Visits the next batches until `visit` ends the read or the subscription is current. An error
     /// skips nothing.
     pub fn visit_batches(&mut self, visit: &mut impl BatchVisitor) -> Result<()> {
+        let reader = self.reader.clone();
+        self.reader = reader.keep_segments_open();
+        let result = self.read_sources(visit);
+        self.reader = reader;
+        result
+    }
+
+    fn read_sources(&mut self, visit: &mut impl BatchVisitor) -> Result<()> {
         let mut may_retry = true;
         loop {
             match &self.source {
