@@ -1,0 +1,59 @@
+# Threads and wake-ups
+
+## Problem
+
+The node took 0.88 cores at the reference load against a goal of 0.5, and a machine switched context 36,000 times a second. The
+guess was that the node's wake-ups caused much of both. It was wrong.
+
+## Moderation and one worker
+
+A hook made a runtime thread that parks more than once per interval sleep first, as a network card moderates its interrupts
+(`experiments/wake-up-moderation.patch`). **Cluster** is one run on 64 machines, half of them with one worker, in which all nodes
+changed the interval every 20 s. **One machine** is 48 nodes in 8 regions at 3,000 messages/s on 32 cores, in three alternating runs.
+
+| Workers | Interval | Cluster: node cores | Cluster: switches/s | One machine: node cores |
+|---|---|---|---|---|
+| 2 | None | 0.912 | 36,600 | 0.45, 0.37, 0.39 |
+| 2 | 1 ms | 0.912 | 37,200 | 0.40, 0.36, 0.39 |
+| 2 | 2 ms | 0.907 | 36,500 | 0.41, 0.40, 0.36 |
+| 1 | None | 0.882 | 37,000 | 0.33, 0.33, 0.35 |
+| 1 | 1 ms | 0.877 | 35,800 | 0.35, 0.33, 0.31 |
+| 1 | 2 ms | 0.858 | 34,300 | 0.30, 0.33, 0.31 |
+
+At 2 ms each runtime thread parks at most 500 times a second, so nearly all switches belong to the rest of the machine. Moderation is
+not used. One worker saves 0.03 cores, but it would be 57% busy, and a machine that loses half of each core could not keep up. Two stay.
+
+## Where the time goes
+
+Cores on one machine of the cluster, by the 700 largest symbols. Each row includes a little of the testbed's clients.
+
+| Part | Cores |
+|---|---|
+| Kernel: sockets and the log | 0.19 |
+| Allocator | 0.08 |
+| Copies | 0.08 |
+| Ed25519 | 0.08 |
+| The replica | 0.06 |
+| BLAKE3 | 0.05 |
+| TLS | 0.05 |
+| Tokio, HTTP/2 and the node's tasks | 0.05 |
+| Decoding and validating messages | 0.03 |
+
+No row is large. With 6% of the payload and 3,500 signatures a second, a node already takes over 0.33 cores, so about half of the
+cost follows the number of batches and acks. Reaching 0.5 needs fewer of those, and not only a cheaper path for each message.
+
+## Other attempts
+
+Node cores with 32 nodes in 8 regions at 12,000 messages/s on 32 cores, in three alternating runs. The first row always ran first.
+
+| Build | Cores | Verdict |
+|---|---|---|
+| The default | 0.61, 0.54, 0.50 | |
+| With TLS writes of 64 KiB to clients, instead of a whole frame | 0.52, 0.50, 0.51 | The larger writes show no gain at this rate. They stay for replays |
+| Fat LTO and one codegen unit | 0.50, 0.47, 0.50 | Within the noise, and slower to build |
+| jemalloc, whose thread cache reuses the last freed block | 0.58, 0.56, 0.57 | Worse |
+| jemalloc with huge pages | 0.52, 0.53, 0.53 | No gain |
+
+Validating ASCII text as bytes, and skipping hidden messages without decoding them, are in the code. The first is within the noise
+of `replica_cost`, and the second was not measured. Not built, because the profile bounds each at about 0.02 cores: decrypting into
+the logged buffer, one decoding pass per response, and borrowed strings in the client.
