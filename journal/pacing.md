@@ -83,3 +83,24 @@ profile there is flat: about 35% kernel, 15% Ed25519, 8% libc (allocation and co
 each node handles a frame per batch, whatever the intervals are. A
 signal that sees socket backlog directly, such as the median rise of the peers' round trips, was not
 tried.
+
+## Six variants on 64 machines
+
+Machines change too much between runs to compare a few milliseconds. So one run of the reference load switched all nodes to the next
+variant every 10 s, three times round (`experiments/pacing-variants.patch`). Four starved nodes were seconds behind for most of it, so the
+table has the p99 at the median subscriber, which is uncertain by about 10 ms, and the median node's cores.
+
+| Variant | p99, ms | Cores |
+|---|---|---|
+| 20 ms intervals, relays write every 12 ms | 340 | 0.91 |
+| By deadline: batches every 10 ms in the five regions without slack, and every 40 ms elsewhere | 319 | 0.99 |
+| Relays write every 4 ms | 324 | 0.94 |
+| 10 ms intervals | 345 | 1.16 |
+| Two relays per region for acks | 344 | 0.95 |
+| 30 ms intervals, relays write every 18 ms | 342 | 0.80 |
+
+Completion waits for the machine with the least CPU, so CPU counts for more than these differences. The default is now 30 ms, with
+relays writing every 7.5 ms. That combination was not one of the variants; the [later runs](reference-load.md) use it.
+Pacing by deadline is the one to adopt on machines that lose no CPU.
+
+The stretch had a fault of its own on a single starved machine: see [following](following.md).

@@ -16,9 +16,9 @@ const MIN_INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
 const MIN_INTERVAL_PER_TIP: Duration = Duration::from_nanos(400);
 /// Under sustained load it has 1,000 acks, unless that takes more than [`MAX_SUSTAINED_INTERVAL`].
 const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
-/// A message waits for one interval on average, which is 8% of the propagation time across 8
-/// regions. With half of this, 64 machines of 4 cores cannot carry 100 MB/s.
-const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(20);
+/// A message waits for one interval on average. At 64 nodes, 20 ms cost 0.11 cores more, which the
+/// slowest machines lack, and gain no measurable latency.
+const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
 const BURST_ACK_COUNT: u32 = 4;
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.

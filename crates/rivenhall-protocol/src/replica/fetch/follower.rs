@@ -22,7 +22,7 @@ const END_LAG: Duration = Duration::from_millis(500);
 /// Beyond this lag, acks certify nothing that is stored, and the direct ones are enough as claims.
 const MAX_ACK_LAG: Duration = Duration::from_millis(3500);
 /// Per chain, on average: `START_LAG` at the longest sustained batch interval.
-const MIN_BACKLOG_COUNT: usize = 75;
+const MIN_BACKLOG_COUNT: usize = 50;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// With a longer lag, ranges are in a close enough order.
 const MAX_SAMPLE_COUNT: usize = 256;

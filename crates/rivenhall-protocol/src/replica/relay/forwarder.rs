@@ -26,9 +26,9 @@ const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.
 const MAX_ACK_COUNT: usize = 64;
-/// The least time between writes of forwarded messages inside the region, in ack intervals. Above
-/// a half, there is one such write between two that this node's own messages cause.
-const FLUSH_INTERVAL_RATIO: f64 = 0.6;
+/// The least time between writes of forwarded messages inside the region, in ack intervals. A message
+/// and its acks wait for this twice, so it buys latency more cheaply than shorter intervals do.
+const FLUSH_INTERVAL_RATIO: f64 = 0.25;
 
 /// The feeds of one signer.
 #[derive(Clone, Debug, Default)]
