@@ -160,6 +160,7 @@ impl StorageConfig {
             firm_shares: self.firm_shares,
             direct_io: self.direct_io,
             batch_cache_bytes: self.batch_cache.as_u64() as usize,
+            extra_compaction_threads: 2,
             ..StoreOptions::default()
         })
     }

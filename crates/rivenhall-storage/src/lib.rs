@@ -1,6 +1,6 @@
 //! Rivenhall's segmented log, checkpoints and readers.
 //!
-//! The crate is synchronous and has no thread, clock or randomness, so a node and a simulation
+//! The crate is synchronous and has no clock or randomness, so a node and a simulation
 //! run the same code. [`open_store`] recovers a data directory and returns its one
 //! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share. A [`Maintainer`]
 //! does all other file work in the background.

@@ -43,6 +43,10 @@ pub struct StoreOptions {
     /// G4: how long maintenance must be blocked before the disk counts as full. A consumer or a peer
     /// that keeps up blocks the newest segment for a moment too.
     pub stall_timeout: Duration,
+    /// How many threads help an urgent compaction. On a machine that loses a third of its CPU time,
+    /// one thread alone frees only 80 MB/s (see `journal/compaction-cost.md`). With 0, the store
+    /// starts no thread and is deterministic.
+    pub extra_compaction_threads: usize,
     /// The upper limit of the segment size, which is derived from the budget.
     pub segment_bytes: u64,
     /// The log growth after which a checkpoint is due, unless checkpoints are large.
@@ -72,6 +76,7 @@ impl Default for StoreOptions {
             replay_retention: Duration::from_hours(7 * 24),
             // Shorter than a publish waits for room, so that its refusal names the holders.
             stall_timeout: Duration::from_secs(2),
+            extra_compaction_threads: 0,
             // A restart scans the active segment.
             segment_bytes: 1 << 30,
             // A restart replays this much in well under a second.

@@ -7,18 +7,18 @@
 //! loses its disk may be unable to rebuild its shard of it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{DiskUsage, Height, NodeId, Range, RangeId, covers_heights};
+use rivenhall_protocol::{Delivery, DiskUsage, Height, NodeId, RangeId, covers_heights};
 
+use super::encoding::EncodingRound;
 use super::pace::Pace;
 use super::{Maintainer, Step};
 use crate::error::Result;
 use crate::shards::{EncodedShard, ShardEntry};
 use crate::summary::{ChainProgress, SegmentSummary};
 
-/// A step encodes about this much, so that other maintenance is not delayed.
-const MAX_STEP_BYTES: usize = 16 << 20;
 /// From 16 nodes on, the shards of a default segment share one file and two syncs.
 const MAX_FILE_BYTES: u64 = 24 << 20;
 /// Deleting shard files takes five syncs, however many they are.
@@ -78,35 +78,34 @@ impl Maintainer {
         let index = step.reader.load_index(segment)?;
         let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
         let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
-        let (reader, mut step_bytes) = (step.reader.keep_segments_open(), 0);
-        for id in BTreeSet::from_iter(ids) {
+        let mut range_ends = Vec::new();
+        for id in BTreeSet::from_iter(ids).into_iter().filter(|&id| self.find_entry(id).is_none()) {
             let heights = step.dispensable[id.chain.index()].next()..=compactable[id.chain.index()];
-            if self.find_entry(id).is_none()
-                && let Some(last) = step.reader.find_range_end(id)?
-                && heights.contains(&last.height)
-            {
-                if self.is_buffer_full() {
-                    return self.write_shards(Progress::Incomplete);
-                } else if step_bytes >= MAX_STEP_BYTES || !self.compaction.pace.request_range() {
-                    return Ok(Progress::Incomplete);
-                }
-                match reader.load_range(&last) {
-                    Ok(Some(range)) => {
-                        step_bytes += range.encoding.len();
-                        self.compaction.pace.count_range(range.encoding.len());
-                        self.add_shard(step, &range);
-                    }
-                    // The log starts within the range, which is reported as missing.
-                    Ok(None) => {}
-                    Err(error) if error.is_damage() => {
-                        self.compaction.unreadable = Some(id);
-                        return Ok(Progress::Blocked);
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
+            let last = step.reader.find_range_end(id)?;
+            range_ends.extend(last.filter(|last| heights.contains(&last.height)));
         }
-        self.write_shards(Progress::Done)
+        self.compact_ranges(step, &range_ends)
+    }
+
+    /// `Done` once the shards of the ranges with these last deliveries are durable.
+    fn compact_ranges(&mut self, step: &Step, range_ends: &[Arc<Delivery>]) -> Result<Progress> {
+        let (room_bytes, pace) = (self.get_buffer_room_bytes(), &mut self.compaction.pace);
+        let extra_count =
+            if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
+        let EncodingRound { remaining, shards, failure, .. } =
+            EncodingRound::run(range_ends, step.reader, pace, room_bytes, 1 + extra_count);
+        let is_done = remaining.is_empty();
+        shards.into_iter().for_each(|shard| self.add_shard(step, shard));
+        match failure {
+            Some((id, error)) if error.is_damage() => {
+                self.compaction.unreadable = Some(id);
+                Ok(Progress::Blocked)
+            }
+            Some((_, error)) => Err(error),
+            None if is_done => self.write_shards(Progress::Done),
+            None if self.is_buffer_full() => self.write_shards(Progress::Incomplete),
+            None => Ok(Progress::Incomplete),
+        }
     }
 
     /// Below 7 nodes a shard is the whole range, so compaction frees only the control records. It
@@ -131,11 +130,10 @@ impl Maintainer {
         self.store.shards.get_entry(id).or_else(|| unwritten.find(|entry| entry.id == id))
     }
 
-    fn add_shard(&mut self, step: &Step, range: &Range) {
+    fn add_shard(&mut self, step: &Step, shard: EncodedShard) {
         if self.compaction.unwritten.is_empty() {
             self.compaction.write_due_at = step.request.now + BACKGROUND_INTERVAL;
         }
-        let shard = EncodedShard::new(range, self.store.identity.node(), &self.store.committee);
         self.compaction.unwritten.push(shard);
     }
 
@@ -144,7 +142,12 @@ impl Maintainer {
     }
 
     fn is_buffer_full(&self) -> bool {
-        self.count_unwritten_bytes() >= MAX_FILE_BYTES.min(self.store.get_segment_bytes() / 2)
+        self.get_buffer_room_bytes() == 0
+    }
+
+    fn get_buffer_room_bytes(&self) -> u64 {
+        let max_bytes = MAX_FILE_BYTES.min(self.store.get_segment_bytes() / 2);
+        max_bytes.saturating_sub(self.count_unwritten_bytes())
     }
 
     /// Returns `progress` once the buffered shards are durable.
@@ -187,7 +190,8 @@ impl Maintainer {
     pub(super) fn restore_shards(&mut self, step: &Step) -> Result<()> {
         let now = step.request.now;
         for range in &step.request.restored_ranges {
-            self.add_shard(step, &range.to_range());
+            let (node, committee) = (self.store.identity.node(), &self.store.committee);
+            self.add_shard(step, EncodedShard::new(&range.to_range(), node, committee));
         }
         if self.is_buffer_full() || now >= self.compaction.write_due_at {
             // On a full file system, the step must go on to free space.

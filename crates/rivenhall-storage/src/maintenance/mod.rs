@@ -8,6 +8,7 @@ mod budget;
 mod checkpoints;
 mod compaction;
 mod deletion;
+mod encoding;
 mod expiry;
 mod held;
 mod pace;
@@ -27,7 +28,6 @@ use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::expiry::ReplayExpiry;
 use self::held::HeldSpaceMeter;
-use self::pace::Pace;
 use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
@@ -198,7 +198,7 @@ impl Maintainer {
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
         let (disk, initial_bytes) = self.measure_log_limit()?;
-        self.compaction.pace = Pace::new(disk, self.store.get_segment_bytes());
+        self.compaction.pace.start_step(step.request.now, disk, self.store.get_segment_bytes());
         report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;

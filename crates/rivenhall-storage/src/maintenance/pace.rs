@@ -1,42 +1,60 @@
-//! How much one step may compact. All nodes reach disk pressure together, so a segment that each
+//! How fast compaction may run. All nodes reach disk pressure together, so a segment that each
 //! compacted at once would take CPU time and disk bandwidth from the whole committee at one moment.
 //!
-//! The allowance grows with the missing free space. The rate therefore settles at that of
-//! the log, without a measurement of either.
+//! The rate grows with the missing free space. It therefore settles at the rate of the log, without
+//! a measurement of either.
+
+use std::time::Duration;
 
 use rivenhall_protocol::DiskUsage;
 
-/// Of a small deficit. At 20 steps a second and 6 GiB, 70 MB keep up with 100 MB/s.
+/// The time between steps under disk pressure.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// The part of a small deficit that an interval compacts. It falls linearly to zero, which is full
+/// speed, as maintenance becomes urgent.
 const DEFICIT_DIVISOR: u64 = 16;
-/// A segment is finished in this many steps even if the log has stopped growing.
-const MAX_STEPS_PER_SEGMENT: u64 = 16;
+/// A segment is finished in this many intervals even if the log has stopped growing.
+const MAX_INTERVALS_PER_SEGMENT: u64 = 16;
+/// A late step makes up for this many intervals.
+const MAX_CREDIT_INTERVALS: f64 = 3.0;
 
+/// A token bucket.
 #[derive(Default)]
 pub(super) struct Pace {
-    allowance_bytes: u64,
+    credit_bytes: f64,
+    updated_at: Duration,
+    is_urgent: bool,
     is_waiting: bool,
 }
 
 impl Pace {
-    /// For a step that starts with `disk`.
-    pub(super) fn new(disk: DiskUsage, segment_bytes: u64) -> Self {
+    pub(super) fn start_step(&mut self, now: Duration, disk: DiskUsage, segment_bytes: u64) {
         let deficit_bytes = disk.get_deficit_bytes();
-        // The divisor falls linearly to zero, which is full speed, as maintenance becomes urgent.
-        let interval_bytes = (disk.get_urgent_deficit_bytes() / DEFICIT_DIVISOR).max(1);
-        let divisor = DEFICIT_DIVISOR.saturating_sub(deficit_bytes / interval_bytes);
-        let allowance_bytes = (deficit_bytes.checked_div(divisor).unwrap_or(u64::MAX))
-            .max(segment_bytes.div_ceil(MAX_STEPS_PER_SEGMENT));
-        Self { allowance_bytes, is_waiting: false }
+        let unit_bytes = (disk.get_urgent_deficit_bytes() / DEFICIT_DIVISOR).max(1);
+        let divisor = DEFICIT_DIVISOR.saturating_sub(deficit_bytes / unit_bytes).max(1);
+        let interval_bytes =
+            (deficit_bytes / divisor).max(segment_bytes / MAX_INTERVALS_PER_SEGMENT) as f64;
+        let interval_count = now.saturating_sub(self.updated_at).div_duration_f64(INTERVAL);
+        // A range may be far larger than the credit, and delays the next by one interval at most.
+        self.credit_bytes = (self.credit_bytes.max(-interval_bytes)
+            + interval_count * interval_bytes)
+            .min(MAX_CREDIT_INTERVALS * interval_bytes);
+        (self.updated_at, self.is_urgent, self.is_waiting) =
+            (now, disk.is_maintenance_urgent(), false);
     }
 
     /// Returns whether the step may encode another range.
     pub(super) fn request_range(&mut self) -> bool {
-        self.is_waiting = self.allowance_bytes == 0;
+        self.is_waiting = !self.is_urgent && self.credit_bytes < 0.0;
         !self.is_waiting
     }
 
     pub(super) fn count_range(&mut self, size_bytes: usize) {
-        self.allowance_bytes = self.allowance_bytes.saturating_sub(size_bytes as u64);
+        self.credit_bytes -= size_bytes as f64;
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Whether compaction waits for the next regular step.

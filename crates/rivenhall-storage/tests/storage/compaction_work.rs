@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Committee, DurableState, Height, Limits, LogIndex, MaintenanceReport, MaintenanceRequest,
-    Member, NodeId,
+    Member, NodeId, Outgoing, RangeId, RangeRequest,
 };
-use rivenhall_storage::{FileSystem, Maintainer, MemoryFileSystem, StoreOptions, open_store};
+use rivenhall_storage::{
+    FileSystem, Maintainer, MemoryFileSystem, StoreOptions, StoreReader, open_store,
+};
 
 use crate::cluster::{Cluster, create_key};
 use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS, format_node, read_file};
@@ -51,16 +53,17 @@ static DISK: LazyLock<(Arc<Committee>, MemoryFileSystem)> = LazyLock::new(|| {
 struct CompactingStore {
     file_system: MemoryFileSystem,
     state: DurableState,
+    reader: StoreReader,
     maintainer: Maintainer,
     request: MaintenanceRequest,
 }
 
 impl CompactingStore {
     /// Disk pressure starts where the files fill about 62% of the budget.
-    fn open(used_percent: u64) -> Self {
+    fn open(used_percent: u64, extra_compaction_threads: usize) -> Self {
         let file_system = DISK.1.copy_disk();
         let disk_budget_bytes = file_system.get_used_bytes() * 100 / used_percent;
-        let options = StoreOptions { disk_budget_bytes, ..OPTIONS };
+        let options = StoreOptions { disk_budget_bytes, extra_compaction_threads, ..OPTIONS };
         let (state, _, reader) =
             open_store(Arc::new(file_system.clone()), DISK.0.clone(), NODE, options).unwrap();
         let mut request = MaintenanceRequest {
@@ -73,7 +76,7 @@ impl CompactingStore {
         let mut maintainer = Maintainer::new(&reader).unwrap();
         while maintainer.run_step(&request, 0).unwrap().has_more_work {}
         request.released = state.released_heights().to_vec();
-        Self { file_system, state, maintainer, request }
+        Self { file_system, state, reader, maintainer, request }
     }
 
     /// Also returns the number of bytes that the step has read.
@@ -92,7 +95,7 @@ impl CompactingStore {
 
 #[test]
 fn small_deficit_compacts_part_of_a_segment_per_step_and_reads_each_body_once() {
-    let (mut store, mut total_bytes) = (CompactingStore::open(63), 0);
+    let (mut store, mut total_bytes) = (CompactingStore::open(63, 0), 0);
     loop {
         let (report, read_bytes) = store.run_step();
         total_bytes += read_bytes;
@@ -101,14 +104,33 @@ fn small_deficit_compacts_part_of_a_segment_per_step_and_reads_each_body_once() 
             break;
         }
         assert!(!report.has_more_work && report.awaited.is_none(), "{report:?}");
+        // Other work may cause a step at any time.
+        assert_eq!(store.run_step().1, 0);
+        store.request.now += Duration::from_millis(50);
     }
     assert!(total_bytes < 3 * SEGMENT_BYTES / 2, "{total_bytes}");
 }
 
 #[test]
 fn large_deficit_compacts_a_whole_segment_in_one_step() {
-    let (report, _) = CompactingStore::open(75).run_step();
+    let (report, _) = CompactingStore::open(75, 0).run_step();
     assert!(report.has_more_work && report.retired_index > LogIndex(0), "{report:?}");
+}
+
+#[test]
+fn extra_threads_compute_the_same_shards() {
+    let [expected, actual] = [0, 2].map(|extra_count| {
+        let mut store = CompactingStore::open(75, extra_count);
+        while store.run_step().0.disk.is_maintenance_urgent() {}
+        let load_shard = |number| {
+            let request =
+                RangeRequest { id: RangeId { chain: NodeId(2), number }, is_shard_only: true };
+            store.reader.load_outgoing(Outgoing::Range(request)).unwrap()[0].to_frame()
+        };
+        Vec::from_iter((0..24).map(load_shard))
+    });
+    assert!(expected.iter().all(|frame| frame.len() as u64 > RANGE_BYTES / 2));
+    assert!(actual == expected);
 }
 
 #[test]
@@ -126,7 +148,7 @@ fn large_file_is_synced_after_each_mebibyte() {
 /// A node that catches up fills its disk faster than its consumer commits.
 #[test]
 fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
-    let mut store = CompactingStore::open(75);
+    let mut store = CompactingStore::open(75, 0);
     let delivered = std::mem::take(&mut store.request.released);
     for (round, now_ms) in [(1, 1900), (2, 3800)] {
         assert!(!store.is_stalled_at(now_ms));

@@ -29,6 +29,7 @@ pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
     firm_shares: true,
     replay_retention: Duration::MAX,
     stall_timeout: Duration::from_secs(2),
+    extra_compaction_threads: 0,
     segment_bytes: 4 << 10,
     checkpoint_interval_bytes: 6 << 10,
     batch_cache_bytes: 0,

@@ -25,8 +25,8 @@ const UNITS_PER_CAPACITY: u64 = 32;
 /// Maintenance deletes and compacts early. The distance to [`PUBLISH_LIMIT`] is its head start:
 /// 10 s at 100 MB/s with a budget of 6 GiB.
 const PRESSURE_LIMIT: u64 = 10;
-/// Maintenance runs at full speed and priority.
-const URGENT_LIMIT: u64 = 8;
+/// Maintenance runs at full speed and priority, before the next limit slows a catch-up.
+const URGENT_LIMIT: u64 = 9;
 /// Quorums and certificates for heights above the next one to deliver.
 const EARLY_PROOF_LIMIT: u64 = 8;
 const PUBLISH_LIMIT: u64 = 5;
