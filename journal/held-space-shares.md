@@ -14,7 +14,7 @@ its flood did the same through any honest firm's slow consumer, and `status` nam
 | A rate limit | Any rate fills a disk that nobody drains, and an honest burst looks the same |
 | **A dynamic threshold**: a firm holds at most what is free, plus an equal part of a reserve | A firm that publishes nearly everything gets about 40% of the space |
 
-Only the last was built. `storage.firm_shares = false` is the old behaviour. By calculation, at 4 firms:
+Only the last was built. Its ratio [changed later](#the-ratio). By calculation, at 4 firms:
 
 | Limit beside the reserve | One honest firm alone | One liar | The next firm after it | All others after it |
 |---|---|---|---|---|
@@ -48,7 +48,24 @@ A node over the limit still follows a quorum's acks. Following `f+1` would let t
   kept it below its offered third of the traffic; the full third would be under 10 MiB.
 - `scenarios/absent-member.toml` passes more than two budgets of 128 MiB through 16 nodes while a liar releases nothing. With shares,
   148,817 of 156,000 messages were certified and 6 of 24 publishers stayed refused (one run). It tests compaction close to a full
-  disk, so it runs without shares, as do the storage tests in which one firm fills the budget.
+  disk, so at first it ran with a switch that turned shares off, as did the storage tests in which one firm fills the budget.
+
+## The ratio
+
+A switch that lets one firm stop all others is no fix for a scenario that the defaults fail, so it was removed. Sampled every 2 s,
+that scenario ends with 87.9 MiB charged of 103 MiB that can be held, 28.5 MiB of them to the busiest firm. By calculation, at 4 firms:
+
+| Limit beside the reserve | One honest firm alone | One liar | The next firm after it | Result |
+|---|---|---|---|---|
+| What is free | 44% | 53% | 21% | The scenario fails |
+| Three times that | 62% | 68% | 16% | After a flood, the next firm exceeded its share within a tenth of the budget |
+| Eight times that | 73% | 76% | 11% | Not built |
+| **Eight times that, at most 55%, and acks up to 65%** | 55% | 65% | 21% | Both pass |
+
+No single ratio serves both: skewed traffic needs a high one near a full disk, and a flood needs a low one on an empty disk. The
+cost is that two flooding firms leave the others only the reserve; at the first ratio that took about three.
+
+Each chain at first had its firm's whole allowance, so a firm with several nodes had several between two measurements. They now divide it.
 
 ## Not covered
 

@@ -108,8 +108,6 @@ pub struct StorageConfig {
     /// The limit on the total size of the files in `data_directory`. `None` selects most of its volume.
     #[serde(with = "size_text")]
     pub disk_budget: Option<ByteSize>,
-    /// See [`StoreOptions::firm_shares`].
-    pub firm_shares: bool,
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
     #[serde(skip)]
     pub is_restored: bool,
@@ -130,7 +128,6 @@ impl Default for StorageConfig {
             data_directory: "data".into(),
             disk_budget: None,
             replay_retention: options.replay_retention,
-            firm_shares: options.firm_shares,
             direct_io: options.direct_io,
             batch_cache: ByteSize(options.batch_cache_bytes as u64),
             is_restored: false,
@@ -157,7 +154,6 @@ impl StorageConfig {
                 .disk_budget
                 .map_or(StoreOptions::VOLUME_BUDGET, |it| it.as_u64()),
             replay_retention: self.replay_retention,
-            firm_shares: self.firm_shares,
             direct_io: self.direct_io,
             batch_cache_bytes: self.batch_cache.as_u64() as usize,
             extra_compaction_threads: 2,

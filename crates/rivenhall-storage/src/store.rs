@@ -35,9 +35,6 @@ const REPLAYED_BATCHES_DIVISOR: usize = 32;
 pub struct StoreOptions {
     /// The limit on the total size of the store's files, or [`Self::VOLUME_BUDGET`].
     pub disk_budget_bytes: u64,
-    /// G6: limits each firm to a share of the budget. Without that, a firm that publishes nearly
-    /// everything outlasts twice the absence, and any firm can stop all others.
-    pub firm_shares: bool,
     /// G1: how long stable data stays readable, unless the budget needs its space.
     pub replay_retention: Duration,
     /// G4: how long maintenance must be blocked before the disk counts as full. A consumer or a peer
@@ -71,7 +68,6 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             disk_budget_bytes: 20 << 30,
-            firm_shares: true,
             // Longer than a weekend with holidays.
             replay_retention: Duration::from_hours(7 * 24),
             // Shorter than a publish waits for room, so that its refusal names the holders.

@@ -61,8 +61,6 @@ pub struct MaintenanceReport {
     pub archive: Option<ArchiveStatus>,
     pub disk: DiskUsage,
     pub held: HeldSpace,
-    /// G6: whether each firm is limited to a share of `held`.
-    pub has_firm_shares: bool,
     /// The records up to this index are about to be deleted, or copied if they are pinned.
     pub retired_index: LogIndex,
     /// Whether every sealed segment is retired, so that more can be freed only as the log grows.

@@ -345,7 +345,6 @@ fn report_flood(node: &mut Node, free_bytes: u64) {
             chain_bytes: vec![0, CAPACITY_BYTES - free_bytes, 0, 0],
             ..HeldSpace::default()
         },
-        has_firm_shares: true,
         ..MaintenanceReport::default()
     };
     node.replica.handle_maintenance(node.now, report);
@@ -362,6 +361,24 @@ fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_room() {
     assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [0, 1]);
     node.receive_acks([3], &batches[0]);
     assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+#[test]
+fn g6_firms_chains_divide_its_allowance_between_two_measurements() {
+    let [alone, with_siblings] = [1, 3].map(|nodes_per_firm| {
+        let fixture = Fixture::with_firms(7, nodes_per_firm);
+        let mut node = Node::new(&fixture, 6);
+        report_disk(&mut node, 2 << 20, 2 << 20, None);
+        for batch in fixture.create_chain(0, 60, &"x".repeat(30_000)) {
+            // No quorum forms without node 6.
+            node.receive_batches([&batch]);
+            node.receive_acks([0, 3, 4, 5], &batch);
+            node.run_for(20 * MILLISECOND);
+        }
+        node.list_delivered().len()
+    });
+    assert!((30..40).contains(&alone), "{alone}");
+    assert_eq!(with_siblings, alone.div_ceil(3));
 }
 
 /// Only node 6 has room for the flood of node 1, and the recovering node adopts its tip.

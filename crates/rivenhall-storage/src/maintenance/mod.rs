@@ -137,7 +137,6 @@ impl Maintainer {
         let search = Step { dispensable: &unneeded, ..step };
         report.missing_ranges = self.list_missing_ranges(&search)?;
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
-        report.has_firm_shares = self.store.options.firm_shares;
         report.held = self.held_space.measure_space(&step);
         report.disk = self.measure_disk()?;
         self.log_reduced_budget(report.disk, request.now);

@@ -10,14 +10,8 @@ const BUDGET_BYTES: u64 = 1 << 20;
 const PAYLOAD_BYTES: u64 = 4 << 10;
 const ROUNDS_PER_BUDGET: u64 = BUDGET_BYTES / (3 * PAYLOAD_BYTES);
 
-/// One firm publishes here, which a share would stop before the disk is full.
 fn create_options(disk_budget_bytes: u64) -> StoreOptions {
-    StoreOptions {
-        disk_budget_bytes,
-        firm_shares: false,
-        batch_cache_bytes: 0,
-        ..StoreOptions::default()
-    }
+    StoreOptions { disk_budget_bytes, batch_cache_bytes: 0, ..StoreOptions::default() }
 }
 
 impl Cluster {
@@ -74,13 +68,18 @@ fn ten_budgets_pass_through_and_a_restart_reads_less_than_one() {
 #[test]
 fn full_cluster_names_the_absent_node_and_resumes_when_it_returns_or_is_abandoned() {
     let holder = Holder::Node(NodeId(3));
-    for is_abandoned in [false, true] {
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for (is_charging_firms, is_abandoned) in cases {
         let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+        cluster.is_charging_firms = is_charging_firms;
         cluster.isolate_node(NodeId(3));
-        assert_eq!(
-            cluster.run_until_refusal(),
-            RefusalReason::DiskFull { holders: vec![holder.clone()] }
-        );
+        let holders = vec![holder.clone()];
+        let expected = if is_charging_firms {
+            RefusalReason::ShareExceeded { holders }
+        } else {
+            RefusalReason::DiskFull { holders }
+        };
+        assert_eq!(cluster.run_until_refusal(), expected);
         if is_abandoned {
             for node in &mut cluster.nodes[..3] {
                 node.replica.set_abandoned(CommitId(0), &holder, true).unwrap();
@@ -115,7 +114,8 @@ fn returning_node_delivers_a_backlog_larger_than_its_budget() {
 
 #[test]
 fn file_system_smaller_than_the_budget_acts_as_the_budget() {
-    let mut cluster = Cluster::new(StoreOptions { firm_shares: false, ..StoreOptions::default() });
+    let mut cluster = Cluster::new(StoreOptions::default());
+    cluster.is_charging_firms = false;
     cluster.nodes[0].file_system.set_capacity_bytes(BUDGET_BYTES);
     cluster.run_rounds_within_budget(2 * ROUNDS_PER_BUDGET);
 

@@ -82,6 +82,8 @@ pub(crate) struct Cluster {
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
     /// G6: this node ignores notices, as a liar would.
     pub(crate) flooding_node: Option<NodeId>,
+    /// G6: without this, held data belongs to no firm, as acks do, so that it can fill a disk (G4).
+    pub(crate) is_charging_firms: bool,
     pub(crate) now: Duration,
     session_count: u64,
 }
@@ -112,6 +114,7 @@ impl Cluster {
             blocked_link: None,
             falsify_offer: |_, _| {},
             flooding_node: None,
+            is_charging_firms: true,
             now: Duration::ZERO,
             session_count: 0,
         };
@@ -274,9 +277,12 @@ impl Cluster {
                     }
                     Output::Session(..) | Output::Committed(_) => continue,
                     Output::Maintain(request) => {
-                        let report =
-                            node.maintainer.run_step(&request, self.now.as_millis() as u64);
-                        node.replica.handle_maintenance(self.now, report.unwrap());
+                        let unix_ms = self.now.as_millis() as u64;
+                        let mut report = node.maintainer.run_step(&request, unix_ms).unwrap();
+                        if !self.is_charging_firms {
+                            report.held.chain_bytes.clear();
+                        }
+                        node.replica.handle_maintenance(self.now, report);
                         node.replica.advance(self.now);
                         continue;
                     }

@@ -17,7 +17,6 @@ use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS, format_node, read_file};
 const SEGMENT_BYTES: u64 = 256 << 10;
 const RANGE_BYTES: u64 = 32 << 10;
 const OPTIONS: StoreOptions = StoreOptions {
-    firm_shares: false,
     segment_bytes: SEGMENT_BYTES,
     checkpoint_interval_bytes: 1 << 20,
     index_cache_bytes: 1 << 20,

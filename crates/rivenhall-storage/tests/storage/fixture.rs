@@ -26,7 +26,6 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 40;
 /// Limits that a short test reaches many times. Each cache holds one entry.
 pub(crate) const SMALL_OPTIONS: StoreOptions = StoreOptions {
     disk_budget_bytes: 1 << 30,
-    firm_shares: true,
     replay_retention: Duration::MAX,
     stall_timeout: Duration::from_secs(2),
     extra_compaction_threads: 0,

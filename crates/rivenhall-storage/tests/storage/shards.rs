@@ -15,8 +15,6 @@ use crate::fixture::{SMALL_OPTIONS, read_from_cursor};
 const BUDGET_BYTES: u64 = 2 << 20;
 const OPTIONS: StoreOptions = StoreOptions {
     disk_budget_bytes: BUDGET_BYTES,
-    // One chain fills most of the budget.
-    firm_shares: false,
     segment_bytes: u64::MAX,
     checkpoint_interval_bytes: BUDGET_BYTES,
     index_cache_bytes: 1 << 20,

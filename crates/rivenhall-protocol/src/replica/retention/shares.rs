@@ -1,6 +1,6 @@
 //! G6: each firm's share of the held space, so that one firm cannot fill the disks for all.
 //!
-//! A firm may hold its part of a reserve, and as much again as the rest of the disk has free. The
+//! A firm may hold its part of a reserve, and a multiple of what is free outside it. The
 //! shares therefore follow skewed traffic without any setting (`journal/held-space-shares.md`).
 
 use std::collections::BTreeMap;
@@ -18,36 +18,59 @@ use crate::wire::PeerMessage;
 
 /// A quarter of the space is reserved in equal parts.
 pub(super) const RESERVE_DIVISOR: u64 = 4;
+/// A firm may hold this many times what is free outside the reserve. One with a third of the traffic
+/// then continues until about 95% of the space is held.
+const FREE_SPACE_RATIO: u64 = 8;
+/// At that ratio, one flood would leave the other firms little more than the reserve.
+const MAX_SHARE_PERCENT: u64 = 55;
+const MAX_ACKED_PERCENT: u64 = 65;
 /// A notice is repeated, because a transport may drop any frame.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A notice ends by itself, in case its withdrawal is dropped.
 const NOTICE_LIFETIME: Duration = Duration::from_secs(5);
 
-impl ShareUsage {
-    fn from_report(report: &MaintenanceReport, committee: &Committee) -> Self {
-        let get_bytes = |chain: &NodeId| report.held.chain_bytes.get(chain.index()).unwrap_or(&0);
-        let firms = committee.node_ids().filter(|&node| committee.get_firm_of(node)[0] == node);
-        let held_bytes = BTreeMap::from_iter(firms.map(|node| {
-            let size_bytes = committee.get_firm_of(node).iter().map(get_bytes).sum::<u64>();
-            (committee.firm_name(node).to_owned(), size_bytes)
-        }));
-        if !report.has_firm_shares {
-            return Self { held_bytes, share_bytes: report.disk.capacity_bytes };
-        }
-        let reserve_bytes =
-            report.disk.get_holdable_bytes() / RESERVE_DIVISOR / held_bytes.len() as u64;
+/// By firm.
+fn sum_held_bytes(report: &MaintenanceReport, committee: &Committee) -> BTreeMap<String, u64> {
+    let get_bytes = |chain: &NodeId| report.held.chain_bytes.get(chain.index()).unwrap_or(&0);
+    let firms = committee.node_ids().filter(|&node| committee.get_firm_of(node)[0] == node);
+    BTreeMap::from_iter(firms.map(|node| {
+        let size_bytes = committee.get_firm_of(node).iter().map(get_bytes).sum::<u64>();
+        (committee.firm_name(node).to_owned(), size_bytes)
+    }))
+}
+
+/// The limits that one measurement sets for every firm.
+struct FirmLimits {
+    holdable_bytes: u64,
+    /// One firm's part of the reserve.
+    reserve_bytes: u64,
+    /// That part, and the multiple of the free space.
+    threshold_bytes: u64,
+}
+
+impl FirmLimits {
+    fn new(report: &MaintenanceReport, held_bytes: &BTreeMap<String, u64>) -> Self {
+        let holdable_bytes = report.disk.get_holdable_bytes();
+        let reserve_bytes = holdable_bytes / RESERVE_DIVISOR / held_bytes.len() as u64;
         let unused_bytes = held_bytes.values().map(|&it| reserve_bytes.saturating_sub(it)).sum();
-        let share_bytes = reserve_bytes + report.get_room_bytes().saturating_sub(unused_bytes);
-        Self { held_bytes, share_bytes }
+        let free_bytes = report.get_room_bytes().saturating_sub(unused_bytes);
+        let threshold_bytes =
+            reserve_bytes.saturating_add(free_bytes.saturating_mul(FREE_SPACE_RATIO));
+        Self { holdable_bytes, reserve_bytes, threshold_bytes }
     }
 
-    /// How much a chain of `firm` may add to its `pending_bytes`. Acks continue up to 3/2 of the
-    /// share, so that an honest firm's batches in flight complete. Each byte also lowers the share by
-    /// one, so the gap closes after 2/5 of it.
-    fn compute_allowance_bytes(&self, firm: &str, pending_bytes: usize) -> u64 {
-        let limit_bytes = self.share_bytes.saturating_add(self.share_bytes / 2);
-        let gap_bytes = limit_bytes.saturating_sub(self.held_bytes[firm] + pending_bytes as u64);
-        gap_bytes.div_ceil(5) * 2
+    fn get_share_bytes(&self) -> u64 {
+        self.threshold_bytes.min(self.holdable_bytes / 100 * MAX_SHARE_PERCENT)
+    }
+
+    /// How much more this node acks of a firm that has `held_bytes`. That ends above the share, so
+    /// that an honest firm's batches in flight complete.
+    fn compute_allowance_bytes(&self, held_bytes: u64) -> u64 {
+        let compute_gap = |bytes: u64| bytes.saturating_add(bytes / 2).saturating_sub(held_bytes);
+        // Each byte also lowers the threshold, down to the reserve, so that gap closes early.
+        (compute_gap(self.threshold_bytes).div_ceil(2 + 3 * FREE_SPACE_RATIO) * 2)
+            .max(compute_gap(self.reserve_bytes))
+            .min((self.holdable_bytes / 100 * MAX_ACKED_PERCENT).saturating_sub(held_bytes))
     }
 }
 
@@ -89,11 +112,16 @@ impl Shares {
         outbox: &mut Outbox,
     ) {
         let committee = state.committee();
-        self.usage = ShareUsage::from_report(report, committee);
+        let held_bytes = sum_held_bytes(report, committee);
+        let limits = FirmLimits::new(report, &held_bytes);
+        self.usage = ShareUsage { held_bytes, share_bytes: limits.get_share_bytes() };
         let create_allowance = |sender| {
             let (chain, firm) = (state.get_chain(sender), committee.firm_name(sender));
-            let allowance_bytes = self.usage.compute_allowance_bytes(firm, chain.pending_bytes());
-            let max_stored_bytes = chain.stored_bytes() + allowance_bytes;
+            let held_bytes = self.usage.held_bytes[firm] + chain.pending_bytes() as u64;
+            let allowance_bytes = limits.compute_allowance_bytes(held_bytes);
+            // All of the firm's chains may use their parts before the next measurement.
+            let chain_count = committee.get_firm_of(sender).len() as u64;
+            let max_stored_bytes = chain.stored_bytes() + allowance_bytes.div_ceil(chain_count);
             ChainAllowance { max_stored_bytes, quorum_height: Height(0) }
         };
         outbox.space.allowances = committee.node_ids().map(create_allowance).collect();
