@@ -29,6 +29,8 @@ from record import (
 # What docs/capacity.md tells operators to provision.
 MAX_MEMORY_BYTES = 2 << 30
 MAX_CLOCK_ERROR_S = 1
+# How far a current node may be behind, according to docs/guarantees.md.
+MAX_CURRENT_LAG_S = 6
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -172,9 +174,32 @@ def check_p7_bounds(record: Record) -> Iterator[str]:
     return (f"{row} exceeds {limits[row.kind]}" for row in events if row.value > limits[row.kind])
 
 
+def check_idle_exits(record: Record) -> Iterator[str]:
+    """A message counts once the same recorder has read it from f+1 nodes."""
+    for recorder in range(record.plan.recorder_count):
+        histories = [history for history in record.histories if history.recorder == recorder]
+        rows = [row for history in histories for row in history.deliveries if row.node is not None]
+        sources: dict[Message, set[int | None]] = defaultdict(set)
+        deadlines_s: dict[Message, float] = {}
+        for row in sorted(rows, key=lambda row: row.received_s):
+            sources[row.message].add(row.node)
+            if len(sources[row.message]) > record.plan.max_faulty:
+                deadlines_s.setdefault(row.message, row.received_s + MAX_CURRENT_LAG_S)
+        for history in histories:
+            indexes = {row.message: index for index, row in enumerate(history.deliveries)}
+            for message, deadline_s in deadlines_s.items():
+                first = bisect_left(history.idle_exits, (deadline_s, 0))
+                for idle_exit in history.idle_exits[first : first + 1]:
+                    is_missing = indexes.get(message, inf) >= idle_exit.delivery_count
+                    if is_missing and message.subject.startswith(history.subject_prefix):
+                        yield f"{history.name} lacks {message} after {idle_exit}"
+
+
 def check_retention(record: Record) -> Iterator[str]:
     has_disk_pressure = record.get_peak(STORE_BYTES) > record.plan.disk_budget_bytes // 2
     has_disk_pressure |= record.plan.has_machine_faults
+    # With the default settings, nobody commits as the consumer `default`.
+    has_disk_pressure &= record.plan.has_small_disks
     for history in record.histories:
         if history.deletion_count and (history.is_named_consumer or not has_disk_pressure):
             yield f"{history.name} lost retained messages: {history.deletion_error}"

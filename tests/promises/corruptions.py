@@ -16,6 +16,7 @@ from record import (
     Delivery,
     Event,
     History,
+    IdleExit,
     Record,
 )
 
@@ -26,7 +27,7 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
         row for row in record.histories if not (row.subject_prefix or row.deletion_error)
     )
     rows = [row for row in history.deliveries if row.message.subject == MARKER_SUBJECT]
-    history = replace(history, deliveries=rows)
+    history = replace(history, deliveries=rows, idle_exits=[])
     first, *_, last = rows
     attempts = [row for row in record.attempts if row.messages[0].subject == MARKER_SUBJECT]
     attempt = next(attempt for attempt in attempts if first.message in attempt.messages)
@@ -55,6 +56,9 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
         record, plan=replace(record.plan, has_machine_faults=False), events=[]
     )
     overtaken_consumer = replace(overtaken, is_named_consumer=True)
+    readers = [replace(history, deliveries=[first._replace(node=n)]) for n in record.plan.nodes]
+    idle_exit = IdleExit(first.received_s + checks.MAX_CURRENT_LAG_S + 1, 0)
+    stale_reader = History("corrupted", history.recorder, idle_exits=[idle_exit])
 
     yield checks.check_p1_certified_delivery, add_history(*rows[:-1])
     yield checks.check_p2_consistency, add_history(altered)
@@ -72,6 +76,7 @@ def generate_corruptions(record: Record) -> Iterator[tuple[checks.Check, Record]
     yield checks.check_p7_bounds, replace_events(MEMORY_BYTES, checks.MAX_MEMORY_BYTES + 1)
     yield checks.check_retention, replace(record, histories=[overtaken_consumer])
     yield checks.check_retention, replace(without_pressure, histories=[overtaken])
+    yield checks.check_idle_exits, replace(record, histories=[*readers, stale_reader])
     yield checks.check_integrity, add_history(altered)
     yield checks.check_refusals, replace_attempt(attempt._replace(receipts=[], exit_status=REFUSED))
     yield checks.check_outcomes, replace_attempt(attempt._replace(receipts=[]))

@@ -179,7 +179,10 @@ class Plan:
             text = path.read_text().replace('"20GiB"', f'"{self.disk_budget_bytes}B"')
             if hosts[node] != "127.0.0.1":
                 text = re.sub(r'(peer|grpc) = "127\.0\.0\.1', r'\1 = "0.0.0.0', text)
-            if self.has_small_disks and node not in self.liars:
+            if not self.has_small_disks:
+                # Only the consumer `default` then keeps the messages that the final reads expect.
+                text = text.replace('replay_retention = "7days"', 'replay_retention = "0s"')
+            elif node not in self.liars:
                 text = text.replace("consumers = []", f'consumers = ["{CONSUMER}"]')
             else:
                 text = text.replace("unread_messages = false", "unread_messages = true")

@@ -65,6 +65,14 @@ class Delivery(NamedTuple):
     received_s: float
 
 
+class IdleExit(NamedTuple):
+    """A `subscribe` process that exited with status 0 at its `--idle-timeout`."""
+
+    started_s: float
+    # The length of its history afterwards.
+    delivery_count: int
+
+
 @dataclass
 class History:
     """One subscriber's output from the beginning, across all of its `subscribe` processes."""
@@ -78,6 +86,7 @@ class History:
     deletion_count: int = 0
     # The error with which the history ended early, because its next message was deleted.
     deletion_error: str = ""
+    idle_exits: list[IdleExit] = field(default_factory=list)
 
 
 class CertificateResult(NamedTuple):

@@ -23,6 +23,7 @@ from record import (
     CertificateResult,
     Delivery,
     History,
+    IdleExit,
     Message,
     MessageId,
     Receipt,
@@ -33,6 +34,10 @@ from record import (
 PAYLOAD_BYTES, PAYLOAD_WEIGHTS = (32, 2048, 65536, 1048576), (300, 620, 75, 5)
 # `subscribe` exits with status 1 once no node has been reachable for this long.
 UNREACHABLE_TIMEOUT_S = 30
+# With `--idle-timeout`, it does so if no node becomes current within this time.
+CATCH_UP_TIMEOUT_S = 8
+CONNECTION_ERROR = re.compile(r"cannot connect|did not respond within|transport error|h2 protocol")
+FRESHNESS_ERROR = re.compile(r"no node is reachable and current|messages behind a current node")
 
 Identity = tuple[Message, MessageId, str]
 
@@ -47,6 +52,14 @@ class Cause(NamedTuple):
 def generate_payload(seed: int) -> bytes:
     rng = Random(seed)
     return rng.randbytes(rng.choices(PAYLOAD_BYTES, PAYLOAD_WEIGHTS)[0] // 2).hex().encode()
+
+
+def is_outage_error(error: str, silence_s: float) -> bool:
+    """Whether the manual lets `subscribe` fail with `error` after `silence_s` without a message."""
+    if FRESHNESS_ERROR.search(error) and silence_s >= CATCH_UP_TIMEOUT_S:
+        return True
+    has_timed_out = silence_s >= UNREACHABLE_TIMEOUT_S or "no node is reachable" in error
+    return has_timed_out and bool(CONNECTION_ERROR.search(error))
 
 
 class Recorder:
@@ -168,8 +181,8 @@ class Recorder:
             first, after = Message(firm, "", 1, "order.once"), None
             if (cause := self.latest_cause) and rng.random() < 0.6:
                 if rng.random() < 0.3:
-                    # Other content under a number that the node has delivered.
-                    first, after = cause.message, cause.receipt.id
+                    # Other content under a number with a receipt, which the node may not know yet.
+                    first, after = cause.message, rng.choice([cause.receipt.id, None, None])
                 else:
                     # A requirement that is satisfied shortly before or after the timeout.
                     later = cause.message._replace(number=cause.message.number + rng.randint(1, 99))
@@ -209,16 +222,15 @@ class Recorder:
             has_failover = fixed_node is None and rng.random() < 0.3
             profile = self.plan.get_firm(node) if has_failover else f"node-{node}"
             arguments = ["subscribe", f"--profile={profile}/client.toml", *cursor_arguments]
+            count = rng.randint(1, int(600 * self.plan.time_scale))
             if fixed_node is None:
-                arguments += [
-                    f"--count={rng.randint(1, int(600 * self.plan.time_scale))}",
-                    "--idle-timeout=2s",
-                ]
+                arguments += [f"--count={count}", f"--idle-timeout={rng.choice([1, 2000])}ms"]
             if history.is_named_consumer:
                 arguments.append(f"--consumer={CONSUMER}")
             if history.subject_prefix:
                 arguments.append(f"--subject={history.subject_prefix}>")
-            active_s = self.clock.get_elapsed_s()
+            started_s = active_s = self.clock.get_elapsed_s()
+            end_count = len(history.deliveries) + count
             with self.commands.spawn_process(
                 arguments, subprocess.PIPE, subprocess.PIPE
             ) as process:
@@ -246,6 +258,8 @@ class Recorder:
                     process.kill()
                     return
                 error, status = process.stderr.read().decode(), process.wait()
+            if not status and len(history.deliveries) < end_count:
+                history.idle_exits.append(IdleExit(started_s, len(history.deliveries)))
             if status == 1 and "--from earliest" in error:
                 history.deletion_count += 1
                 if candidates := [other for other in candidates if other != node]:
@@ -253,8 +267,8 @@ class Recorder:
                 history.deletion_error = error
                 return
             can_resume = fixed_node is None or history.is_named_consumer
-            has_timed_out = self.clock.get_elapsed_s() - active_s >= UNREACHABLE_TIMEOUT_S
-            is_unreachable = status == 1 and (has_timed_out or "no node is reachable" in error)
+            silence_s = self.clock.get_elapsed_s() - active_s
+            is_unreachable = status == 1 and is_outage_error(error, silence_s)
             is_expected = can_resume and (not status or is_unreachable)
             if not is_expected and not self.commands.closed.wait(1):
                 self.record_error(f"{arguments}: exit status {status}: {error}")

@@ -56,6 +56,8 @@ def print_coverage(record: Record) -> None:
         f"{sum(receipt.duplicate for _, receipt in record.list_certified())} duplicate receipts\n"
         f"deliveries: {len(record.list_deliveries())} to {len(record.histories)} subscribers; "
         f"the longest interval without one is {gap_s} s from {gap_start_s} s\n"
+        f"idle timeouts: {sum(len(row.idle_exits) for row in record.histories)}; conflicts: "
+        f"{sum('SEQUENCE_CONFLICT' in row.error for row in record.attempts)}\n"
         f"dependent commands: {sum(bool(row.after) for row in record.attempts)} with --after, "
         f"{sum(bool(row.messages[0].requires) for row in record.attempts)} with --requires\n"
         f"proofs: {len(record.certificates)} certificates, {len(record.accusations)} accusations, "

@@ -59,6 +59,8 @@ class Supervisor:
         self.process: subprocess.Popen[bytes] | None = None
         self.next_flags: list[str] = []
         self.may_fail_to_start = False
+        # Where the log of the current process begins.
+        self.log_offset = 0
         if self.events:
             self.log_event("machine restart")
         elif node in plan.replaced_nodes and self.clock.get_elapsed_s() > 0:
@@ -140,6 +142,7 @@ class Supervisor:
             self.log_event(CHECKPOINT_START)
         arguments = ["node", "run", f"--config={self.directory}/node.toml", "--stop-on-stdin-close"]
         with self.log_path.open("ab") as log:
+            self.log_offset = log.tell()
             self.process = self.commands.spawn_process(
                 arguments + self.next_flags, log, log, is_liar
             )
@@ -160,8 +163,10 @@ class Supervisor:
             process.kill()
             process.communicate()
             if process.returncode != -signal.SIGKILL:
-                log = "\n".join(self.log_path.read_text(errors="replace").splitlines()[-3:])
-                is_expected = self.may_fail_to_start and "No space left" in log
+                log = self.log_path.read_bytes()[self.log_offset :].decode(errors="replace")
+                has_started = " started node=" in log
+                log = "\n".join(log.splitlines()[-3:])
+                is_expected = self.may_fail_to_start and not has_started and "No space left" in log
                 self.log_event("failed start" if is_expected else EXITED, process.returncode, log)
                 self.commands.closed.wait(1)
 
