@@ -47,7 +47,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [A node that falls behind](following.md) | It follows samples of its peers' deliveries; one peer table, scheduler and lease rule |
 | [packet-loss](packet-loss.md) | Second copies through a third region |
 | [allocator](allocator.md) | mimalloc with huge pages |
-| [client-scheduling](client-scheduling.md) | Turns paid in bytes, and one scan for many filters |
+| [client-scheduling](client-scheduling.md) | Priority paid in bytes, and one scan for many filters |
 | [wake-ups](wake-ups.md) | Two workers and no moderation; where the node's CPU time goes |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |

@@ -34,7 +34,11 @@ larger TLS writes) gave 15.9, 16.0, 19.6 against 27.1, 17.1, 21.5 ms.
 | A second thread for heavy streams | A connection's weight is unknown when it is accepted, and its socket stays with the first thread's driver |
 | Longer turns for heavy streams | One flow-control window per round of 1,000 tasks is below 100 MB/s |
 | All light tasks in one `FuturesUnordered` | Once Tokio's budget is used up, it polls every ready future in vain |
-| A waker that queues tasks without credit | Chosen, and the only one built. 32 KiB pay for one immediate turn; other tasks enter 16 at a time |
+| A waker that queues tasks without credit | Chosen, and the only one built. Each byte gives 1 µs of priority; other tasks enter 16 at a time |
+
+At first 32 KiB paid for one immediate turn. A connection that needs more turns than that for a response would finish it at the
+light tasks' pace, and new credit did not promote a queued task. In one cluster run the subscriber fell to 4% of the rate for 7 s,
+which fits that, but no local run reproduced it.
 
 I had not expected that a fair queue makes every small semaphore a convoy. A task that is granted a permit holds it while it
 waits for its turn, so 64 slots of the engine's queue admitted 64 requests per round, and 2 read permits opened 2

@@ -1,23 +1,31 @@
 //! Orders the clients' tasks by the bytes that they transfer (see `journal/client-scheduling.md`).
 //!
 //! Tokio polls ready tasks in turn, so a subscriber to the whole stream would get one turn for each
-//! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if its
-//! bytes have paid for a turn. The others wait in order, and enter a few at a time.
+//! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if it has
+//! recently transferred much. The others wait in order, and enter a few at a time.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::task::{Context, Wake, Waker};
 
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::{Duration, Instant};
 
-/// Encrypting and sending this much takes about as long as a light task's turn with a system call.
-const TURN_BYTES: usize = 32 << 10;
+/// Credit is time, so it grows for a task that transfers more than 1 MB/s.
+const CREDIT_PER_BYTE: Duration = Duration::from_micros(1);
 
-/// Two of the largest responses. A task that stops transferring loses its priority after 64 turns.
-const MAX_CREDIT_BYTES: usize = 64 * TURN_BYTES;
+/// A few small requests give no priority.
+const MIN_CREDIT: Duration = Duration::from_millis(32);
+
+/// Several times as long as a saturated thread takes to give every task a turn.
+const MAX_CREDIT: Duration = Duration::from_secs(2);
 
 /// The most turns without credit that precede one with credit: about half a millisecond.
 const GROUP_LENGTH: usize = 16;
@@ -25,7 +33,7 @@ const GROUP_LENGTH: usize = 16;
 #[derive(Clone)]
 pub(super) struct Scheduler {
     /// Holds each task at most once.
-    queue: mpsc::UnboundedSender<Waker>,
+    queue: mpsc::UnboundedSender<Arc<Task>>,
 }
 
 impl Scheduler {
@@ -35,7 +43,7 @@ impl Scheduler {
         let release_tasks = async move {
             let mut group = Vec::new();
             while waiting.recv_many(&mut group, GROUP_LENGTH).await > 0 {
-                group.drain(..).for_each(Waker::wake);
+                group.drain(..).for_each(Task::release);
                 if !waiting.is_empty() {
                     // Returns after the group has run and the sockets have been polled.
                     tokio::task::yield_now().await;
@@ -54,7 +62,8 @@ impl Scheduler {
 pub(super) struct Task {
     scheduler: Scheduler,
     parent: Option<Arc<Task>>,
-    credit_bytes: AtomicUsize,
+    credit_expiry: Mutex<Instant>,
+    is_queued: AtomicBool,
     is_prioritized: AtomicBool,
     is_running: AtomicBool,
     has_running_child: AtomicBool,
@@ -66,7 +75,8 @@ impl Task {
         Arc::new(Self {
             scheduler,
             parent,
-            credit_bytes: 0.into(),
+            credit_expiry: Instant::now().into(),
+            is_queued: false.into(),
             is_prioritized: false.into(),
             is_running: false.into(),
             has_running_child: false.into(),
@@ -80,7 +90,8 @@ impl Task {
     }
 
     pub(super) fn add_credit(&self, size_bytes: usize) {
-        self.credit_bytes.update(Relaxed, Relaxed, |it| MAX_CREDIT_BYTES.min(it + size_bytes));
+        let (now, mut expiry) = (Instant::now(), self.credit_expiry.lock());
+        *expiry = now + MAX_CREDIT.min(*expiry - now + CREDIT_PER_BYTE * size_bytes as u32);
         if let Some(parent) = &self.parent {
             parent.add_credit(size_bytes);
         }
@@ -116,31 +127,37 @@ impl Task {
     }
 
     /// A hand-over between a connection and its call continues the same turn.
-    fn take_turn(&self) -> bool {
+    fn has_priority(&self) -> bool {
         self.is_prioritized.load(Relaxed)
             || self.has_running_child.load(Relaxed)
             || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
-            || self
-                .credit_bytes
-                .try_update(Relaxed, Relaxed, |it| it.checked_sub(TURN_BYTES))
-                .is_ok()
+            || *self.credit_expiry.lock() > Instant::now() + MIN_CREDIT
+    }
+
+    fn release(self: Arc<Self>) {
+        self.is_queued.swap(false, SeqCst);
+        self.waker.wake();
     }
 }
 
 impl Wake for Task {
+    /// A task that gains priority does not wait for its entry in the queue.
     fn wake(self: Arc<Self>) {
-        let Some(waker) = self.waker.take() else { return };
-        if self.take_turn() {
-            waker.wake();
-        } else if let Err(error) = self.scheduler.queue.send(waker) {
+        if self.has_priority() {
+            self.waker.wake();
+        } else if !self.is_queued.swap(true, SeqCst)
+            && self.scheduler.queue.send(self.clone()).is_err()
+        {
             // The node is stopping, and nothing releases the queue.
-            error.0.wake();
+            self.release();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+
     use tokio::task::yield_now;
 
     use super::*;
@@ -175,7 +192,7 @@ mod tests {
         tokio::spawn(transfer).await.unwrap()
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn bulk_transfer_or_permit_holder_waits_for_few_light_tasks_and_starves_none() {
         for turn_count in
             [count_light_turns(1 << 20, false).await, count_light_turns(0, true).await]
@@ -184,7 +201,31 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn queued_task_is_promoted_by_credit_for_any_number_of_turns_until_it_expires() {
+        // Nothing releases the queue.
+        let (scheduler, _release_tasks) = Scheduler::new();
+        let (task, turn_count) = (scheduler.create_task(), Arc::new(AtomicUsize::new(0)));
+        let counter = turn_count.clone();
+        tokio::spawn(task.clone().run(poll_fn(move |_| {
+            counter.fetch_add(1, Relaxed);
+            std::task::Poll::<()>::Pending
+        })));
+        let count_turns = async || {
+            for _ in 0..1000 {
+                task.wake_by_ref();
+                yield_now().await;
+            }
+            turn_count.swap(0, Relaxed)
+        };
+        assert_eq!(count_turns().await, 1);
+        task.add_credit(100 << 20);
+        assert_eq!(count_turns().await, 1000);
+        tokio::time::advance(MAX_CREDIT).await;
+        assert_eq!(count_turns().await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn light_task_waits_for_all_earlier_ones() {
         let turn_count = count_light_turns(100, false).await;
         assert!((99_000..102_000).contains(&turn_count), "{turn_count}");
