@@ -58,9 +58,15 @@ time when batches are late. Each ack then made all 64 chains candidates, and eac
 | 0.6 s | 0.52, 0.43, 0.38 | 0.088, 0.176, 0.112 |
 | 2 s, and every eighth by 2.2 s | 7.3, 6.5, 6.5 | 0.148, 0.083, 0.067 |
 
+On an idle machine without IFMA the three rows went from 0.028-0.030 to 0.030-0.034, from 0.28-0.43 to 0.093-0.107, and from 6.3-8.7
+to 0.045-0.071.
+
 A failed search now records how many votes it lacked. The next one waits for that many votes for stored batches, a new batch or a change
 of incarnations. It finds a signer's vote by interpolation, and a chain that waits for a missing batch leaves the work list. These three
 were measured only together. Lagging still costs about twice as much as being live.
+
+A temporary assertion compared every step with an exhaustive search. In 16 of 300 seeds it found a quorum that this search had not.
+With signers whose tips fall (liars, or a truncation) left out, it found none in 400 seeds. Such a quorum waits for a later batch or ack.
 
 The queues held 0.84 s of acks, so a node further behind had to fetch a certificate for every chain. An ack whose batches are missing
 now stays for up to 3.4 s. A test shows the effect, and its gain on a cluster was not measured.

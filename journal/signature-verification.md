@@ -60,15 +60,17 @@ Ed25519 was half of `replica_cost`'s profile at one message per batch. The table
 no addition of affine points, and its SIMD backends are private. Cores to decode and verify, at 64 nodes, 20 ms and 3,000 messages/s,
 in three alternating runs. The second machine was busy with other work, and equal code differed there by a factor of 1.9.
 
-| Verifier | Key tables | Idle machine, apparently without IFMA | Busy machine with IFMA |
+| Verifier | Key tables | Idle machine, without IFMA | Busy machine with IFMA |
 |---|---|---|---|
 | The tables above | 40 MiB | 0.149, 0.144, 0.156 | 0.137, 0.173, 0.208 |
+| The same, in the runs of the last three rows | 40 MiB | 0.144, 0.147, 0.141 | |
 | The library's batches | None | 0.185, 0.186, 0.197 | |
 | The same, with its IFMA backend compiled in | None | 0.191, 0.189, 0.188 | |
-| **Affine tables, one lane** (other CPUs) | 24 MiB | | 0.100, 0.176, 0.146 |
+| **Affine tables, one lane** (other CPUs) | 24 MiB | 0.126, 0.123, 0.126 | 0.100, 0.176, 0.146 |
+| Affine tables, four AVX2 lanes | 24 MiB | 0.127, 0.119, 0.115 | |
 | **Affine tables, eight IFMA lanes** | 3.4 MiB | | 0.080, 0.063, 0.076 |
 
-The gain of the single lane is within that noise. The sum alone, with 4-bit key tables on the busy machine, in µs per signature:
+The sum alone, with 4-bit key tables on the busy machine, in µs per signature:
 
 | Bundle size | 1 | 2 | 8 |
 |---|---|---|---|
@@ -77,8 +79,8 @@ The gain of the single lane is within that noise. The sum alone, with 4-bit key 
 | One lane | 17 to 18 | 16 | 14 to 16 |
 
 - I first wrote only the IFMA code, with the library's batches for other CPUs, because the earlier table showed no clear difference.
-  On the first machine that version ran at the library's speed, 28% slower than before. I infer that it lacks IFMA.
-- AVX2 needs 100 multiplications and a long carry chain per product, and gained nothing. It was not tried on a CPU without AVX-512.
+  On the first machine that version ran at the library's speed, 28% slower than before. Machines of one model name differ in this.
+- AVX2 needs 100 multiplications and a long carry chain per product, and gained nothing clear on either machine.
 - The lanes hold parts of one signature, not eight signatures, because a direct connection's bundle has only two.
 - `ed25519-simd` 0.1 was not tried: it compiles only for CPUs with IFMA.
 
@@ -86,4 +88,4 @@ The price is 600 lines of arithmetic, in a crate of its own because it needs `un
 signature, by reproducing its `R`. So a wrong sum costs time, as the library then decides. A forger would have to control the wrong
 result. Tests compare the field with big integers at the limb boundaries, and the sums with the library for every torsion component.
 
-Verifying fewer acks would now save under 0.01 cores, so [it stays unbuilt](scale.md#verifying-only-the-deciding-acks-not-built).
+Verifying fewer acks would now save about 0.01 cores at most, so [it stays unbuilt](scale.md#verifying-only-the-deciding-acks-not-built).
