@@ -1,0 +1,75 @@
+# The cost and the pace of compaction
+
+## Problem
+
+With one node of 64 away at 100 MB/s, the others' p99 rose to 8 to 27 s. Compaction took 0.57 cores, a segment at a time, on all nodes
+at once. This reproduces it on one machine:
+
+```sh
+cargo run --release -p rivenhall-simulation --example replica_cost -- \
+  --interval-ms 20 --seconds 45 --repetitions 1 --commit-steps 50 --data-directory DIR
+cargo run --release -p rivenhall-protocol --example shard_cost
+```
+
+## Why a node still computes all shards
+
+The plan was to compute only the node's own shard. But 21 liars outnumber `k = 16`, and the 16 honest shards of 37 can be found without a
+subset search only if honest holders vouch for each other. The common Merkle root does that, and needs the digests of all `n` shards.
+None of the alternatives was built.
+
+| Option | Why not |
+|---|---|
+| No root; decode, and check against the certificate | A failure names no liar. |
+| A public linear fingerprint of the `k` parts | A liar solves for a wrong shard with the same fingerprint. |
+| A linear fingerprint under each holder's secret key | Sound only if the key never leaves the holder, since a liar can ask as a reader. So a reader must upload disputed shards, 5 MB per holder that it asks. It also needs a new universal hash, and the root for existing files. It would save about 0.13 cores, and is the next step. |
+| The sender computes the root | A lying sender gives each holder another, unless it is in the certified header. |
+| Each holder hashes half of the other shards | The 16 honest holders need not lie in one half. |
+
+## Changes
+
+Three alternating runs on an otherwise unused machine, before the last two changes under [Pace and priority](#pace-and-priority):
+
+| | Before | After |
+|---|---|---|
+| Maintenance while compacting, cores | 0.473, 0.453, 0.515 | 0.246, 0.269, 0.262 |
+| Commits meanwhile, cores | 0.052, 0.051, 0.058 | 0.076, 0.081, 0.080 |
+| Maintenance with no member away, cores | 0.016, 0.016, 0.020 | 0.015, 0.017, 0.014 |
+| Encoding 2,233 KiB at 64 nodes, ms | 3.5, 3.6, 4.2 | 3.0, 3.0, 3.0 |
+| Decoding and verifying it, ms | Not measured | 3.3, 3.4, 3.3 |
+
+The rise in the commits' time is unexplained. The target of 0.1 cores is missed while a node compacts: encoding alone takes 0.14.
+Only the first change was timed alone.
+
+| Change | Effect |
+|---|---|
+| Encode in stripes of 5 KiB, and hash one shard per SIMD lane | 0.03 cores. The guess was half of the time, but BLAKE3 and the transform are bound by arithmetic, not by memory. |
+| Log the fingerprints of batches whose messages average 1 KiB or more | Outlines no longer read, decode and hash every body again. The log grows by 1.5%. |
+| Keep segments open, and read a record's header and metadata together | One or two system calls per record instead of six |
+| Do not reload the last outline file to learn that it is too large to merge | One file less to decode per segment |
+| Interpolate only the missing parts | The library's decoder took about 0.45 cores of a returning node. The work per byte grows with `k`: 9.8 ms per range at 256 nodes. |
+| Sync a large file after each MiB | A commit queues behind 1 MiB instead of 5 to 10. |
+
+In a profile, the rest is reading bodies (a sixth), assembling certificates (a ninth), outlines (a tenth) and one copy (a twentieth).
+
+## Pace and priority
+
+| Attempt | Result |
+|---|---|
+| An allowance per step, proportional to the missing free space | Filling a spare causes 32 steps in a row, which compacted two segments: up to 390 ms of CPU time at once. |
+| Nice 5 for the one maintenance thread | `absent-member.toml` on 6 cores: p99 4,379 ms and 5 refusals, against 615 ms as released. Live work grows to fill the cores. |
+| **A second thread at normal priority for urgent steps** | 722 ms and no refusal. An unprivileged thread cannot raise its priority again. |
+| **A token bucket in time** | At most 120 ms at once, on a busy machine. Outlines and deletion are not paced. |
+| **Three threads while urgent, from 9/32 free instead of 8/32** | Seconds of maintenance per second of log, on a busy machine: 0.21 and 0.35, against 0.50, 0.53 and 0.52. |
+
+One run on 64 machines preceded the last two. With a node away for 60 s, p99 was 484 ms, against 538 ms before the fault and 21,050 ms
+with the old compaction. A compacting node's maintenance took 0.30 to 0.35 cores; the mean over the absence was 0.10 more than without it, because
+compaction starts only after 40 s. But one machine with 1.2 cores of steal gave its urgent thread 0.38 cores. It freed 80 MB/s,
+reached the publish limit in 40 s and stopped publishing for 7 s. That is why urgent compaction has more threads.
+
+Starting before there is disk pressure was not built. It only postpones a deficit in rate, and spends CPU time on every short absence.
+
+## The log's write path
+
+On those machines the log thread takes 0.09 to 0.12 cores, and a bare buffered overwrite of 100 MB/s takes 0.10. Filling spares from
+one static 16 KiB buffer, instead of clearing 2 MiB per step, took 0.102, 0.048 and 0.045 cores against 0.045, 0.123 and 0.077.
+That is within the noise, so it was dropped.
