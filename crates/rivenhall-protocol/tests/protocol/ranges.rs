@@ -364,3 +364,33 @@ fn r5_live_batches_that_depend_on_the_backlog_take_a_sixteenth_of_the_disk() {
     node.receive_certified_batches(&fixture.create_chain(2, 1, "backlog"));
     assert_eq!(node.get_acked_tip(1).height, Height(10));
 }
+
+/// Otherwise catch-up and maintenance would wait for each other until the node refused publishes.
+#[test]
+fn r5_catch_up_on_a_low_disk_waits_only_while_a_segment_remains_to_be_retired() {
+    let fixture = create_fixture(4);
+    let chain = fixture.create_chain(1, 4, "a");
+    let response = decode_frame(&fixture, encode_range(&create_range(&fixture, &chain))).unwrap();
+    let disk = DiskUsage { capacity_bytes: 32 << 25, free_bytes: 5 << 25, ..Default::default() };
+    for is_log_retired in [false, true] {
+        let mut node = Node::new(&fixture, 0);
+        let report = MaintenanceReport { disk, is_log_retired, ..Default::default() };
+        node.replica.handle_maintenance(node.now, report);
+        for peer in 1..4 {
+            node.handle_frame(peer, &fixture.sign_ack(peer, 1, &[], &[&chain[3]]));
+        }
+        while node.now < 4 * SECOND {
+            node.run_for(10 * MILLISECOND);
+            for (peer, message) in std::mem::take(&mut node.sent) {
+                let response = match message {
+                    PeerMessage::Fetch(request) => PeerMessage::FetchDone(request),
+                    PeerMessage::RangeRequest(_) => response.clone(),
+                    _ => continue,
+                };
+                node.handle_frame(peer.unwrap().0, &response);
+            }
+        }
+        let expected = Height(if is_log_retired { 4 } else { 0 });
+        assert_eq!(node.get_member(1).delivered_height, expected);
+    }
+}
