@@ -277,6 +277,30 @@ fn r1_buffered_batch_that_cannot_be_stored_does_not_exclude_its_height_from_a_fe
     assert!(fetches.any(|fetch| fetch.first == Height(1) && !fetch.is_excluded(Height(1))));
 }
 
+/// The first batch is certified and has no room, and no peer serves the second one's certificate.
+#[test]
+fn r3_certificate_request_backs_off_while_a_batch_waits_for_space() {
+    let fixture = Fixture::new();
+    let payload = "x".repeat(100_000);
+    let first = fixture.draft_first(1).add_message(create_message("p", 1, &payload));
+    let first = first.set_dependency(2, 1).sign();
+    let second = fixture.draft_child(&first).sign();
+    let mut node = Node::new(&fixture, 0);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    node.receive_certified_batches(&[first]);
+    node.receive_frame(3, &fixture.sign_ack(3, 2, &[&second], &[&second]));
+    let mut request_count = 0;
+    for _ in 0..1000 {
+        node.run_for(10 * MILLISECOND);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            let PeerMessage::Fetch(fetch) = message else { continue };
+            node.handle_frame(peer.unwrap().0, &PeerMessage::FetchDone(fetch));
+            request_count += usize::from(fetch.chain == NodeId(1));
+        }
+    }
+    assert!((1..=10).contains(&request_count), "{request_count} requests in 10 s");
+}
+
 #[test]
 fn g1_recovering_node_releases_what_it_has_delivered() {
     let fixture = Fixture::new();

@@ -281,7 +281,8 @@ impl GapFetcher {
     fn is_awaiting_space(&self, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
         let next_batch = view.intake.list_buffered(self.chain).next();
-        chain.certified_height() > chain.stored_height()
+        self.kind == FetchKind::Batches
+            && chain.certified_height() > chain.stored_height()
             && next_batch.is_some_and(|batch| chain.is_extended_by(batch.header()))
     }
 
