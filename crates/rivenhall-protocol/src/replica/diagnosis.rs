@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::Replica;
+use super::broadcast::tally::Tally;
+use super::peers::Peers;
+use crate::state::DurableState;
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::warning::LimitUsage;
@@ -47,89 +49,85 @@ pub struct ProducerProgress {
     pub acked_number: u64,
 }
 
+impl ProducerProgress {
+    pub(super) fn new(node: NodeId, producer: &ProducerName, state: &DurableState) -> Self {
+        let key = producer.to_key();
+        let senders = state.committee().get_firm_of(node).iter();
+        Self {
+            delivered_number: state.get_delivered_number(node, key),
+            acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
+                .fold(0, u64::max),
+        }
+    }
+}
+
 /// Returns "node 3" or "nodes 1, 2".
 pub fn format_nodes(nodes: &[NodeId]) -> String {
     let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
     format!("{} {ids}", if nodes.len() == 1 { "node" } else { "nodes" })
 }
 
-impl Replica {
-    /// Indexed by node. It takes time quadratic in the committee's size.
-    pub fn diagnose_members(&self) -> Vec<MemberDiagnosis> {
-        let committee = self.state.committee();
-        let diagnose_member = |node| MemberDiagnosis {
-            next_height: self.state.get_chain(node).delivered_height().next(),
-            blocker: self.find_blocker(node),
-            known_height: self.compute_known_height(node),
-            lag_batch_count: 0,
-            fault_counts: self.peers[node].fault_counts.clone(),
-            limits: self.state.list_limit_usage(node, 0).collect(),
-        };
-        let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
-        for chain in committee.node_ids() {
-            let known_height = members[chain.index()].known_height;
-            for (member, height) in members.iter_mut().zip(self.list_delivered_claims(chain)) {
-                member.lag_batch_count += known_height.0.saturating_sub(height.0);
-            }
-        }
-        members
-    }
-
-    /// `node` is any node of the producer's firm.
-    pub fn get_producer_progress(&self, node: NodeId, producer: &ProducerName) -> ProducerProgress {
-        let (state, key) = (&self.state, producer.to_key());
-        let senders = state.committee().get_firm_of(node).iter();
-        ProducerProgress {
-            delivered_number: state.get_delivered_number(node, key),
-            acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
-                .fold(0, u64::max),
+pub(super) fn diagnose_members(
+    peers: &Peers,
+    tally: &Tally,
+    state: &DurableState,
+) -> Vec<MemberDiagnosis> {
+    let committee = state.committee();
+    let diagnose_member = |node| MemberDiagnosis {
+        next_height: state.get_chain(node).delivered_height().next(),
+        blocker: find_blocker(node, tally, state),
+        known_height: compute_known_height(node, tally, state),
+        lag_batch_count: 0,
+        fault_counts: peers[node].fault_counts.clone(),
+        limits: state.list_limit_usage(node, 0).collect(),
+    };
+    let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
+    for chain in committee.node_ids() {
+        let known_height = members[chain.index()].known_height;
+        for (member, height) in members.iter_mut().zip(tally.list_delivered_heights(chain, state)) {
+            member.lag_batch_count += known_height.0.saturating_sub(height.0);
         }
     }
+    members
+}
 
-    fn list_delivered_claims(&self, chain: NodeId) -> Vec<Height> {
-        let mut heights = self.tally.get_claims(chain).delivered.to_vec();
-        heights[self.state.node().index()] = self.state.get_chain(chain).delivered_height();
-        heights
-    }
+/// R3: the claims of `f` liars make no honest node appear to lag.
+fn compute_known_height(chain: NodeId, tally: &Tally, state: &DurableState) -> Height {
+    tally.compute_known_height(chain).max(state.get_chain(chain).delivered_height())
+}
 
-    /// R3: the claims of `f` liars make no honest node appear to lag.
-    fn compute_known_height(&self, chain: NodeId) -> Height {
-        self.tally.compute_known_height(chain).max(self.state.get_chain(chain).delivered_height())
+fn find_blocker(sender: NodeId, tally: &Tally, state: &DurableState) -> Option<Blocker> {
+    let (committee, chain) = (state.committee(), state.get_chain(sender));
+    let height = chain.delivered_height().next();
+    let is_certified = chain.certified_height() >= height;
+    let has_any_certificate = is_certified || compute_known_height(sender, tally, state) >= height;
+    // B7: what is not certified on such a chain never will be.
+    if chain.evidence.is_some() && !has_any_certificate {
+        return None;
     }
-
-    fn find_blocker(&self, sender: NodeId) -> Option<Blocker> {
-        let (committee, chain) = (self.state.committee(), self.state.get_chain(sender));
-        let height = chain.delivered_height().next();
-        let is_certified = chain.certified_height() >= height;
-        let has_any_certificate = is_certified || self.compute_known_height(sender) >= height;
-        // B7: what is not certified on such a chain never will be.
-        if chain.evidence.is_some() && !has_any_certificate {
-            return None;
-        }
-        let claims = self.tally.get_claims(sender);
-        let missing =
-            Vec::from_iter(committee.node_ids().filter(|node| claims.acked[node.index()] < height));
-        let ack_count = committee.size() - missing.len();
-        let Some(batch) = chain.get_pending(height) else {
-            let exists = has_any_certificate || ack_count > committee.max_faulty();
-            return exists.then_some(Blocker::Body);
-        };
-        let dependency = (committee.node_ids().zip(batch.header.dependencies.iter()))
-            .find(|&(chain, &height)| height > self.state.get_chain(chain).delivered_height());
-        if let Some((chain, &height)) = dependency {
-            return Some(Blocker::Dependency { chain, height });
-        }
-        let requirement = (batch.summary.requirements[batch.met_requirement_count..].iter())
-            .find(|it| it.number > self.state.get_delivered_number(it.node, it.producer));
-        Some(if let Some(requirement) = requirement {
-            let firm = committee.firm_name(requirement.node).to_owned();
-            Blocker::Requirement { firm, number: requirement.number }
-        } else if is_certified {
-            Blocker::Disk
-        } else if has_any_certificate || ack_count >= committee.quorum() {
-            Blocker::Certificate
-        } else {
-            Blocker::Acks { needed_count: committee.quorum() - ack_count, missing }
-        })
+    let claims = tally.get_claims(sender);
+    let missing =
+        Vec::from_iter(committee.node_ids().filter(|node| claims.acked[node.index()] < height));
+    let ack_count = committee.size() - missing.len();
+    let Some(batch) = chain.get_pending(height) else {
+        let exists = has_any_certificate || ack_count > committee.max_faulty();
+        return exists.then_some(Blocker::Body);
+    };
+    let dependency = (committee.node_ids().zip(batch.header.dependencies.iter()))
+        .find(|&(chain, &height)| height > state.get_chain(chain).delivered_height());
+    if let Some((chain, &height)) = dependency {
+        return Some(Blocker::Dependency { chain, height });
     }
+    let requirement = (batch.summary.requirements[batch.met_requirement_count..].iter())
+        .find(|it| it.number > state.get_delivered_number(it.node, it.producer));
+    Some(if let Some(requirement) = requirement {
+        let firm = committee.firm_name(requirement.node).to_owned();
+        Blocker::Requirement { firm, number: requirement.number }
+    } else if is_certified {
+        Blocker::Disk
+    } else if has_any_certificate || ack_count >= committee.quorum() {
+        Blocker::Certificate
+    } else {
+        Blocker::Acks { needed_count: committee.quorum() - ack_count, missing }
+    })
 }

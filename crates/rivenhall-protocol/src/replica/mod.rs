@@ -17,13 +17,14 @@ mod relay;
 mod retention;
 mod snapshots;
 mod status;
-mod usage;
 mod view;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use self::broadcast::acker::Acker;
+use self::broadcast::delivery::Pipeline;
 use self::broadcast::intake::{self, Intake};
 use self::broadcast::pacer::Pacer;
 pub use self::broadcast::pacer::Settings;
@@ -37,19 +38,22 @@ use self::peers::{Peers, Topology};
 use self::publish::batcher::Batcher;
 use self::recovery::Recovery;
 use self::relay::{Forwarder, Router};
-use self::retention::Retention;
+use self::retention::{Retention, holders};
 use self::snapshots::Snapshots;
-pub use self::usage::BufferUsage;
+pub use self::status::BufferUsage;
 use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::batch::VerifiedBatch;
-use crate::types::counters::{Counter, Counters};
+use crate::types::consumer::{CommitId, ConsumerError, ConsumerName};
+use crate::types::cursor::Cursor;
+use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
-use crate::types::ids::{LogIndex, NodeId};
+use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
-use crate::types::output::{DisseminationStatus, Outgoing, Output, SessionId};
+use crate::types::output::{Outgoing, Output, SessionId};
 use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
@@ -127,10 +131,10 @@ impl Replica {
         };
         // A new holder is added before an old one is removed, so that nothing is released in between.
         if has_archive {
-            replica.declare_archive(true);
+            holders::declare_archive(true, &mut replica.state, &mut replica.outbox);
         }
         replica.declare_consumers(consumers);
-        replica.declare_archive(has_archive);
+        holders::declare_archive(has_archive, &mut replica.state, &mut replica.outbox);
         replica
     }
 
@@ -195,7 +199,10 @@ impl Replica {
                 self.retention.shares.handle_notice(now, peer, is_exceeded);
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
-            PeerMessage::Snapshot(message) => self.handle_snapshot_message(now, peer, &message),
+            PeerMessage::Snapshot(message) => {
+                let (report, view) = (&self.retention.report, create_view!(self, now));
+                self.snapshots.handle_message(peer, &message, report, view, outbox);
+            }
             PeerMessage::Fetch(request) => {
                 let max_batch_count = state.committee().max_pending_batches();
                 let chain = state.get_chain(request.chain);
@@ -222,7 +229,12 @@ impl Replica {
         let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
         self.tally.insert_delivered(header.sender, &header.dependencies);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
-        self.store_batches(header.sender);
+        self.intake.store_batches(
+            header.sender,
+            &mut self.peers,
+            &mut self.state,
+            &mut self.outbox,
+        );
         let is_new =
             !was_held && self.intake.holds_height(header.sender, header.height, &self.state);
         if is_new {
@@ -271,16 +283,27 @@ impl Replica {
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
     pub fn handle_fault(&mut self, peer: NodeId, reason: &'static str) {
-        *self.peers[peer].fault_counts.entry(reason).or_default() += 1;
+        self.peers.count_fault(peer, reason);
     }
 
     /// Takes the answer to an [`Output::Query`].
     pub fn handle_answer(&mut self, now: Duration, answer: Answer) {
+        let (snapshots, outbox) = (&mut self.snapshots, &mut self.outbox);
         match answer {
-            Answer::FindCopies(search, copies) => self.handle_copies(now, *search, copies),
-            Answer::Attest(attestation) => self.handle_attestation(now, attestation),
-            Answer::StoreOutlines { is_stored } => self.handle_outlines_stored(is_stored),
-            Answer::InstallSnapshot(skips) => self.handle_snapshot_installed(skips),
+            Answer::FindCopies(search, Some(copies)) => self.state.insert_copies(*search, copies),
+            Answer::FindCopies(search, None) => snapshots.handle_failed_search(now, *search),
+            Answer::Attest(attestation) => snapshots.handle_attestation(now, attestation, outbox),
+            Answer::StoreOutlines { is_stored } => {
+                snapshots.handle_outlines_stored(is_stored, create_view!(self, now), outbox);
+            }
+            Answer::InstallSnapshot(skips) => {
+                snapshots.is_installing = false;
+                skips.into_iter().for_each(|skip| _ = outbox.append_record(&mut self.state, skip));
+                self.declare_consumers(self.state.consumers().keys().cloned().collect());
+                // Its buffers may hold skipped heights, which nothing would remove.
+                self.intake = Intake::new(self.state.committee());
+                self.fetcher.activate();
+            }
             Answer::Rebuild(outcome) => {
                 outcome.liars.iter().for_each(|&liar| self.handle_fault(liar, "shard"));
                 self.fetcher.handle_rebuild_outcome(now, outcome, &mut self.outbox);
@@ -331,6 +354,52 @@ impl Replica {
         self.batcher.close_session(session);
     }
 
+    /// Takes the result of an [`Output::Maintain`]. A driver also passes a report before the first
+    /// input, because the disk budget applies from the first report on.
+    pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
+        self.fetcher.handle_maintenance(&report);
+        self.retention.handle_report(now, report, &mut self.state, &mut self.outbox);
+    }
+
+    /// Reports whether the log waits for space on the file system.
+    pub fn handle_disk_full(&mut self, is_disk_full: bool) {
+        self.outbox.space.is_write_blocked = is_disk_full;
+    }
+
+    /// G3: reports that the archive holds `heights`, which must be causally closed, such as the
+    /// delivered heights at the end of a segment. It has no effect without
+    /// [`Settings::has_archive`].
+    pub fn handle_archived(&mut self, heights: &[Height]) {
+        holders::record_archived(heights, &mut self.state, &mut self.outbox);
+    }
+
+    /// Replaces [`Settings::consumers`]. A new consumer holds whatever is not yet
+    /// released. A removed one loses its cursor.
+    pub fn declare_consumers(&mut self, names: BTreeSet<ConsumerName>) {
+        self.retention.declare_consumers(names, &mut self.state, &mut self.outbox);
+    }
+
+    /// Merges `cursor` into the consumer's. [`Output::Committed`] follows once that is durable.
+    pub fn commit_cursor(
+        &mut self,
+        id: CommitId,
+        name: ConsumerName,
+        cursor: Cursor,
+    ) -> Result<(), ConsumerError> {
+        self.retention.commit_cursor(id, name, cursor, &mut self.state, &mut self.outbox)
+    }
+
+    /// G4: stops or resumes retaining data for `holder`. [`Output::Committed`] follows once that is
+    /// durable.
+    pub fn set_abandoned(
+        &mut self,
+        id: CommitId,
+        holder: &Holder,
+        is_abandoned: bool,
+    ) -> Result<(), InvalidInput> {
+        holders::set_abandoned(id, holder, is_abandoned, &mut self.state, &mut self.outbox)
+    }
+
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
     /// at [`Self::poll_timeout`].
     pub fn advance(&mut self, now: Duration) {
@@ -346,7 +415,8 @@ impl Replica {
         }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
-        self.advance_recovery(now);
+        let tables = (&self.peers, &self.tally, &self.intake);
+        self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox);
         let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
         self.pacer.throttle.advance(now, lag, &self.state, &mut self.outbox);
         // This node's own ack may complete a quorum.
@@ -355,9 +425,11 @@ impl Replica {
             self.deliver_batches(now);
         }
         self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
-        self.advance_snapshots(now);
+        self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
+        self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
-        self.request_maintenance(now);
+        let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
+        retention.request_maintenance(now, (recovery, snapshots), fetcher, tally, state, outbox);
         self.freshness.advance(now, &self.tally, &self.state, self.outbox.durable_index());
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
@@ -375,6 +447,35 @@ impl Replica {
             Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
+    }
+
+    fn deliver_batches(&mut self, now: Duration) {
+        let mut has_input = !self.snapshots.is_installing;
+        while has_input {
+            let Self { intake, tally, batcher, peers, state, outbox, .. } = self;
+            Pipeline { intake, tally, batcher, peers, state, outbox }
+                .deliver_batches(self.recovery.recent_announcers());
+            has_input = self.store_ranges(now);
+        }
+        self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
+    }
+
+    /// R5: handles the parts of downloaded ranges like live messages, so that B5 and D3 apply to them.
+    /// Returns whether any was stored.
+    fn store_ranges(&mut self, now: Duration) -> bool {
+        let initial_index = self.state.last_index();
+        for chain in Vec::from_iter(self.fetcher.ranges.list_chains()) {
+            let mut last_index = None;
+            // Outrunning maintenance would take the space that compaction works in.
+            while last_index.replace(self.state.last_index()) < last_index
+                && !self.retention.is_awaiting_space(&self.outbox.space, &self.state)
+                && let Some(message) =
+                    self.fetcher.ranges.find_next_message(chain, &self.state, &mut self.outbox)
+            {
+                self.handle_message(now, chain, message);
+            }
+        }
+        self.state.last_index() > initial_index
     }
 
     fn advance_dissemination(&mut self, now: Duration) {
@@ -439,23 +540,6 @@ impl Replica {
         self.outbox.is_backlogged()
     }
 
-    /// C1, as of the last call of [`Self::advance`].
-    pub fn get_freshness(&self) -> Freshness {
-        self.freshness.get_freshness(self.state.committee().quorum())
-    }
-
-    pub fn get_dissemination_status(&self) -> DisseminationStatus {
-        DisseminationStatus {
-            is_following: self.fetcher.is_following(),
-            overload_level: self.peers[self.state.node()].overload_level,
-            counters: self.outbox.counters.clone(),
-        }
-    }
-
-    pub fn counters(&self) -> &Counters {
-        &self.outbox.counters
-    }
-
     /// While the log is this far behind, a driver should read only a bounded amount more from each
     /// peer, so that one flooding chain cannot make the log backlogged for all.
     pub fn is_log_busy(&self) -> bool {
@@ -465,12 +549,5 @@ impl Replica {
     /// The state after every record so far, including those that are not yet durable.
     pub fn durable_state(&self) -> &DurableState {
         &self.state
-    }
-
-    fn store_batches(&mut self, sender: NodeId) {
-        if self.intake.store_batches(sender, &mut self.state, &mut self.outbox).is_err() {
-            self.outbox.counters.increment(Counter::LinkRejected);
-            self.handle_fault(sender, "parent");
-        }
     }
 }

@@ -112,7 +112,7 @@ fn g4_abandoned_consumer_holds_again_once_it_has_caught_up() {
     let mut node = create_node(&fixture, &["ledger"], false);
     let chain = fixture.create_chain(1, 4, "a");
     node.receive_certified_batches(&chain[..2]);
-    node.replica.abandon_consumer(parse_name("ledger")).unwrap();
+    node.replica.set_abandoned(CommitId(0), &Holder::Consumer(parse_name("ledger")), true).unwrap();
     try_commit(&mut node, "ledger", &["1:1"]).unwrap();
     node.receive_certified_batches(&chain[2..3]);
     assert_eq!(read_released(&mut node), [0, 3, 0, 0]);

@@ -1,15 +1,16 @@
 //! Stores, certifies and delivers batches. A step visits only the chains that might move.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
 
-use crate::replica::Replica;
+use super::intake::Intake;
+use super::tally::Tally;
+use crate::replica::outbox::Outbox;
+use crate::replica::peers::Peers;
+use crate::replica::publish::batcher::Batcher;
+use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::committee::Committee;
-use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
-use crate::wire::PeerMessage;
 
 /// The chains that have changed since their last visit, or hold a batch that is blocked.
 #[derive(Clone, Debug)]
@@ -44,18 +45,26 @@ impl WorkList {
     }
 }
 
-impl Replica {
+/// What a batch passes on its way from the reorder buffer to its delivery.
+pub(in crate::replica) struct Pipeline<'a> {
+    pub(crate) intake: &'a mut Intake,
+    pub(crate) tally: &'a mut Tally,
+    pub(crate) batcher: &'a mut Batcher,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) state: &'a mut DurableState,
+    pub(crate) outbox: &'a mut Outbox,
+}
+
+impl Pipeline<'_> {
     /// Runs until no chain can move. A delivery can unblock any chain that is blocked.
-    pub(crate) fn deliver_batches(&mut self, now: Duration) {
-        let mut has_progressed = !self.snapshots.is_installing;
+    pub(crate) fn deliver_batches(&mut self, announcers: &[NodeId]) {
+        let mut has_progressed = true;
         while std::mem::take(&mut has_progressed) {
             let mut chains = std::mem::take(&mut self.outbox.work_list.0);
-            chains
-                .extend(self.tally.take_candidates(self.recovery.recent_announcers(), &self.state));
-            chains.extend(self.fetcher.ranges.list_chains());
+            chains.extend(self.tally.take_candidates(announcers, self.state));
             for sender in chains {
                 let last_index = self.state.last_index();
-                self.advance_chain(now, sender);
+                self.advance_chain(sender, announcers);
                 let has_moved = self.state.last_index() > last_index;
                 if has_moved || self.is_blocked(sender) {
                     self.outbox.work_list.insert(sender);
@@ -63,46 +72,14 @@ impl Replica {
                 has_progressed |= has_moved;
             }
         }
-        self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
     }
 
-    fn advance_chain(&mut self, now: Duration, sender: NodeId) {
-        self.store_ranges(now, sender);
-        self.store_batches(sender);
-        let announcers = self.recovery.recent_announcers();
-        self.tally.certify_chain(sender, announcers, &mut self.state, &mut self.outbox);
+    fn advance_chain(&mut self, sender: NodeId, announcers: &[NodeId]) {
+        self.intake.store_batches(sender, self.peers, self.state, self.outbox);
+        self.tally.certify_chain(sender, announcers, self.state, self.outbox);
         while let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters) {
-            self.batcher.handle_delivery(&delivery, &self.state);
-            self.outbox.append_record(&mut self.state, Record::Delivery(delivery));
-        }
-    }
-
-    /// R5: passes downloaded ranges to the intake, so that B5 and D3 apply as to live batches. What
-    /// the chain has no capacity for stays in memory.
-    fn store_ranges(&mut self, now: Duration, chain: NodeId) {
-        for range in self.fetcher.ranges.list_ranges(chain) {
-            let last_height = range.last_header().height;
-            // Outrunning maintenance would take the space that compaction works in.
-            if self.is_awaiting_space()
-                || self.is_backlogged()
-                || last_height > self.state.get_max_pending_height(chain)
-            {
-                return;
-            }
-            if self.state.get_chain(chain).certified_height() < last_height
-                && self.outbox.space.can_store_proof(chain, &self.state)
-            {
-                self.outbox.counters.increment(Counter::RangeUsed);
-                let certificate = Arc::new(range.build_certificate());
-                self.handle_message(now, chain, PeerMessage::Certificate(certificate));
-            }
-            for batch in range.batches() {
-                if batch.header().height == self.state.get_chain(chain).stored_height().next()
-                    && self.outbox.space.can_store_ahead(chain, &self.state)
-                {
-                    self.handle_message(now, chain, PeerMessage::Batch(Arc::clone(batch)));
-                }
-            }
+            self.batcher.handle_delivery(&delivery, self.state);
+            self.outbox.append_record(self.state, Record::Delivery(delivery));
         }
     }
 
@@ -110,9 +87,9 @@ impl Replica {
     fn is_blocked(&self, sender: NodeId) -> bool {
         let chain = self.state.get_chain(sender);
         let is_proof_blocked = chain.stored_height() > chain.certified_height()
-            && !self.outbox.space.can_store_proof(sender, &self.state);
+            && !self.outbox.space.can_store_proof(sender, self.state);
         is_proof_blocked
             || chain.complete_height() > chain.delivered_height()
-            || self.intake.holds_height(sender, chain.stored_height().next(), &self.state)
+            || self.intake.holds_height(sender, chain.stored_height().next(), self.state)
     }
 }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use super::lineage::Lineage;
 use crate::replica::outbox::Outbox;
+use crate::replica::peers::Peers;
 use crate::state::record::Record;
 use crate::state::{Chain, DurableState, RecoveryRecord};
 use crate::types::batch::VerifiedBatch;
 use crate::types::certificate::VerifiedCertificate;
 use crate::types::committee::Committee;
 use crate::types::counters::Counter;
-use crate::types::error::PeerFault;
 use crate::types::header::{Evidence, Header, Tip};
 use crate::types::ids::{Height, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
@@ -173,14 +173,15 @@ impl Intake {
         }
     }
 
-    /// Appends the buffered batches that continue the stored branch of `sender`. An error is the
+    /// Appends the buffered batches that continue the stored branch of `sender`. A wrong link is the
     /// sender's fault, whoever relayed the batch.
-    pub(crate) fn store_batches(
+    pub(in crate::replica) fn store_batches(
         &mut self,
         sender: NodeId,
+        peers: &mut Peers,
         state: &mut DurableState,
         outbox: &mut Outbox,
-    ) -> Result<(), PeerFault> {
+    ) {
         let buffer = &mut self.buffers[sender.index()];
         while !buffer.batches.is_empty()
             && let (chain, committee) = (state.get_chain(sender), state.committee())
@@ -193,10 +194,12 @@ impl Intake {
             && !misstates_parent(&batch, chain)
             && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
         {
-            batch.header().validate_link(chain.stored_header())?;
+            if batch.header().validate_link(chain.stored_header()).is_err() {
+                outbox.counters.increment(Counter::LinkRejected);
+                return peers.count_fault(sender, "parent");
+            }
             outbox.append_record(state, Record::Batch(batch));
         }
-        Ok(())
     }
 }
 

@@ -162,6 +162,17 @@ impl Tally {
         select_height(self.get_claims(chain).delivered.iter().copied(), self.max_faulty + 1)
     }
 
+    /// Each node's delivered height of `chain`: the peers' claims, and this node's actual one.
+    pub(crate) fn list_delivered_heights(
+        &self,
+        chain: NodeId,
+        state: &DurableState,
+    ) -> impl Iterator<Item = Height> {
+        let mut heights = self.get_claims(chain).delivered.clone();
+        heights[state.node().index()] = state.get_chain(chain).delivered_height();
+        heights.into_iter()
+    }
+
     pub(crate) fn count_acks(&self, signer: NodeId) -> usize {
         self.queues[signer.index()].len()
     }

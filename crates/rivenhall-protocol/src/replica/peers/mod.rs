@@ -142,6 +142,10 @@ impl Peers {
         }
     }
 
+    pub(super) fn count_fault(&mut self, peer: NodeId, reason: &'static str) {
+        *self[peer].fault_counts.entry(reason).or_default() += 1;
+    }
+
     pub(super) fn handle_message(&mut self, now: Duration, peer: NodeId) {
         self[peer].health.last_received_at = now;
     }

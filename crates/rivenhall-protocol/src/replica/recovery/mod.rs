@@ -15,10 +15,12 @@ use self::adoption::Adoption;
 use self::announcers::Announcers;
 use self::exchange::Exchange;
 use self::settlement::Settlement;
+use super::broadcast::intake::{self, Intake};
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
+use super::peers::Peers;
 use super::retention::shares::follow_settling_peer;
-use super::{Replica, intake};
+use crate::crypto::SigningKey;
 use crate::crypto::signed::{Hashed, Signed};
 use crate::state::DurableState;
 use crate::state::record::Record;
@@ -234,12 +236,16 @@ impl Recovery {
             self.mode = Mode::Halted;
         }
     }
-}
 
-impl Replica {
-    pub(super) fn advance_recovery(&mut self, now: Duration) {
-        let Self { recovery, key, peers, tally, intake, state, outbox, .. } = self;
-        let Recovery { nonce, mode, exchange, announcers, settlement, .. } = recovery;
+    pub(super) fn advance(
+        &mut self,
+        now: Duration,
+        key: &SigningKey,
+        (peers, tally, intake): (&Peers, &Tally, &Intake),
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let Self { nonce, mode, exchange, announcers, settlement, .. } = self;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
             if responders.len() + 1 < state.committee().quorum() {
@@ -268,12 +274,13 @@ impl Replica {
     }
 
     /// G1: the newest statement of what `peer` has released.
-    pub(super) fn get_newest_release(
-        &self,
+    pub(super) fn get_newest_release<'a>(
+        &'a self,
         peer: NodeId,
-    ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
-        let ack = self.tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
-        let proof = self.recovery.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
+        tally: &'a Tally,
+    ) -> Option<(&'a Signed<AckStatement>, &'a Hashed<Progress>)> {
+        let ack = tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
+        let proof = self.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
         ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())
     }
 }

@@ -16,8 +16,11 @@ use super::follower::Follower;
 use super::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
+use crate::state::DurableState;
+use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
-use crate::types::range::{RangeId, RangeResponse, RebuildOutcome, VerifiedRange};
+use crate::types::range::{RangeId, RangeResponse, RebuildOutcome};
+use crate::wire::PeerMessage;
 
 /// R4: the ranges that may be in flight or in memory.
 const MAX_WINDOW_BYTES: usize = 96 << 20;
@@ -61,10 +64,27 @@ impl RangeFetcher {
         self.streams.keys().copied()
     }
 
-    /// The downloaded ranges of `chain`, up to the first that is incomplete.
-    pub(crate) fn list_ranges(&self, chain: NodeId) -> Vec<Arc<VerifiedRange>> {
-        let downloads = self.streams.get(&chain).into_iter().flat_map(|stream| &stream.downloads);
-        downloads.map_while(Download::get_range).cloned().collect()
+    /// The downloaded certificate or batch that `chain` needs next, if there is capacity for it.
+    pub(crate) fn find_next_message(
+        &self,
+        chain: NodeId,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) -> Option<PeerMessage> {
+        let stored = state.get_chain(chain);
+        let range = (self.streams.get(&chain)?.downloads.iter().map_while(Download::get_range))
+            .find(|range| range.last_header().height > stored.complete_height())?;
+        let last_height = range.last_header().height;
+        if outbox.is_backlogged() || last_height > state.get_max_pending_height(chain) {
+            return None;
+        }
+        if stored.certified_height() < last_height && outbox.space.can_store_proof(chain, state) {
+            outbox.counters.increment(Counter::RangeUsed);
+            return Some(PeerMessage::Certificate(Arc::new(range.build_certificate())));
+        }
+        let later_count = last_height.count_above(stored.stored_height()).checked_sub(1)?;
+        let batch = range.batches().iter().nth_back(later_count)?;
+        outbox.space.can_store_ahead(chain, state).then(|| PeerMessage::Batch(Arc::clone(batch)))
     }
 
     pub(super) fn advance(

@@ -1,0 +1,58 @@
+//! G1: what each peer has released, and so what is stable.
+
+use crate::crypto::signed::{Hashed, Signed};
+use crate::replica::broadcast::tally::Tally;
+use crate::replica::recovery::Recovery;
+use crate::state::DurableState;
+use crate::types::ack::{AckStatement, Progress};
+use crate::types::ids::{Height, NodeId};
+use crate::types::maintenance::MaintenanceReport;
+use crate::types::position::{compute_intersection, is_within, raise_heights};
+
+/// The statements of peers: their acks, and the proofs that they send while they recover.
+#[derive(Clone, Copy)]
+pub(in crate::replica) struct Releases<'a> {
+    pub(crate) report: &'a MaintenanceReport,
+    pub(crate) recovery: &'a Recovery,
+    pub(crate) tally: &'a Tally,
+    pub(crate) state: &'a DurableState,
+}
+
+impl Releases<'_> {
+    /// A peer that claims too much gives up only its own hold, since this is a minimum (R3).
+    pub(super) fn compute_stable_heights(&self, released_by_all: &[Height]) -> Vec<Height> {
+        let mut stable = self.state.released_heights().to_vec();
+        for (_, released) in self.list_peer_releases() {
+            for (chain, height) in stable.iter_mut().enumerate() {
+                *height = released.get(chain).copied().unwrap_or_default().min(*height);
+            }
+        }
+        let attested = compute_intersection(released_by_all, self.state.released_heights());
+        raise_heights(&mut stable, &attested);
+        stable
+    }
+
+    /// G5: the store keeps one statement per peer, which must prove its floor to that peer. After a
+    /// disk loss, a release therefore counts only once it covers what earlier ones made stable.
+    pub(super) fn find_peer_release(
+        &self,
+        peer: NodeId,
+    ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
+        let MaintenanceReport { stable, peer_releases, .. } = self.report;
+        let known = peer_releases.get(peer.index()).map_or(&[][..], |it| &it.heights);
+        let required = compute_intersection(known, stable);
+        self.recovery
+            .get_newest_release(peer, self.tally)
+            .filter(|(_, progress)| is_within(&required, &progress.released))
+    }
+
+    /// The peers that hold retention. The heights are empty while no release of a peer counts.
+    pub(super) fn list_peer_releases(&self) -> impl Iterator<Item = (NodeId, &[Height])> {
+        (self.state.committee().node_ids())
+            .filter(|&peer| peer != self.state.node() && !self.state.is_abandoned(peer))
+            .map(|peer| {
+                let release = self.find_peer_release(peer);
+                (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
+            })
+    }
+}
