@@ -237,14 +237,14 @@ impl Publisher {
         let is_measured = !machine.is_faulty && !run.unmeasured_nodes.contains(&self.node);
         self.publish_times.extend(is_measured.then_some(world.now));
         let size_bytes = run.payload_sizes.get(self.node.index()).unwrap_or(&1);
-        let has_room = || {
+        let has_capacity = || {
             machine
                 .process
                 .as_ref()
                 .is_some_and(|it| it.replica.get_status().queued_bytes < FLOOD_QUEUE_BYTES)
         };
         let is_bursting = run.burst_period.contains(&(world.now - LOAD_START))
-            && run.flooding_node.is_none_or(|node| node == self.node && has_room());
+            && run.flooding_node.is_none_or(|node| node == self.node && has_capacity());
         let factor = if is_bursting { run.burst_factor } else { 1 };
         let payload = vec![0; factor * size_bytes];
         let process = machine.process_id().expect("no process stops");

@@ -10,7 +10,7 @@ use crate::random::{Draw, MICROSECOND};
 use crate::world::{World, trace};
 use crate::{checks, machine};
 
-/// The Unix time at the start of a run, which leaves room for a backward step.
+/// The Unix time at the start of a run, which leaves space for a backward step.
 const START_UNIX_TIME: Duration = Duration::from_hours(500_000);
 
 pub(crate) fn schedule_step(world: &mut World, id: ProcessId, request: MaintenanceRequest) {

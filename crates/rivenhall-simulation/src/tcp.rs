@@ -30,8 +30,8 @@ pub(crate) struct TcpStream {
     in_flight: VecDeque<(usize, Duration)>,
     in_flight_bytes: usize,
     sent_at: Duration,
-    /// The room in the packet that was sent then.
-    packet_room_bytes: usize,
+    /// The space in the packet that was sent then.
+    packet_remaining_bytes: usize,
 }
 
 impl TcpStream {
@@ -48,16 +48,16 @@ impl TcpStream {
         while size_bytes > 0 {
             let mut sent_at = self.wait_for_window(now.max(self.sent_at));
             if std::mem::replace(&mut self.sent_at, sent_at) < sent_at
-                || self.packet_room_bytes == 0
+                || self.packet_remaining_bytes == 0
             {
-                self.packet_room_bytes = model.packet_bytes;
+                self.packet_remaining_bytes = model.packet_bytes;
                 while random.random_bool(model.loss_probability) {
                     sent_at += round_trip + LOSS_DETECTION_DELAY;
                 }
             }
-            let piece_bytes = size_bytes.min(self.packet_room_bytes);
+            let piece_bytes = size_bytes.min(self.packet_remaining_bytes);
             size_bytes -= piece_bytes;
-            self.packet_room_bytes -= piece_bytes;
+            self.packet_remaining_bytes -= piece_bytes;
             self.in_flight_bytes += piece_bytes;
             self.in_flight.push_back((piece_bytes, sent_at + round_trip));
             completed_at = completed_at.max(sent_at);
@@ -65,7 +65,7 @@ impl TcpStream {
         completed_at
     }
 
-    /// Returns the first time from `time` on at which the window has room.
+    /// Returns the first time from `time` on at which the window has space.
     fn wait_for_window(&mut self, mut time: Duration) -> Duration {
         while let Some(&(size_bytes, acknowledged_at)) = self.in_flight.front()
             && let window_bytes = INITIAL_WINDOW_BYTES + self.window_growth_bytes

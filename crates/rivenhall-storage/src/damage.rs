@@ -30,7 +30,7 @@ pub(crate) struct DamageQueue(Mutex<State>);
 #[derive(Default)]
 struct State {
     entries: VecDeque<Entry>,
-    /// The last patches that have no file yet. G3: a full disk may get room for them only once the
+    /// The last patches that have no file yet. G3: a full disk may get space for them only once the
     /// archive has read them.
     unwritten: VecDeque<Patch>,
     repaired_count: u64,
@@ -57,7 +57,7 @@ impl DamageQueue {
         state.entries.truncate(MAX_DAMAGED_BATCHES);
     }
 
-    /// Queues `id` behind all others if there is room, or corrects its `range_number`.
+    /// Queues `id` behind all others if there is space, or corrects its `range_number`.
     pub(crate) fn insert_last(&self, id: BatchId, range_number: u64) {
         let entries = &mut self.0.lock().entries;
         match entries.iter_mut().find(|entry| entry.id == id) {

@@ -70,7 +70,7 @@ impl Default for StoreOptions {
             disk_budget_bytes: 20 << 30,
             // Longer than a weekend with holidays.
             replay_retention: Duration::from_hours(7 * 24),
-            // Shorter than a publish waits for room, so that its refusal names the holders.
+            // Shorter than a publish waits for space, so that its refusal names the holders.
             stall_timeout: Duration::from_secs(2),
             extra_compaction_threads: 0,
             // A restart scans the active segment.
@@ -159,7 +159,7 @@ pub(crate) struct Store {
     pub(crate) options: StoreOptions,
     /// The file system of `directory`.
     pub(crate) files: Arc<MeteredFileSystem>,
-    /// Maintenance lowers it while the file system has less room than the budget.
+    /// Maintenance lowers it while the file system has less space than the budget.
     pub(crate) segment_bytes: AtomicU64,
     /// The first index of the segment that the writer appends to.
     pub(crate) active_index: AtomicU64,

@@ -62,7 +62,7 @@ pub(super) struct PublishStream {
     drain_token: CancellationToken,
     /// `None` once the client has finished or a message is refused.
     requests: Option<RequestReceiver>,
-    /// Waits for room in `unresolved_bytes`. It is not hashed until then.
+    /// Waits for space in `unresolved_bytes`. It is not hashed until then.
     next_request: Option<EncodedRequest>,
     /// An overflow is reported to the engine, whose refusal is still to come.
     is_refusal_pending: bool,
@@ -125,9 +125,9 @@ impl PublishStream {
         let charge = (self.next_request.as_ref()).map(|request| {
             self.unresolved_bytes.try_charge(request.frame.len().max(MIN_REQUEST_BYTES))
         });
-        let has_room = charge.as_ref().map(Option::is_some);
+        let has_capacity = charge.as_ref().map(Option::is_some);
         // A paused stream resumes at its own receipts. Without any, or in an outage, it is refused.
-        if has_room == Some(false) && self.unresolved.is_empty() {
+        if has_capacity == Some(false) && self.unresolved.is_empty() {
             return self.refuse_overflow().await.map(|()| None);
         }
         let is_reading = self.requests.is_some();
@@ -148,16 +148,16 @@ impl PublishStream {
             () = self.drain_token.cancelled(), if is_reading => {
                 self.handle_request_error(EngineStopped.into()).await?;
             }
-            Some((request, charge)) = admit, if has_room == Some(true) => {
+            Some((request, charge)) = admit, if has_capacity == Some(true) => {
                 match request.decode() {
                     Ok(request) => self.submit_request(request, charge).await?,
                     Err(status) => self.handle_request_error(status).await?,
                 }
             }
-            _ = outage, if has_room == Some(false) => {
+            _ = outage, if has_capacity == Some(false) => {
                 self.refuse_overflow().await?;
             }
-            Some(request) = receive, if has_room.is_none() => match request {
+            Some(request) = receive, if has_capacity.is_none() => match request {
                 Some(Ok(request)) => self.next_request = Some(request),
                 Some(Err(status)) => self.handle_request_error(status).await?,
                 None => self.requests = None,

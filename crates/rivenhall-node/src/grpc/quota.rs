@@ -53,12 +53,12 @@ impl Account {
         Self { capacity: self.capacity, usages }
     }
 
-    /// Adds before it checks, so that concurrent callers cannot both take the last room.
+    /// Adds before it checks, so that concurrent callers cannot both take the last space.
     pub(super) fn try_charge(&self, amount: usize) -> Option<Charge> {
         let usages = self.usages.iter().map(|usage| usage.fetch_add(amount, Relaxed) + amount);
-        let has_room = usages.sum::<usize>() <= self.capacity;
+        let has_capacity = usages.sum::<usize>() <= self.capacity;
         let charge = Charge { account: self.clone(), amount };
-        has_room.then_some(charge)
+        has_capacity.then_some(charge)
     }
 }
 
@@ -190,7 +190,7 @@ mod tests {
     }
 
     #[test]
-    fn flooding_client_leaves_room_for_other_clients_and_its_own_light_calls() {
+    fn flooding_client_leaves_space_for_other_clients_and_its_own_light_calls() {
         let node = Account::new(9_000);
         let [flooder, other] = [(); 2].map(|()| node.open_subaccount());
         assert_eq!(fill_call(&flooder, 100).len(), 30);

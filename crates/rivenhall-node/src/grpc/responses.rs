@@ -117,7 +117,7 @@ pub(super) struct Reservation {
 
 impl ResponseSender {
     /// Waits until the client's flow-control window is open, and returns how much of `max_bytes`
-    /// it has room for.
+    /// it has space for.
     ///
     /// A client that is behind returns the credit of one response at a time. Using each at once
     /// would make responses ever smaller: TCP's silly window syndrome, avoided in the same way.
@@ -203,7 +203,7 @@ struct Write {
 }
 
 impl Write {
-    /// Fails if the response stalls and the client has no room for it. gRPC clients report that
+    /// Fails if the response stalls and the client has no space for it. gRPC clients report that
     /// reason as `RESOURCE_EXHAUSTED`.
     async fn wait_until_done(mut self, client: Arc<ClientQuotas>) -> Result<(), Reason> {
         if timeout(STALL_TIMEOUT, &mut self.done).await.is_err() {

@@ -1,6 +1,6 @@
 //! One Subscribe stream: a position in the store and a subject filter.
 //!
-//! It reads only as much as the client has room for, so a stalled subscriber holds one message.
+//! It reads only as much as the client has space for, so a stalled subscriber holds one message.
 
 use std::sync::Arc;
 

@@ -35,7 +35,7 @@ const NODE_METRICS: &[Definition<StatusReport>] = &[
         |it| it.verified_signature_count as f64),
     ("store_size_bytes", Gauge, "Files in the data directory", |it| it.store_size_bytes as f64),
     ("disk_budget_bytes", Gauge, "The effective disk budget", |it| it.disk_budget_bytes as f64),
-    ("disk_free_bytes", Gauge, "Room without a deletion", |it| it.disk_free_bytes as f64),
+    ("disk_free_bytes", Gauge, "Space without a deletion", |it| it.disk_free_bytes as f64),
     ("retention_holders", Gauge, "Nodes, consumers and archives that hold data",
         |it| it.retention_holders.len() as f64),
     ("held_bytes", Gauge, "Space that holders keep the node from freeing", |it| it.held_bytes as f64),

@@ -34,7 +34,7 @@ impl Forecast {
             Some(gap_bytes as f64 / (growth_bytes + new_bytes.saturating_sub(old_bytes)) as f64)
         });
         let interval_count =
-            interval_counts.fold(new.room_bytes as f64 / growth_bytes as f64, f64::min);
+            interval_counts.fold(new.remaining_bytes as f64 / growth_bytes as f64, f64::min);
         Duration::try_from_secs_f64((*new_time - *old_time).as_secs_f64() * interval_count).ok()
     }
 }
@@ -54,7 +54,7 @@ mod tests {
             let status = RetentionStatus {
                 holders: Vec::from_iter((held_bytes > 0).then_some(Holder::Archive)),
                 held_bytes,
-                room_bytes: 1000 - held_bytes,
+                remaining_bytes: 1000 - held_bytes,
                 shares: ShareUsage { held_bytes: by_firm.into(), share_bytes: 1000 - held_bytes },
                 ..RetentionStatus::default()
             };

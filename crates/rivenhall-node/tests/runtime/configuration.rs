@@ -133,7 +133,7 @@ async fn disk_budget_that_undelivered_batches_could_fill_is_refused_at_start() {
 }
 
 #[tokio::test]
-async fn disk_budget_without_room_for_the_open_ranges_is_refused_at_start() {
+async fn disk_budget_without_space_for_the_open_ranges_is_refused_at_start() {
     let cluster = generate_four_firms();
     let mut config = cluster.load_config(3);
     config.storage.disk_budget = Some(ByteSize::mib(67));

@@ -13,7 +13,7 @@ use crate::types::warning::LimitUsage;
 /// one that persists is a fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Blocker {
-    #[error("its body, which no peer has sent or the disk has no room for")]
+    #[error("its body, which no peer has sent or the disk has no space for")]
     Body,
     #[error("its dependency, batch {height} of node {chain}")]
     Dependency { chain: NodeId, height: Height },

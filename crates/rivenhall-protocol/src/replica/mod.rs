@@ -333,7 +333,7 @@ impl Replica {
         self.batcher.handle_submission(session, submission);
     }
 
-    /// Reports that the driver had no room for the messages of `session` from `first_number` on.
+    /// Reports that the driver had no space for the messages of `session` from `first_number` on.
     /// They are refused in order, after the queued ones are decided.
     pub fn handle_overflow(
         &mut self,

@@ -212,7 +212,7 @@ impl DurableState {
         &self.chains[sender.index()]
     }
 
-    /// R4: the highest height of the chain of `sender` that this node has room for.
+    /// R4: the highest height of the chain of `sender` that this node has space for.
     pub(crate) fn get_max_pending_height(&self, sender: NodeId) -> Height {
         let delivered = Tip::from_header(self.get_chain(sender).delivered_header());
         let is_opening_due = delivered.incarnation < self.get_incarnation(sender);
@@ -221,7 +221,7 @@ impl DurableState {
         delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
     }
 
-    /// The highest height that `certificate` certifies and this node has room for.
+    /// The highest height that `certificate` certifies and this node has space for.
     pub(crate) fn get_last_certifiable_height(&self, certificate: &VerifiedCertificate) -> Height {
         certificate.certified_height().min(self.get_max_pending_height(certificate.chain()))
     }

@@ -96,7 +96,7 @@ impl Knowledge {
                 .iter()
                 .all(|chains| chains.is_sorted_by(|earlier, later| earlier < later));
         ensure(is_sorted, PeerFault::Ack("incarnations or forked chains are not sorted by node"))?;
-        // Keeps a statement within the size that an opening has room for.
+        // Keeps a statement within the size that an opening has space for.
         let is_disjoint = !self.unreported_chains.iter().any(|&chain| self.is_forked(chain));
         ensure(is_disjoint, PeerFault::Ack("a chain is both forked and unreported"))?;
         let last_nodes = [

@@ -84,7 +84,7 @@ pub struct MaintenanceReport {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskUsage {
-    /// The configured budget, or what the file system has room for if that is less.
+    /// The configured budget, or what the file system has space for if that is less.
     pub budget_bytes: u64,
     /// The size of all files.
     pub used_bytes: u64,
@@ -159,11 +159,11 @@ impl fmt::Display for Holder {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RetentionStatus {
     pub disk: DiskUsage,
-    /// Who keeps a full node from freeing space. While there is room, whoever is seconds behind.
+    /// Who keeps a full node from freeing space. While there is space, whoever is seconds behind.
     pub holders: Vec<Holder>,
     pub held_bytes: u64,
     /// How much more may be held before the node is full.
-    pub room_bytes: u64,
+    pub remaining_bytes: u64,
     pub shares: ShareUsage,
     /// The declared consumers that have never committed to this disk.
     pub unconnected_consumers: Vec<ConsumerName>,

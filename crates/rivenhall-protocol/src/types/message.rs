@@ -17,7 +17,7 @@ use crate::types::subject::validate_subject;
 /// The most `requires` entries in one message.
 pub const MAX_REQUIREMENTS: usize = 64;
 
-/// Fits a signed 64-bit integer in Java and SQL, and leaves room to add counts without overflow.
+/// Fits a signed 64-bit integer in Java and SQL, and leaves space to add counts without overflow.
 pub const MAX_PRODUCER_SEQUENCE: u64 = i64::MAX as u64;
 
 /// The most bytes that a message's encoding adds to its payload.

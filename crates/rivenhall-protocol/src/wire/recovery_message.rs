@@ -26,7 +26,7 @@ pub enum RecoveryMessage {
     /// G1: from a node that recovers, and so signs no ack.
     Release(Arc<ReleaseProof>),
     /// S4, S5: a stored header of a chain that a recovery waits for. The peer compares it with its
-    /// own branch (B7), and makes room for that chain (G6).
+    /// own branch (B7), and makes space for that chain (G6).
     Probe(SignedHeader),
     AncestorRequest(AncestorQuery),
     Ancestor(AncestorQuery, Tip),

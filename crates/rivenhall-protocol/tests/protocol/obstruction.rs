@@ -88,7 +88,7 @@ fn s4_superseded_tip_behind_an_unackable_opening_is_covered_by_its_ancestor() {
 /// Node 0 may have helped to certify the first batch of node 5's branch, so the opening excuses only
 /// the second.
 #[test]
-fn s4_opening_does_not_excuse_the_batches_up_to_its_parent() {
+fn s4_opening_does_not_exempt_the_batches_up_to_its_parent() {
     let fixture = Fixture::with_firms(7, 1);
     let chain = fixture.create_chain(LIAR, 2, "a");
     let mut cluster = create_superseded_report(&fixture, 1, &chain);

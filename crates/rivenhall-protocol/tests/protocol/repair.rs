@@ -263,7 +263,7 @@ fn r4_lagging_node_fetches_what_it_dropped_during_a_flood() {
         assert!(flood.iter().filter(|batch| batch.strong_count() > 0).count() <= 4);
         invented = fixture.draft_child(&invented).sign();
 
-        // Node 3 misses the first batch and cannot ask for it, so it has no room for the rest.
+        // Node 3 misses the first batch and cannot ask for it, so it has no space for the rest.
         cluster.nodes[0].submit_numbers(1, number..=number, "a");
         cluster.run_with_links(5 * MILLISECOND, |source, destination| {
             source != 3 && (destination != 3 || number > 1)

@@ -174,7 +174,7 @@ fn quorum_is_not_logged_without_space_and_is_logged_once_there_is_some() {
 }
 
 #[test]
-fn node_acks_only_batches_whose_quorums_have_room_and_delivers_them_all() {
+fn node_acks_only_batches_whose_quorums_have_space_and_delivers_them_all() {
     const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
     let fixture = Fixture::with_firms(31, 1);
     let mut node = Node::new(&fixture, 0);
@@ -254,7 +254,7 @@ fn sender_stays_within_the_share_that_a_recovering_peer_can_store() {
     assert_eq!((node.take_events(1), node.get_member(0).stored_height), (Vec::new(), Height(3)));
 }
 
-/// The sender's other batch at height 1 depends on the future, and has no room in the quota.
+/// The sender's other batch at height 1 depends on the future, and has no space in the quota.
 #[test]
 fn r1_buffered_batch_that_cannot_be_stored_does_not_exclude_its_height_from_a_fetch() {
     let fixture = Fixture::new();
@@ -375,7 +375,7 @@ fn report_flood(node: &mut Node, free_bytes: u64) {
 }
 
 #[test]
-fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_room() {
+fn g6_firm_over_its_share_gets_no_ack_unless_a_quorum_has_capacity() {
     let fixture = Fixture::with_firms(4, 1);
     let mut node = Node::new(&fixture, 0);
     report_flood(&mut node, 7 << 30);
@@ -405,7 +405,7 @@ fn g6_firms_chains_divide_its_allowance_between_two_measurements() {
     assert_eq!(with_siblings, alone.div_ceil(3));
 }
 
-/// Only node 6 has room for the flood of node 1, and the recovering node adopts its tip.
+/// Only node 6 has space for the flood of node 1, and the recovering node adopts its tip.
 #[test]
 fn s5_firm_over_its_share_blocks_no_other_firms_recovery_and_cannot_take_the_reserve() {
     let fixture = Fixture::with_firms(7, 2);

@@ -44,7 +44,7 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
     );
 }
 
-/// A step has retired the records up to `retired_index`, although the disk had room.
+/// A step has retired the records up to `retired_index`, although the disk had space.
 pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogIndex) {
     let Process { started_at, clock_offset, .. } = *world.get_process(id);
     let (machine, retention) =

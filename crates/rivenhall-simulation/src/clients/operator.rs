@@ -36,7 +36,7 @@ fn commit_cursor(world: &mut World, name: ConsumerName) {
     world.schedule(delay, move |world| commit_cursor(world, name));
 }
 
-/// Once the faults have ended, only a faulty node that a node without room names is abandoned.
+/// Once the faults have ended, only a faulty node that a node without space names is abandoned.
 fn inspect_nodes(world: &mut World) {
     for id in list_processes(world) {
         let status = world.get_process(id).replica.get_status().retention;

@@ -139,7 +139,7 @@ impl StoreReader {
         if is_stored {
             return Ok(());
         }
-        // Peers with larger budgets may hold more outlines than fit here. Deletion needs some room.
+        // Peers with larger budgets may hold more outlines than fit here. Deletion needs some space.
         let size_bytes = encode_body(&set).len();
         let reserved_bytes = 2 * self.store.get_segment_bytes();
         if self.get_size_bytes() + size_bytes as u64 + reserved_bytes

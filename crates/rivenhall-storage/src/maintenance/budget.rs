@@ -23,7 +23,7 @@ const MIN_SEGMENT_BYTES: u64 = 1 << 10;
 
 /// One for a compaction, and one for the unwritten end and index of a sealed segment.
 const RESERVED_SEGMENT_COUNT: u64 = 2;
-/// The smallest valid budget holds this many full batches. A file system may have less room.
+/// The smallest valid budget holds this many full batches. A file system may have less space.
 const MIN_BATCH_COUNT: u64 = 8;
 /// One for the temporary file, and one for the growth of the state.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
@@ -43,7 +43,7 @@ pub(crate) fn derive_segment_bytes(budget_bytes: u64, options: &StoreOptions) ->
 }
 
 impl Maintainer {
-    /// A file system with less room than the budget counts as a smaller budget, so the same early
+    /// A file system with less space than the budget counts as a smaller budget, so the same early
     /// deletions and refusals apply. Also adapts the segment size to that.
     pub(super) fn measure_disk(&self) -> Result<DiskUsage> {
         let store = &self.store;
@@ -55,10 +55,10 @@ impl Maintainer {
         let preallocated_bytes = unwritten_bytes + self.spares.get_size_bytes(store);
         let used_bytes = store.files.get_used_bytes();
 
-        let room_bytes = used_bytes.saturating_add(store.directory.get_available_bytes()?);
+        let remaining_bytes = used_bytes.saturating_add(store.directory.get_available_bytes()?);
         let budget_bytes = match store.options.disk_budget_bytes {
-            StoreOptions::VOLUME_BUDGET => room_bytes / 100 * VOLUME_PERCENT,
-            configured_bytes => configured_bytes.min(room_bytes),
+            StoreOptions::VOLUME_BUDGET => remaining_bytes / 100 * VOLUME_PERCENT,
+            configured_bytes => configured_bytes.min(remaining_bytes),
         };
         let segment_bytes = derive_segment_bytes(budget_bytes, &store.options);
         store.segment_bytes.store(segment_bytes, Ordering::Relaxed);

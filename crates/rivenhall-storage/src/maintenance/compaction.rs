@@ -3,7 +3,7 @@
 //! the replica has downloaded.
 //!
 //! A range is encoded whole, so the stable start of each chain's open range is kept too. If the
-//! file system has less room than the minimum budget, that range stays uncompacted, and a node that
+//! file system has less space than the minimum budget, that range stays uncompacted, and a node that
 //! loses its disk may be unable to rebuild its shard of it.
 
 use std::collections::BTreeSet;
@@ -89,11 +89,12 @@ impl Maintainer {
 
     /// `Done` once the shards of the ranges with these last deliveries are durable.
     fn compact_ranges(&mut self, step: &Step, range_ends: &[Arc<Delivery>]) -> Result<Progress> {
-        let (room_bytes, pace) = (self.get_buffer_room_bytes(), &mut self.compaction.pace);
+        let (remaining_bytes, pace) =
+            (self.get_buffer_remaining_bytes(), &mut self.compaction.pace);
         let extra_count =
             if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
         let EncodingRound { remaining, shards, failure, .. } =
-            EncodingRound::run(range_ends, step.reader, pace, room_bytes, 1 + extra_count);
+            EncodingRound::run(range_ends, step.reader, pace, remaining_bytes, 1 + extra_count);
         let is_done = remaining.is_empty();
         shards.into_iter().for_each(|shard| self.add_shard(step, shard));
         match failure {
@@ -142,10 +143,10 @@ impl Maintainer {
     }
 
     fn is_buffer_full(&self) -> bool {
-        self.get_buffer_room_bytes() == 0
+        self.get_buffer_remaining_bytes() == 0
     }
 
-    fn get_buffer_room_bytes(&self) -> u64 {
+    fn get_buffer_remaining_bytes(&self) -> u64 {
         let max_bytes = MAX_FILE_BYTES.min(self.store.get_segment_bytes() / 2);
         max_bytes.saturating_sub(self.count_unwritten_bytes())
     }
@@ -302,7 +303,7 @@ impl Maintainer {
     /// For each chain, the height above which a retired delivery without a shard is kept.
     ///
     /// A range is encoded whole, so the stable start of an unstable range stays too. If the file
-    /// system has no room for that, the start is deleted and the rest stays uncompacted.
+    /// system has no space for that, the start is deleted and the rest stays uncompacted.
     pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Vec<Height>> {
         let (committee, mut heights) = (&self.store.committee, step.dispensable.to_vec());
         let min_budget_bytes = committee.limits().get_min_range_budget_bytes(committee.size());

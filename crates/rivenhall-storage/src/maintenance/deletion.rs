@@ -61,7 +61,7 @@ impl Maintainer {
         let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
         let remaining_bytes = reserve_bytes.saturating_sub(moved.values().sum());
         moved.append(&mut self.select_sparse_records(&manifest, remaining_bytes)?);
-        // A segment's own records may have left no room for the sparse files in an earlier call.
+        // A segment's own records may have left no space for the sparse files in an earlier call.
         if !has_garbage && moved.is_empty() {
             return Ok(false);
         }
@@ -192,7 +192,7 @@ impl Maintainer {
                 Some((_, record)) => {
                     drop(carry.write_records(Position { index, offset }, &[record])?)
                 }
-                // A damaged record stays damaged, with room for its repair.
+                // A damaged record stays damaged, with space for its repair.
                 None => carry.file.write_at([&vec![0; size_bytes as usize][..]], offset)?,
             }
             manifest.carried.insert(index, CarriedRecord { file_number, offset, size_bytes });

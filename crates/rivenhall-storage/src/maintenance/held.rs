@@ -1,7 +1,7 @@
 //! G6: measures the space that holders keep the store from freeing, by the chain that has filled it.
 //!
 //! Data that this node could compact counts with the size of its shards. It is compacted only under
-//! pressure, so its actual size says nothing about the room that is left.
+//! pressure, so its actual size says nothing about the space that is left.
 
 use std::collections::BTreeMap;
 

@@ -14,7 +14,7 @@ use crate::summary::SegmentSummary;
 
 /// With fewer, a busy log gets a new one. The second covers a step that is a segment late.
 const MIN_SPARE_COUNT: usize = 2;
-/// Deletions come in bursts. With no room for them, files would be removed and then created.
+/// Deletions come in bursts. With no space for them, files would be removed and then created.
 const MAX_SPARE_COUNT: usize = 6;
 /// Large enough for the allocation's cost to be small, and small enough that a commit that shares
 /// the disk with it waits for a few milliseconds at most.
@@ -54,7 +54,7 @@ impl SparePool {
     ) -> Result<bool> {
         self.sample_log_growth(store, now);
         // Only the log can use a spare's space. Where one range exceeds the segments that are
-        // reserved for shard and carry files, spares leave room for it.
+        // reserved for shard and carry files, spares leave space for it.
         let limits = store.committee.limits();
         let headroom_bytes = ((limits.range_bytes + limits.max_batch_bytes) as u64)
             .saturating_sub(2 * store.get_segment_bytes())

@@ -137,7 +137,7 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
 
 /// An archive that waits for this batch would otherwise keep the disk full.
 #[test]
-fn patch_is_read_from_memory_until_the_disk_has_room_for_it() {
+fn patch_is_read_from_memory_until_the_disk_has_capacity_for_it() {
     let (mut cluster, expected) = create_cluster();
     let file_system = cluster.nodes[0].file_system.clone();
     let content = read_file(&file_system, FIRST_SEGMENT);

@@ -20,7 +20,7 @@ const OPTIONS: StoreOptions = StoreOptions {
     index_cache_bytes: 1 << 20,
     ..SMALL_OPTIONS
 };
-/// Small enough that the budget has room for the stable start of every range.
+/// Small enough that the budget has space for the stable start of every range.
 const RANGE_BYTES: usize = 16 << 10;
 const HOLDER: NodeId = NodeId(5);
 const ABSENT: NodeId = NodeId(9);

@@ -16,7 +16,7 @@ use rivenhall_protocol::{Committee, NodeId};
 use crate::local_cluster::{LocalCluster, get_log_path};
 use crate::output::{format_table, print_diagnostic, print_line};
 
-/// Leaves room for the largest committee below the ephemeral ports.
+/// Leaves space for the largest committee below the ephemeral ports.
 const DEFAULT_BASE_PORT: u16 = 7100;
 
 /// Run a cluster on 127.0.0.1, one process per node, with TLS and fsync

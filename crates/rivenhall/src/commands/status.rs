@@ -64,7 +64,7 @@ fn format_summary(report: &StatusReport) -> String {
         format!("Delivered:\t{}", report.delivered_count),
         format!("Cursor:\t{}", report.cursor),
         format!("Queued:\t{}", ByteSize(report.queued_bytes)),
-        format!("On disk:\t{used} of {budget}, with room for {free}"),
+        format!("On disk:\t{used} of {budget}, with space for {free}"),
         format!("Earliest:\t{}", report.earliest_cursor),
         format!("Held by:\t{}", format_list(report.describe_holders())),
         format!("Held:\t{}", report.describe_held_data()),

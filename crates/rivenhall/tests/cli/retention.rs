@@ -128,7 +128,7 @@ async fn abandoned_node_stays_abandoned_across_a_restart_until_it_is_reinstated(
 #[tokio::test]
 async fn flooding_firm_is_refused_and_named_and_the_other_firm_continues() {
     let workspace = Workspace::generate_with_small_ranges();
-    // Only the flooding firm's own consumer holds the messages, and its nodes have room for all.
+    // Only the flooding firm's own consumer holds the messages, and its nodes have space for all.
     for node in 0..2 {
         let name = format!("node-{node}/node.toml");
         workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "32MiB"));

@@ -28,7 +28,7 @@ const REORDER_RESERVE_BYTES: usize = 96 << 20;
 /// Limits both in a small committee, where a node that lags under overload fills them completely.
 const MAX_REORDER_BYTES_PER_NODE: usize = 8 << 20;
 
-/// One sender's batches that wait for their parents, or for room in the chain.
+/// One sender's batches that wait for their parents, or for space in the chain.
 #[derive(Clone, Debug, Default)]
 struct ReorderBuffer {
     batches: BTreeMap<Height, Arc<VerifiedBatch>>,

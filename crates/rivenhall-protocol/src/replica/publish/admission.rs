@@ -91,7 +91,7 @@ impl<'a> Draft<'a> {
         self.is_full
     }
 
-    /// Admits no further message, although the batch may have room.
+    /// Admits no further message, although the batch may have space.
     pub(crate) fn mark_full(&mut self) {
         self.is_full = true;
     }

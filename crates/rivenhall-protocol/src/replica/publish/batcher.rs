@@ -105,12 +105,12 @@ impl Batcher {
     }
 
     pub(crate) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
-        let has_room = self.queued_bytes < self.max_queued_bytes;
+        let has_capacity = self.queued_bytes < self.max_queued_bytes;
         self.sessions.entry(id).or_insert_with(|| {
             let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
             (submission.client, Session::new(clearance))
         });
-        self.update_session(id, |session| session.push_submission(submission, has_room));
+        self.update_session(id, |session| session.push_submission(submission, has_capacity));
     }
 
     pub(crate) fn handle_overflow(
@@ -327,7 +327,7 @@ impl Batcher {
         self.throttled_since = None;
         let sessions = self.sessions.values_mut().map(|(_, session)| session);
         if let Some(session) =
-            sessions.filter(|it| it.is_awaiting_room()).max_by_key(|it| it.queued_bytes())
+            sessions.filter(|it| it.is_awaiting_capacity()).max_by_key(|it| it.queued_bytes())
         {
             self.queued_bytes -= session.queued_bytes();
             session.discard_queue();
@@ -336,9 +336,9 @@ impl Batcher {
 
     fn choose_split_bytes(&self, state: &DurableState) -> usize {
         let split_count = (self.queued_bytes / MIN_SPLIT_BYTES).min(MAX_SPLIT_COUNT);
-        let has_room =
+        let has_capacity =
             state.own_chain().pending_count() < state.committee().limits().window_batches / 2;
-        if !has_room {
+        if !has_capacity {
             usize::MAX
         } else if self.is_striping && split_count > 1 {
             self.queued_bytes.div_ceil(split_count).min(TARGET_BATCH_BYTES)

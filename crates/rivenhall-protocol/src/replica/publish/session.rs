@@ -12,7 +12,7 @@ use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::{Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
 use crate::types::submission::Submission;
 
-/// How long a session may wait for room in the window. Several of the longest round trips, so
+/// How long a session may wait for space in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
 pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -46,12 +46,12 @@ pub(crate) struct Session {
     mode: Mode,
     queue: VecDeque<Submission>,
     queued_bytes: usize,
-    /// The first message that the node had no room for. It is refused once the queue drains.
+    /// The first message that the node had no space for. It is refused once the queue drains.
     overflow: Option<(ProducerName, u64)>,
-    /// When the first queued message began to wait for a dependency, its clearance, and room.
+    /// When the first queued message began to wait for a dependency, its clearance, and space.
     dependency_wait_start: Option<Duration>,
     clearance_wait_start: Option<Duration>,
-    room_wait_start: Option<Duration>,
+    capacity_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
     /// `None` unless the producer is named and the node has siblings.
@@ -81,11 +81,11 @@ impl Session {
         self.mode == Mode::Open && (!self.queue.is_empty() || self.overflow.is_some())
     }
 
-    pub(crate) fn push_submission(&mut self, submission: Submission, has_room: bool) {
+    pub(crate) fn push_submission(&mut self, submission: Submission, has_capacity: bool) {
         if self.mode == Mode::Refused || self.overflow.is_some() {
             return;
         }
-        if has_room {
+        if has_capacity {
             self.queued_bytes += submission.size_bytes();
             if let Some(clearance) = &mut self.clearance {
                 clearance.handle_queued(&submission);
@@ -104,12 +104,12 @@ impl Session {
     pub(crate) fn discard_queue(&mut self) {
         if let Some(first) = self.queue.drain(..).next() {
             self.overflow = Some((first.producer, first.first_number));
-            (self.queued_bytes, self.room_wait_start) = (0, None);
+            (self.queued_bytes, self.capacity_wait_start) = (0, None);
         }
     }
 
-    pub(crate) fn is_awaiting_room(&self) -> bool {
-        self.is_runnable() && self.room_wait_start.is_some()
+    pub(crate) fn is_awaiting_capacity(&self) -> bool {
+        self.is_runnable() && self.capacity_wait_start.is_some()
     }
 
     pub(crate) fn wake(&mut self) {
@@ -136,7 +136,7 @@ impl Session {
         receipts: &mut Vec<Receipt>,
     ) -> Option<Pause> {
         let may_keep_waiting =
-            self.room_wait_start.is_some_and(|start| now < start + OVERLOAD_TIMEOUT);
+            self.capacity_wait_start.is_some_and(|start| now < start + OVERLOAD_TIMEOUT);
         if may_keep_waiting && draft.is_full() && draft.outage().is_none() {
             return None;
         }
@@ -164,7 +164,9 @@ impl Session {
                 }
                 Decision::Wait(reason) => {
                     let (waiting_since, timeout) = match reason {
-                        RefusalReason::Overloaded => (&mut self.room_wait_start, OVERLOAD_TIMEOUT),
+                        RefusalReason::Overloaded => {
+                            (&mut self.capacity_wait_start, OVERLOAD_TIMEOUT)
+                        }
                         RefusalReason::NumberUnconfirmed => {
                             (&mut self.clearance_wait_start, CLEARANCE_TIMEOUT)
                         }
@@ -217,7 +219,7 @@ impl Session {
             clearance.handle_dequeued(self.queue[0].first_number, self.mode != Mode::Comparing);
         }
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
-        (self.dependency_wait_start, self.clearance_wait_start, self.room_wait_start) =
+        (self.dependency_wait_start, self.clearance_wait_start, self.capacity_wait_start) =
             (None, None, None);
     }
 
@@ -234,7 +236,7 @@ impl Session {
     }
 }
 
-/// The watermark and the value that `reason` waits for. `None` if it waits for room.
+/// The watermark and the value that `reason` waits for. `None` if it waits for space.
 fn find_dependency(
     reason: &RefusalReason,
     submission: &Submission,

@@ -184,7 +184,7 @@ fn send_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
     }
 }
 
-/// G1: peers that are full because of this node could not deliver the tips that it has no room to
+/// G1: peers that are full because of this node could not deliver the tips that it has no space to
 /// cover. The statement has the counter before the first ack and no tip, so it is no vote or report.
 fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
     let progress =

@@ -161,7 +161,7 @@ impl Retention {
         Some(LimitUsage { chain, kind, count, limit, holder: state.find_holder(chain, kind) })
     }
 
-    /// Who keeps a full node from freeing space. While there is room, whoever is seconds behind.
+    /// Who keeps a full node from freeing space. While there is space, whoever is seconds behind.
     pub(super) fn list_holders(
         &self,
         recovery: &Recovery,
@@ -193,7 +193,7 @@ impl Retention {
             disk: self.report.disk,
             holders,
             held_bytes: self.report.held.total_bytes,
-            room_bytes: self.report.get_room_bytes(),
+            remaining_bytes: self.report.get_remaining_bytes(),
             unconnected_consumers: self.list_unconnected_consumers(state),
             shares: self.shares.usage.clone(),
             is_missing_shards: self.report.is_missing_shards,

@@ -53,7 +53,7 @@ impl FirmLimits {
         let holdable_bytes = report.disk.get_holdable_bytes();
         let reserve_bytes = holdable_bytes / RESERVE_DIVISOR / held_bytes.len() as u64;
         let unused_bytes = held_bytes.values().map(|&it| reserve_bytes.saturating_sub(it)).sum();
-        let free_bytes = report.get_room_bytes().saturating_sub(unused_bytes);
+        let free_bytes = report.get_remaining_bytes().saturating_sub(unused_bytes);
         let threshold_bytes =
             reserve_bytes.saturating_add(free_bytes.saturating_mul(FREE_SPACE_RATIO));
         Self { holdable_bytes, reserve_bytes, threshold_bytes }
@@ -150,7 +150,7 @@ impl Shares {
         }
     }
 
-    /// Whether no quorum has room for this node's firm. Budgets differ, so its own disk cannot tell.
+    /// Whether no quorum has space for this node's firm. Budgets differ, so its own disk cannot tell.
     /// R3: a false notice has no more effect than a withheld ack.
     pub(crate) fn is_own_firm_refused(&self, peers: &Peers, state: &DurableState) -> bool {
         let committee = state.committee();

@@ -1,4 +1,4 @@
-//! G4: which records the disk has room for.
+//! G4: which records the disk has space for.
 //!
 //! As free space shrinks, the node gives up work in the order of the limits below, which are in
 //! units of 1/32 of the capacity. The last two are for acks, deliveries and other control
@@ -7,7 +7,7 @@
 //!
 //! Beyond the quota of undelivered batches, a node still stores a certified batch whose
 //! dependencies are delivered. A sender publishes only within its own share, `capacity / 4n`, so
-//! that a recovering peer has room for all senders at once. If the proofs outgrow their reserve,
+//! that a recovering peer has space for all senders at once. If the proofs outgrow their reserve,
 //! their deliveries wait for space.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,7 @@ const PROOF_LIMIT: u64 = 1;
 const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
 
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
-/// as much again in equal shares per chain, so that liars cannot take an honest chain's room (R4).
+/// as much again in equal shares per chain, so that liars cannot take an honest chain's space (R4).
 const PENDING_QUOTA: u64 = 8;
 /// D4: the digests of deleted batches, for all chains together.
 const DIGEST_QUOTA: u64 = 6;
@@ -107,7 +107,7 @@ impl DiskUsage {
 
 impl MaintenanceReport {
     /// G6: how much more may be held before the node refuses every publish.
-    pub(super) fn get_room_bytes(&self) -> u64 {
+    pub(super) fn get_remaining_bytes(&self) -> u64 {
         let free_bytes = self.disk.free_bytes.saturating_add(self.held.reclaimable_bytes);
         DiskUsage { free_bytes, ..self.disk }.get_bytes_above(PUBLISH_LIMIT)
     }
@@ -143,7 +143,7 @@ pub(crate) struct DiskSpace {
     pub(super) allowances: Vec<ChainAllowance>,
     /// S5: by chain, the height that a settling peer waits for.
     pub(super) settling_heights: BTreeMap<NodeId, Height>,
-    /// G6: the measured room beyond the reserve.
+    /// G6: the measured space beyond the reserve.
     unreserved_bytes: u64,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
@@ -183,7 +183,7 @@ impl DiskSpace {
         let free_bytes = report.disk.free_bytes.saturating_sub(self.unmeasured_bytes);
         self.usage = DiskUsage { free_bytes, ..report.disk };
         let reserve_bytes = report.disk.get_holdable_bytes() / RESERVE_DIVISOR;
-        self.unreserved_bytes = report.get_room_bytes().saturating_sub(reserve_bytes);
+        self.unreserved_bytes = report.get_remaining_bytes().saturating_sub(reserve_bytes);
         let limits = report.list_digest_limits(PEER_DIGEST_QUOTA, 2 * DIGEST_RESERVE);
         self.digest_limited_chains = (limits.zip(0..))
             .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
@@ -193,7 +193,7 @@ impl DiskSpace {
 
     /// Whether a batch of the largest size might be more than this node may publish.
     pub(crate) fn is_low(&self, state: &DurableState) -> bool {
-        self.get_batch_room(PUBLISH_LIMIT, state) < state.committee().limits().max_batch_bytes
+        self.get_batch_capacity(PUBLISH_LIMIT, state) < state.committee().limits().max_batch_bytes
     }
 
     /// Whether only the space for control records is left.
@@ -207,7 +207,7 @@ impl DiskSpace {
 
     /// R5: whether catch-up may store a batch of `sender`. Batches that are delivered together are
     /// compacted together, so their shards must fit in the space that a full node has left. Until then
-    /// they cannot be compacted, so they take at most half of the room for publishes.
+    /// they cannot be compacted, so they take at most half of the space for publishes.
     pub(crate) fn can_store_ahead(&self, sender: NodeId, state: &DurableState) -> bool {
         let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
         state.get_chain(sender).pending_count() == 0
@@ -220,7 +220,7 @@ impl DiskSpace {
     /// must store every sender's undelivered batches at once (S4), and has one common quota.
     pub(crate) fn get_publishable_bytes(&self, state: &DurableState) -> usize {
         if self.is_within_share(state.node(), state) {
-            self.get_batch_room(PUBLISH_LIMIT, state)
+            self.get_batch_capacity(PUBLISH_LIMIT, state)
         } else {
             0
         }
@@ -245,7 +245,7 @@ impl DiskSpace {
         };
         (is_deliverable || self.is_within_quota(header.sender, state))
             && (is_within_limits || is_awaited())
-            && self.get_batch_room(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
+            && self.get_batch_capacity(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
     }
 
@@ -273,7 +273,7 @@ impl DiskSpace {
             return self.get_bytes_above(EARLY_PROOF_LIMIT) > 0;
         }
         if chain.pending_count() == 0 {
-            return self.get_batch_room(DRAIN_LIMIT, state) > 0;
+            return self.get_batch_capacity(DRAIN_LIMIT, state) > 0;
         }
         self.get_bytes_above(PROOF_LIMIT) > 0
     }
@@ -291,7 +291,7 @@ impl DiskSpace {
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
-        // S4: no delivery makes room for superseded batches, so a recovery gets a second quota.
+        // S4: no delivery makes space for superseded batches, so a recovery gets a second quota.
         let is_superseded =
             state.get_chain(sender).acked_tip().incarnation < state.get_incarnation(sender);
         let quota_bytes =
@@ -304,7 +304,7 @@ impl DiskSpace {
 
     /// The space above `limit` that remains if every stored batch, and the next one, needs a quorum
     /// of its own. Without pressure, the largest reserve fits.
-    fn get_batch_room(&self, limit: u64, state: &DurableState) -> usize {
+    fn get_batch_capacity(&self, limit: u64, state: &DurableState) -> usize {
         if !self.is_under_pressure() {
             return self.get_bytes_above(limit);
         }
