@@ -183,3 +183,28 @@ pub(crate) fn compute_deadline(start: Instant, timeout: Duration) -> Instant {
     const THIRTY_YEARS: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
     start + timeout.min(THIRTY_YEARS)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use rivenhall_node::testing::{Cluster, wait_until};
+
+    use super::*;
+    use crate::client::request_status;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn timeout_keeps_the_connection_and_an_error_drops_it() {
+        let mut cluster = Cluster::generate();
+        cluster.start_node(0).await;
+        let mut selector = NodeSelector::new(cluster.load_connector(0).into(), None).unwrap();
+        wait_until(async || selector.call_without_failover(&request_status).await.is_ok()).await;
+
+        let stalled_call = |_| pending::<Result<Response<()>, Status>>();
+        selector.call_any_node(Instant::now(), &stalled_call).await.unwrap_err();
+        assert!(selector.nodes[0].connection.is_some());
+        let failing_call = |_| ready(Err::<Response<()>, _>(Status::unavailable("reset")));
+        selector.call_any_node(Instant::now(), &failing_call).await.unwrap_err();
+        assert!(selector.nodes[0].connection.is_none());
+    }
+}
