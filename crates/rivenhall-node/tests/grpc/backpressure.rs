@@ -199,23 +199,23 @@ async fn stalled_subscriber_blocks_no_receipt_and_loses_no_message() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     let (_cluster, client) = start_quorum().await;
-    // These receipts exceed the client's window and the node's send buffer.
+    // Only the receipts of the last of these exceed the client's window and the node's send buffer.
     let mut requests = Vec::new();
-    for numbers in (0..7).map(|index| index * 200 + 1..=index * 200 + 200) {
+    for numbers in [1..=100, 101..=300, 301..=500, 501..=700, 701..=900, 901..=1100] {
         requests.push(prepare_large_certificates(&client, "bulk", numbers).await);
     }
-    requests.extend((1401..=1440).map(|number| create_large_request("bulk", number)));
+    requests.extend((1101..=1140).map(|number| create_large_request("bulk", number)));
     let mut call = PublishCall::open(&client, stream::iter(requests)).await;
-    // The node reads 0 to 29 further requests before the receipts block it, because the seventh
+    // The node reads 0 to 29 further requests before the receipts block it, because the sixth
     // request keeps 3.3 MiB of the stream's 32 MiB. The required message has sequence 1.
-    wait_for_status(&client, |status| status.delivered[0].sequence > 1400).await;
+    wait_for_status(&client, |status| status.delivered[0].sequence > 1100).await;
     for number in 1..=20 {
         publish_all(&client, [create_request("orders", number..=number)])
             .await
             .assert_certified(number..=number);
     }
     let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
-    assert!(bulk_count <= 1429, "{bulk_count}");
+    assert!(bulk_count <= 1129, "{bulk_count}");
     call.read_to_end().await.unwrap();
-    call.assert_certified(1..=1440);
+    call.assert_certified(1..=1140);
 }
