@@ -201,21 +201,21 @@ async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     let (_cluster, client) = start_quorum().await;
     // Only the receipts of the last of these exceed the client's window and the node's send buffer.
     let mut requests = Vec::new();
-    for numbers in [1..=100, 101..=300, 301..=500, 501..=700, 701..=900, 901..=1100] {
+    for numbers in [1..=200, 201..=400, 401..=600, 601..=800, 801..=1000] {
         requests.push(prepare_large_certificates(&client, "bulk", numbers).await);
     }
-    requests.extend((1101..=1140).map(|number| create_large_request("bulk", number)));
+    requests.extend((1001..=1040).map(|number| create_large_request("bulk", number)));
     let mut call = PublishCall::open(&client, stream::iter(requests)).await;
-    // The node reads 0 to 29 further requests before the receipts block it, because the sixth
+    // The node reads 0 to 29 further requests before the receipts block it, because the fifth
     // request keeps 3.3 MiB of the stream's 32 MiB. The required message has sequence 1.
-    wait_for_status(&client, |status| status.delivered[0].sequence > 1100).await;
+    wait_for_status(&client, |status| status.delivered[0].sequence > 1000).await;
     for number in 1..=20 {
         publish_all(&client, [create_request("orders", number..=number)])
             .await
             .assert_certified(number..=number);
     }
     let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
-    assert!(bulk_count <= 1129, "{bulk_count}");
+    assert!(bulk_count <= 1029, "{bulk_count}");
     call.read_to_end().await.unwrap();
-    call.assert_certified(1..=1140);
+    call.assert_certified(1..=1040);
 }
