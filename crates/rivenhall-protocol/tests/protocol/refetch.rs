@@ -35,3 +35,12 @@ fn r4_each_silent_peer_is_asked_once_for_a_bounded_number_of_batches() {
     node.run_for(60 * SECOND);
     assert_eq!(node.list_requests(FetchKind::Batches).len(), 3 * Refetched::MAX_COUNT);
 }
+
+/// A peer chooses its round trip, by withholding a pong.
+#[test]
+fn s1_inflated_round_trip_does_not_stall_the_repair() {
+    let mut node = report_damage(&Fixture::new(), 1);
+    node.replica.handle_round_trip(NodeId(2), 3600 * SECOND);
+    node.run_for(10 * SECOND);
+    assert_eq!(node.list_requests(FetchKind::Batches), [1, 2, 3].map(|peer| (peer, 1..=1)));
+}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::scheduler::Scheduler;
+use super::scheduler::{REQUEST_TIMEOUT, Scheduler};
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::batch::VerifiedBatch;
@@ -104,7 +104,9 @@ impl Attempt {
         let candidates = view.peers.connected_ids().filter(|peer| !self.asked_peers.contains(peer));
         let Some(peer) = scheduler.choose_peer(candidates, view) else { return false };
         self.asked_peers.push(peer);
-        self.timeout = view.now + PEER_TIMEOUT + view.peers[peer].round_trip.unwrap_or_default();
+        // A peer can inflate its round trip without limit.
+        let round_trip = view.peers[peer].round_trip.unwrap_or_default().min(REQUEST_TIMEOUT);
+        self.timeout = view.now + PEER_TIMEOUT + round_trip;
         let limits = view.state.committee().limits();
         // Below its retention floor, a peer may have a proof only for the end of a range (G2).
         let extra_count = if self.asked_peers.len() == 1 { 0 } else { limits.window_batches - 1 };
