@@ -277,7 +277,7 @@ fn r1_buffered_batch_that_cannot_be_stored_does_not_exclude_its_height_from_a_fe
     assert!(fetches.any(|fetch| fetch.first == Height(1) && !fetch.is_excluded(Height(1))));
 }
 
-/// The first batch is certified and has no room, and no peer serves the second one's certificate.
+/// The first batch is certified and lacks disk space, and no peer serves the second one's certificate.
 #[test]
 fn r3_certificate_request_backs_off_while_a_batch_waits_for_space() {
     let fixture = Fixture::new();
@@ -289,6 +289,30 @@ fn r3_certificate_request_backs_off_while_a_batch_waits_for_space() {
     report_disk(&mut node, 1 << 20, 1 << 20, None);
     node.receive_certified_batches(&[first]);
     node.receive_frame(3, &fixture.sign_ack(3, 2, &[&second], &[&second]));
+    assert_request_backoff(&mut node);
+}
+
+/// Node 3 acks another first batch, and does not serve it.
+#[test]
+fn r3_fork_probe_backs_off_while_a_batch_waits_for_space() {
+    let fixture = Fixture::new();
+    let first = fixture.draft_first(1).set_dependency(2, 1).sign();
+    let payload = "x".repeat(100_000);
+    let message = create_message("p", 1, &payload);
+    let second = fixture.draft_child(&first).add_message(message).sign();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches([&first]);
+    let chain = [first, second];
+    node.receive_certificate(&chain);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    node.receive_batches(&chain);
+    assert_eq!(node.get_member(1).stored_height, Height(1));
+    node.receive_acks([3], &fixture.draft_first(1).sign());
+    assert_request_backoff(&mut node);
+}
+
+/// Answers every request with an empty response, and counts those for chain 1.
+fn assert_request_backoff(node: &mut Node) {
     let mut request_count = 0;
     for _ in 0..1000 {
         node.run_for(10 * MILLISECOND);

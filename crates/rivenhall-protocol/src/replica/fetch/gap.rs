@@ -398,10 +398,10 @@ impl GapFetcher {
         scheduler: &mut Scheduler,
         view: View,
     ) -> Option<bool> {
-        let (height, remaining) = (
-            self.get_height(view),
-            self.find_offer(peer, view).filter(|_| !self.is_awaiting_space(view)),
-        );
+        let height = self.get_height(view);
+        // Lack of space excuses no probe for a fork, whose batch is only compared.
+        let remaining = (self.find_offer(peer, view))
+            .filter(|offer| offer.last <= height || !self.is_awaiting_space(view));
         let subject = self.subject();
         let attempt = (self.attempts.get_mut(&peer))
             .filter(|attempt| attempt.fetch == fetch && scheduler.has_request(peer, subject))?;
