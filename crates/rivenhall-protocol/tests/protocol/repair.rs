@@ -387,3 +387,36 @@ fn r4_paused_peers_and_a_paused_consumer_hold_no_memory_and_stall_nobody() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.list_sequences(0), [ROUND_COUNT; 7]);
 }
+
+/// Node 1 is the only other node of the region. It acks a fork of 61 chains, and retracts those acks
+/// just before it ends the responses. So it is never slow enough to lose its preference.
+#[test]
+fn r3_local_peer_that_stays_busy_cannot_block_a_fetch() {
+    let fixture = Fixture::with_firms(64, 1);
+    let settings = Settings { regions: vec!["local".into(); 2], ..Settings::default() };
+    let mut node = Node::with_settings(&fixture, 0, settings);
+    node.replica.handle_round_trip(NodeId(1), MILLISECOND);
+    (2..63).for_each(|sender| node.receive_batches(&fixture.create_chain(sender, 1, "a")));
+    let forks = Vec::from_iter((2..63).map(|sender| fixture.draft_first(sender).sign()));
+    let (mut claimed, missing) = (Vec::from_iter(&forks), fixture.draft_first(63).sign());
+    let mut has_asked_honest_peer = false;
+    for round in 0..15 {
+        if round == 3 {
+            claimed.push(&missing);
+        }
+        node.receive_frame(1, &fixture.sign_ack(1, 2 * round + 1, &claimed, &[]));
+        if round == 3 {
+            node.receive_acks(2..24, &missing);
+        }
+        node.run_for(700 * MILLISECOND);
+        let retraction = fixture.sign_ack(1, 2 * round + 2, &claimed[forks.len()..], &[]);
+        let retraction = retraction.decode_frame(&fixture).unwrap();
+        node.replica.handle_message(node.now, NodeId(1), retraction);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            let PeerMessage::Fetch(fetch) = message else { continue };
+            has_asked_honest_peer |= peer != Some(NodeId(1));
+            node.replica.handle_message(node.now, NodeId(1), PeerMessage::FetchDone(fetch));
+        }
+    }
+    assert!(has_asked_honest_peer);
+}

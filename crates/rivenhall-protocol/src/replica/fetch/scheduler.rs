@@ -1,6 +1,7 @@
 //! All outstanding requests: the choice of the peer for each, their timeout and their byte budget.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::replica::outbox::Outbox;
@@ -18,6 +19,8 @@ const TIMEOUT_ROUND_TRIPS: u32 = 6;
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
 /// Keeps a proven liar the last choice for over a minute.
 pub(super) const LIAR_DELAY: Duration = Duration::from_secs(1 << 20);
+/// R3: a liar can stay both busy and preferred. Every request of an honest peer ends within this time.
+const BUSY_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Loading a response, so that load is spread even where round trips are negligible.
 const SERVICE_TIME: Duration = Duration::from_millis(5);
 /// At 200 ms per response, this allows 320 MB/s.
@@ -46,6 +49,10 @@ struct Source {
 }
 
 impl Source {
+    fn is_busy(&self) -> bool {
+        self.requests.len() == MAX_REQUESTS_PER_PEER
+    }
+
     fn get_delay(&self, now: Duration) -> Duration {
         let halving_count = (now - self.delayed_at).as_secs() / DELAY_HALF_LIFE.as_secs();
         self.peak_delay / (1 << halving_count.min(31))
@@ -56,6 +63,8 @@ impl Source {
 pub(super) struct Scheduler {
     /// Indexed by peer.
     sources: Vec<Source>,
+    /// From the first to the last attempt of each subject whose best candidate was busy.
+    wait_periods: BTreeMap<Subject, Range<Duration>>,
     outstanding_bytes: usize,
     /// Grows with each quick response and shrinks with each slow one, so that a slow link, CPU or
     /// disk causes no timeouts.
@@ -68,8 +77,12 @@ fn get_timeout(peer: NodeId, view: View) -> Duration {
 
 impl Scheduler {
     pub(super) fn new(node_count: usize) -> Self {
-        let sources = vec![Source::default(); node_count];
-        Self { sources, outstanding_bytes: 0, budget_bytes: MAX_BUDGET_BYTES / 8 }
+        Self {
+            sources: vec![Source::default(); node_count],
+            wait_periods: BTreeMap::new(),
+            outstanding_bytes: 0,
+            budget_bytes: MAX_BUDGET_BYTES / 8,
+        }
     }
 
     pub(super) fn has_requests(&self) -> bool {
@@ -107,7 +120,7 @@ impl Scheduler {
             let source = &self.sources[peer.index()];
             let round_trip_count = 1
                 + u32::from(peers.topology.is_idle_connection(peer))
-                + u32::from(source.requests.len() == MAX_REQUESTS_PER_PEER);
+                + u32::from(source.is_busy());
             let service_time = SERVICE_TIME * (1 << peers[peer].overload_level.min(4));
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
                 + service_time * (source.requests.len() as u32 + 1)
@@ -119,7 +132,8 @@ impl Scheduler {
     }
 
     /// Returns the peer to which the caller must send a request for `subject`. There is none while
-    /// the best candidate is busy, because waiting is faster than asking a slow or silent peer.
+    /// the best candidate is busy, for up to [`BUSY_PEER_TIMEOUT`], because waiting is faster than
+    /// asking a slow or silent peer.
     ///
     /// `size_bytes` estimates the response. It is zero for a live gap, which must not wait for the
     /// budget, and for an unproven claim, which must not use it up (R3).
@@ -133,17 +147,22 @@ impl Scheduler {
         if size_bytes > 0 && !self.has_capacity() {
             return None;
         }
-        let peer =
-            self.choose_peer(candidates.filter(|&it| !self.has_request(it, subject)), view)?;
-        let requests = &mut self.sources[peer.index()].requests;
-        (requests.len() < MAX_REQUESTS_PER_PEER).then(|| {
-            requests.insert(
-                subject,
-                Request { sent_at: view.now, progressed_at: view.now, size_bytes },
-            );
-            self.outstanding_bytes += size_bytes;
-            peer
-        })
+        let now = view.now;
+        let may_wait =
+            self.wait_periods.get(&subject).is_none_or(|it| it.end < it.start + BUSY_PEER_TIMEOUT);
+        let candidates = candidates.filter(|&peer| {
+            !self.has_request(peer, subject) && (may_wait || !self.sources[peer.index()].is_busy())
+        });
+        let peer = self.choose_peer(candidates, view)?;
+        let source = &mut self.sources[peer.index()];
+        if source.is_busy() {
+            self.wait_periods.entry(subject).or_insert(now..now).end = now;
+            return None;
+        }
+        self.wait_periods.remove(&subject);
+        source.requests.insert(subject, Request { sent_at: now, progressed_at: now, size_bytes });
+        self.outstanding_bytes += size_bytes;
+        Some(peer)
     }
 
     pub(super) fn finish_request(&mut self, peer: NodeId, subject: Subject, view: View) {
@@ -175,6 +194,7 @@ impl Scheduler {
         view: View,
         outbox: &mut Outbox,
     ) -> Vec<(NodeId, Subject)> {
+        self.wait_periods.retain(|_, period| view.now < period.end + BUSY_PEER_TIMEOUT);
         let mut expired = Vec::new();
         for (peer, source) in (0..).map(NodeId).zip(&self.sources) {
             let timeout = get_timeout(peer, view) * u32::from(view.peers[peer].is_connected);
