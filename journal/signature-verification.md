@@ -89,3 +89,8 @@ signature, by reproducing its `R`. So a wrong sum costs time, as the library the
 result. Tests compare the field with big integers at the limb boundaries, and the sums with the library for every torsion component.
 
 Verifying fewer acks would now save about 0.01 cores at most, so [it stays unbuilt](scale.md#verifying-only-the-deciding-acks-not-built).
+
+A later review compared both instruction paths with dalek and zebra on 1,013,760 signatures, with overflow checks on: bundles of
+1 to 44, both table sizes, keys and `R` with torsion, non-canonical `R` and altered `s`. Every sum matched, and zebra accepted
+all 320,634 that the tables confirmed. One wrong result would be predictable: a `z` of zero makes every encoding of its bundle zero.
+The complete formulas exclude it, and an assertion now checks that. The tests run the IFMA path only on a CPU that has it.

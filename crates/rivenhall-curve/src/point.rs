@@ -116,6 +116,8 @@ pub(crate) fn compress_points(points: &[[Element; 3]]) -> Vec<CompressedEdwardsY
         prefix_products.push(product);
         product = product.multiply(z);
     }
+    // Otherwise every encoding would be zero, which a forger can choose as its `R`.
+    assert_ne!(product.to_words(), [0; 4], "a sum of curve points has z = 0");
     let mut inverse = product.invert();
     let mut encodings = vec![CompressedEdwardsY([0; 32]); points.len()];
     for (index, [x, y, z]) in points.iter().enumerate().rev() {

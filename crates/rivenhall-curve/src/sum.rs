@@ -91,6 +91,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "z = 0")]
+    fn zero_denominator_gives_no_encoding() {
+        compress_points(&[[Element::ONE; 3], [Element::from_words(&[0; 4]); 3]]);
+    }
+
+    #[test]
     fn sums_match_the_library_for_every_group_size_and_torsion_component() {
         let mut generator = StdRng::seed_from_u64(0);
         for torsion in EIGHT_TORSION {
@@ -99,8 +105,12 @@ mod tests {
                 EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(generator.random()))
             });
             let first_table = PointTable::new(first, DigitBits::Eight);
-            for second in [torsion + first, torsion - first, torsion + other, torsion] {
-                let second_table = PointTable::new(second, DigitBits::Four);
+            let cases = [torsion + first, torsion - first, torsion + other, torsion]
+                .map(|point| (point, DigitBits::Four));
+            for (second, digit_bits) in
+                cases.into_iter().chain([(torsion + other, DigitBits::Eight)])
+            {
+                let second_table = PointTable::new(second, digit_bits);
                 // Equal scalars make opposite points cancel.
                 let pairs =
                     scalars.as_chunks().0[..200].iter().flat_map(|&[a, b]| [(a, a), (a, b)]);
