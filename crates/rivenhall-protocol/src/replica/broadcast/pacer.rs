@@ -4,11 +4,10 @@
 //! the intervals are short only for a burst, and stretch while most nodes are short of CPU. The
 //! sign of that is how late timeouts fire (see `journal/pacing.md`).
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::throttle::Throttle;
-use crate::types::consumer::ConsumerName;
+use crate::replica::Settings;
 
 /// At any committee size, a node has at most 6,700 acks a second to verify.
 const MIN_INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
@@ -38,51 +37,6 @@ const MAX_STRETCH: u32 = 64;
 /// may exceed their median by this factor, which lets them all rise together.
 const MAX_PEER_INTERVAL_RATIO: f64 = 1.25;
 const PEER_INTERVAL_PERIOD: Duration = Duration::from_millis(250);
-
-/// A node's own tuning, which need not match its peers'.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Settings {
-    /// The least time between batches that are not full. `None` adapts it.
-    pub batch_interval: Option<Duration>,
-    /// The least time between acks. `None` adapts it.
-    pub ack_interval: Option<Duration>,
-    /// D1: how long after its creation an unnamed producer can publish and retry.
-    pub unnamed_producer_lifetime: Duration,
-    /// G5: lets the node skip messages that it has not released, if its peers have deleted them.
-    pub is_rejoining: bool,
-    /// Publishes are refused while this many bytes wait for a batch.
-    pub max_queued_bytes: usize,
-    /// C2: the committee's total rate below which no lag slows any chain.
-    pub guaranteed_bytes_per_second: u64,
-    /// Nothing is released until all of these have committed it.
-    pub consumers: BTreeSet<ConsumerName>,
-    /// Whether nothing is released until `Replica::handle_archived` has reported it.
-    pub has_archive: bool,
-    /// R6: the region of each node. If it is empty, this node receives directly from every signer.
-    pub regions: Vec<String>,
-    /// R6: whether feeds from distant regions also come through a third one under packet loss.
-    pub uses_detours: bool,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        // The queue's limit is above the node's quota for clients, which refuses them fairly.
-        Self {
-            batch_interval: None,
-            ack_interval: None,
-            // Clients use a name for 5 minutes, which leaves 15 for retries and for clock errors.
-            unnamed_producer_lifetime: Duration::from_mins(20),
-            is_rejoining: false,
-            max_queued_bytes: 128 << 20,
-            // 66,000 messages of 2 KiB: a third above the reference load.
-            guaranteed_bytes_per_second: 150 << 20,
-            consumers: BTreeSet::new(),
-            has_archive: false,
-            regions: Vec::new(),
-            uses_detours: true,
-        }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
