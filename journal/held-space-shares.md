@@ -66,6 +66,11 @@ No single ratio serves both: skewed traffic needs a high one near a full disk, a
 cost is that two flooding firms leave the others only the reserve; at the first ratio that took about three.
 
 Each chain at first had its firm's whole allowance, so a firm with several nodes had several between two measurements. They now divide it.
+Each further chain can still add a window of undelivered batches: two real nodes of one firm filled 80% of the space in a budget of
+256 MiB. Counting those against the whole firm failed in the simulator, where a lying sibling then stalled an honest node without a refusal.
+
+The total first took, per segment, the larger of its size and the batches that it delivers. Under a flood those batches are in earlier
+segments, and `status` showed 317 MiB held of that budget.
 
 ## Not covered
 

@@ -167,17 +167,18 @@ impl HeldSpaceMeter {
                 attributed_bytes += size_bytes;
             }
             // Acks and other control records belong to no chain.
-            let whole_bytes = if is_compactable {
-                0
+            held.total_bytes += if is_compactable {
+                attributed_bytes
             } else if is_behind_whole_segment {
                 segment.size_bytes
             } else {
                 let total_bytes = segment.sum_chains(|it| it.estimate_bytes(1));
                 scale_bytes(segment.size_bytes, attributed_bytes, total_bytes)
             };
-            held.total_bytes += attributed_bytes.max(whole_bytes);
             is_behind_whole_segment = !is_compactable;
         }
+        // A batch may precede the segment of its delivery, so only the sums are comparable.
+        held.total_bytes = held.total_bytes.max(held.chain_bytes.iter().sum());
         held
     }
 }

@@ -109,6 +109,19 @@ fn g6_honest_firm_is_refused_before_its_acks_are_delayed_whatever_its_own_budget
     cluster.run_until_ready();
 }
 
+/// The batches of a flood are stored several segments before their deliveries.
+#[test]
+fn g6_held_bytes_count_each_batch_once() {
+    let mut cluster = create_cluster(4);
+    cluster.declare_idle_consumer(FLOODER);
+    cluster.run_flood();
+    let RetentionStatus { held_bytes, disk, .. } = cluster.get_retention_status();
+    assert!(
+        (disk.used_bytes * 3 / 4..=disk.used_bytes).contains(&held_bytes),
+        "{held_bytes}, {disk:?}"
+    );
+}
+
 #[test]
 fn g6_restart_does_not_renew_a_share() {
     let mut cluster = create_cluster(7);
