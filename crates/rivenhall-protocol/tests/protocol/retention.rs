@@ -104,6 +104,28 @@ fn full_node_acks_only_empty_batches_and_still_delivers() {
 }
 
 #[test]
+fn r3_empty_certificate_responses_back_off_while_a_batch_waits_for_space() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    report_disk(&mut node, 1 << 20, 1 << 20, None);
+    let chain = fixture.create_chain(1, 1, &"x".repeat(1 << 20));
+    node.receive_certificate(&chain);
+    node.receive_batches(&chain);
+    receive_release(&mut node, &fixture, 2, 1, 3);
+    let mut request_count = 0;
+    for _ in 0..500 {
+        node.run_for(10 * MILLISECOND);
+        for (_, message) in std::mem::take(&mut node.sent) {
+            if let PeerMessage::Fetch(fetch) = message {
+                request_count += 1;
+                node.receive_frame(2, &PeerMessage::FetchDone(fetch));
+            }
+        }
+    }
+    assert!((1..10).contains(&request_count), "{request_count} requests");
+}
+
+#[test]
 fn undeliverable_batches_cannot_take_the_space_of_other_chains() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
