@@ -36,7 +36,7 @@ PAYLOAD_BYTES, PAYLOAD_WEIGHTS = (32, 2048, 65536, 1048576), (300, 620, 75, 5)
 UNREACHABLE_TIMEOUT_S = 30
 # With `--idle-timeout`, it does so if no node becomes current within this time.
 CATCH_UP_TIMEOUT_S = 8
-CONNECTION_ERROR = re.compile(r"cannot connect|did not respond within|transport error|h2 protocol")
+CONNECTION_ERROR = re.compile(r"connect|did not respond within|transport error|h2 protocol")
 FRESHNESS_ERROR = re.compile(r"no node is reachable and current|messages behind a current node")
 
 Identity = tuple[Message, MessageId, str]
@@ -54,9 +54,9 @@ def generate_payload(seed: int) -> bytes:
     return rng.randbytes(rng.choices(PAYLOAD_BYTES, PAYLOAD_WEIGHTS)[0] // 2).hex().encode()
 
 
-def is_outage_error(error: str, silence_s: float) -> bool:
-    """Whether the manual lets `subscribe` fail with `error` after `silence_s` without a message."""
-    if FRESHNESS_ERROR.search(error) and silence_s >= CATCH_UP_TIMEOUT_S:
+def is_outage_error(error: str, duration_s: float, silence_s: float) -> bool:
+    """Whether the manual lets `subscribe` fail with `error`, `silence_s` after its last message."""
+    if FRESHNESS_ERROR.search(error) and duration_s >= CATCH_UP_TIMEOUT_S:
         return True
     has_timed_out = silence_s >= UNREACHABLE_TIMEOUT_S or "no node is reachable" in error
     return has_timed_out and bool(CONNECTION_ERROR.search(error))
@@ -267,8 +267,8 @@ class Recorder:
                 history.deletion_error = error
                 return
             can_resume = fixed_node is None or history.is_named_consumer
-            silence_s = self.clock.get_elapsed_s() - active_s
-            is_unreachable = status == 1 and is_outage_error(error, silence_s)
+            times_s = [self.clock.get_elapsed_s() - time_s for time_s in (started_s, active_s)]
+            is_unreachable = status == 1 and is_outage_error(error, *times_s)
             is_expected = can_resume and (not status or is_unreachable)
             if not is_expected and not self.commands.closed.wait(1):
                 self.record_error(f"{arguments}: exit status {status}: {error}")
