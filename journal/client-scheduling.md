@@ -21,7 +21,8 @@ run, and each step exposed the next cause.
 | A thread for gRPC, the scheduler and shared matching | 21 s, 31 s | 19 s | A reconnect storm. Each new subscription also read its own backlog |
 | Shared scans, kept connections, cached credentials, 2,048 handshakes | 4.9 s at first, then 364 to 524 ms, as without them | 8.2 s | A convoy at the engine's queue |
 | A long engine queue; one turn for a connection and its call | | 230 ms | The filters received 223 of 17,000 messages |
-| Opening from memory; priority for a permit's holder | | 110 ms (135 before the clients started) | The filters received 16,660, at a p99 of 205 ms |
+| Opening from memory; priority for a permit's holder | 6.8 s | 110 ms (135 before the clients started) | The filters kept up, but on the cluster the main subscriber stalled twice |
+| Priority for a time; the larger window and responses below | 3.6 s for 5 s, then 911 ms (386 without them) | | 798 failovers when all clients start at once. The goal of 10% is missed |
 
 The thread alone, without the extra clients, gave 432 and 471 ms in runs that alternated with the 10 and 35 s. The changes within a
 row were not measured apart. On an idle machine, three alternating local runs with and without the long engine queue (and
