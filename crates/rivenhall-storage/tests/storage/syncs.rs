@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{LogIndex, MaintenanceRequest};
+use rivenhall_protocol::{HoldChange, LogIndex, MaintenanceRequest, Record};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, OsFileSystem, StoreOptions, UnsyncedChange};
 
 use crate::cluster::Cluster;
@@ -221,4 +221,21 @@ fn each_sync_of_a_real_directory_reaches_the_kernel_and_returns_its_error() {
         let child = directory.path().join("child");
         assert!(OsFileSystem::create(&child).is_err() && child.is_dir());
     });
+}
+
+/// One sync of a whole large file would delay the log's syncs.
+#[test]
+fn large_file_is_synced_once_per_mebibyte() {
+    let (file_system, mut store) = create_store(StoreOptions::default());
+    let names = (0..40_000).map(|index| format!("{index:0250}").parse().unwrap());
+    store.commit_groups(1).unwrap();
+    let record = Record::Hold(HoldChange::Consumers(names.collect()));
+    store.state.apply(&record);
+    store.writer.commit(vec![(store.state.last_index(), record)]).unwrap();
+    let initial_sync_count = file_system.get_sync_count();
+    store.write_checkpoint().unwrap();
+    let sizes = ["checkpoint", "checkpoint.copy"].map(|name| read_file(&file_system, name).len());
+    let mebibyte_count = (sizes.iter().sum::<usize>() >> 20) as u64;
+    assert!(mebibyte_count >= 18, "the checkpoints have {sizes:?} bytes");
+    assert!(file_system.get_sync_count() - initial_sync_count >= mebibyte_count);
 }
