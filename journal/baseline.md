@@ -34,3 +34,25 @@ trip and 0.1% loss between them. An eighth machine published 5,000 x 2 KB messag
 `rivenhall publish`. One node lost power, two were partitioned for 10 s, and then all seven lost power
 together, twice. All 300,000 messages got receipts, and every node showed each of them once, in
 producer order and with the right payload. Failover had certified 969 second copies.
+
+## Commit `3fced27` against the baseline
+
+Alternating runs, baseline first, on 8 cores of an otherwise idle 32-core AMD EPYC virtual machine without AVX-512 IFMA. Each
+commit used its own testbed, and every run passed the check.
+
+| Figure, in the order of the runs | Baseline | `3fced27` |
+|---|---|---|
+| `local-throughput`, messages/s | 63,465, 96,857, 72,853 | 102,800, 85,320, 117,544 |
+| CPU per message and node, µs | 19.9, 12.4, 16.4 | 11.8, 14.5, 10.7 |
+| Completion p99, ms | 762, 1,860, 2,968 | 573, 606, 443 |
+| `local-throughput-16`, messages/s | 20,216, 31,525, 22,319 | 22,203, 27,097, 32,409 |
+| CPU per message and node, µs | 17.9, 11.2, 16.1 | 19.6, 14.7, 12.8 |
+| Completion p99, ms | 4,467, 3,294, 4,721 | 2,808, 2,187, 1,414 |
+| `idle-latency`, receipt p50, ms | 5.37, 4.69, 4.75 | 5.06, 6.33, 4.99 |
+| Completion p99, ms | 10.9, 14.7, 8.3 | 6.4, 8.8, 6.8 |
+| Peak memory, MiB | 16, 16, 16 | 51, 51, 51 |
+| Disk after the run: 4 KiB overwrite and `fdatasync`, p50 of 100, ms | 0.49, 0.73, 0.50 | 0.52, 0.75, 0.54 |
+| 1 GiB appended with an `fdatasync` per 4 MiB, MB/s | 1,450, 1,016, 1,909 | 1,534, 931, 1,596 |
+
+The median throughput is 41% higher on 4 nodes and 21% higher on 16. But one binary varied by a factor of 1.5 within minutes and the
+ranges overlap, so only the 4-node median lies outside the baseline's range. The idle latency has not improved.
