@@ -170,6 +170,30 @@ The reference load, and 150,000 messages/s more from one firm for 30 s. One chec
 |---|---|---|---|
 | Reports from 80% | Honest | 31,700 | 576; 813; 534; 369 |
 | | Lying, and sent to only some nodes | 22,000 | 1,115; 1,064; 422; 376 |
+| From 12.5% | Honest, 7 refusals | 27,000 | 933; 1,436; 937; 495 |
+| The same, with 30 ms intervals | Honest, 8 refusals | 29,500 | 386; 773; 429 |
 
-That build refused a backlog of over 1 s, which never happened: a client's quota of 48 MiB is less than a second of its share.
+The first build refused a backlog of over 1 s, which never happened: a client's quota of 48 MiB is less than a second of its share.
 The largest backlog is now refused whenever the queue has not drained for 3 s.
+
+**The target of 700 ms is missed.** The controller runs the slowest machine at its limit, so a further slowdown of that machine becomes lag
+at once. In the run with 1,436 ms, the median second had 582 ms. Not tried: staying at the guaranteed rate for longer after a report.
+
+The throttle also has a price. In `reference-burst.toml`, one machine that lost 1.8 cores held the committee to 66,000/s, so the heavy firms
+queued, and even the median subscriber's p99 was 13.7 s.
+
+### One machine
+
+Four nodes on 8 cores, alternating runs. Figures are thousands of messages per second.
+
+| Scenario | Not throttled | Throttled |
+|---|---|---|
+| `overload`, completed in the last phase; limits last 2 s | 108, 127, 114, 104, 90 | 123, 118, 121, 117, 124 |
+| ... the slowest subscriber's lag | 0.4 to 3.0 s | 0.2 to 0.4 s |
+| `local-throughput`, median and range of 5; limits last 2 s | 141 (128 to 143) | 125 (119 to 139) |
+| ... of 8; limits last 150 ms | 131 (95 to 150) | 133 (128 to 152) |
+
+That machine sustains more than the scenario's third phase, so both builds kept 90%. On a busy one that sustains about 95,000/s, five throttled
+runs kept 100, 97, 96, 100 and 100%.
+
+The loss of 11% probably came from a lag in the first second, while the measured rate was still low. Within one region, a limit now ends with its reports.
