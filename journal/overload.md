@@ -196,4 +196,6 @@ Four nodes on 8 cores, alternating runs. Figures are thousands of messages per s
 That machine sustains more than the scenario's third phase, so both builds kept 90%. On a busy one that sustains about 95,000/s, five throttled
 runs kept 100, 97, 96, 100 and 100%.
 
-The loss of 11% probably came from a lag in the first second, while the measured rate was still low. Within one region, a limit now ends with its reports.
+The loss of 11% probably came from a lag in the first second, while the measured rate was still low.
+Ending every limit after 150 ms removed it, but whole windows then left at once: `overload.toml` took 534, 463 and 483 MiB, against 371 to 466
+before and a limit of 512. A limit now ends early only within one region, and while the measured rate is below the guaranteed one.

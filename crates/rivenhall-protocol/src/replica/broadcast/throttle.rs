@@ -24,9 +24,10 @@ const MIN_REPORTED_LAG: Duration = Duration::from_millis(100);
 const MIN_REPORTED_LOAD: f64 = 0.125;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_LIFETIME: Duration = Duration::from_millis(300);
-/// Across regions, limits outlast the reports, so that a flood's backlog does not leave all at once.
+/// Limits outlast the reports, so that a flood's backlog does not leave all at once.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(2);
-/// Within one region the next report is prompt, and a limit that outlasts the lag costs throughput.
+/// At the start of a burst the measured rate is still low, and a limit that outlasts the lag costs
+/// throughput. Within one region it can end early, since the next report is prompt.
 const LOCAL_LIMIT_LIFETIME: Duration = Duration::from_millis(150);
 
 /// At this lag the rate stays as it is, so the slowest node always has work.
@@ -119,7 +120,8 @@ impl Throttle {
         if own_lag >= MIN_REPORTED_LAG && total_rate >= MIN_REPORTED_LOAD * self.guaranteed_rate {
             self.send_report(now, own_lag, state, outbox);
         }
-        let lifetime = if has_regions { LIMIT_LIFETIME } else { LOCAL_LIMIT_LIFETIME };
+        let may_end_early = !has_regions && total_rate < self.guaranteed_rate;
+        let lifetime = if may_end_early { LOCAL_LIMIT_LIFETIME } else { LIMIT_LIFETIME };
         self.reports.retain(|_, (time, _)| now < *time + lifetime);
         let lags = (self.reports.iter())
             .map(|(&node, &(time, lag))| (lag * u32::from(now < time + REPORT_LIFETIME), node));
