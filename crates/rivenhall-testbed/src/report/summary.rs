@@ -61,7 +61,7 @@ impl Report {
         let Some((p99_ms, node)) = slowest else { return Ok(()) };
         let find_maximum = |lags_ms: &[u64]| {
             let lags_ms = lags_ms.iter().take(phase.end_seconds as usize + 1);
-            *lags_ms.skip(phase.start_seconds as usize).max().unwrap_or(&0)
+            *lags_ms.skip(phase.start_seconds as usize + 1).max().unwrap_or(&0)
         };
         writeln!(
             formatter,
