@@ -90,6 +90,94 @@ Mistakes that cost runs:
 - The failure scenario has no named consumers, so nothing held back retention for the subscribers of returning nodes.
   Two of them got the error for deleted history, and the run failed its check.
 
+## Third series
+
+Selecting machines did not help, because the hypervisor's steal moves between them. This series takes machines as they
+come, with a named consumer on each. The report now separates a node's lag behind the leading node from its subscriber's
+lag behind it, and gives steal per machine and second. Every run drained and had no violation.
+
+Scenarios are `scenarios/reference*.toml`. The "mix" has starvation for 30 s, extra clients for 20 s and a flood for 20 s
+in a row, so one phase's backlog can reach the next. "Short" runs last 70 to 95 s, most with a 3 GiB budget. Node cores are the median
+node's, and steal is the worst machine's mean in cores, in the phase without a fault if there is one. Some runs were profiled for 6 s
+on up to eight machines. **Steal differs more between runs than most changes gain,** so a single pair of rows proves little.
+
+| Run | Commit and change | Scenario | Completion p99, ms | Node cores | Steal |
+|---|---|---|---|---|---|
+| 1 | 4ccb195 | clients | first pass 729; no fault 358; clients start 34,850; extra clients 31,200; flood 9,568; next 5 s 8,541; then 5,908 | 0.87 | 1.1 |
+| 2 | 4ccb195 | starvation | first 20 s 1,898; 20 to 70 s 1,706; starved 37,620; jump 9,551 | 0.94 | 1.8 |
+| 3 | gRPC thread, byte scheduler, shared filters | mix | first 20 s 1,237; 20 to 60 s 12,080; no fault 10,480; starved 24,090; extra clients 20,590; flood 13,980 | 0.93 | 1.8 |
+| 4 | The same with direct I/O, 384 MiB cache | short | first pass 765; no fault 454; starved 3,153 | 0.96 | 1.2 |
+| 5 | The same, buffered | short | first pass 604; no fault 636; starved 6,656 | 0.95 | 1.5 |
+| 6 | The same | clients | first pass 779; no fault 514; clients start 32,530; extra clients 30,640; flood 52,640; next 5 s 54,240; then 54,090 | 0.91 | 1.7 |
+| 7 | The same, cycling through thread counts and wake-up delays | reference | first pass 29,190; no fault 27,950 | 0.89 | 2.1 |
+| 8 | As run 6 | return | first pass 712; no fault 526; away 16,820; catch-up 18,630; current after 66 s | 0.93 | 1.3 |
+| 9 | 3300ddb: following, reconnect fixes | mix | first 20 s 3,822; 20 to 60 s 4,834; no fault 1,656; starved 5,273; extra clients 3,401; flood 7,806 | 0.93 | 1.6 |
+| 10 | 3300ddb | return | first pass 627; no fault 550; away 21,050; catch-up 22,060; current after 70 s | 0.91 | 1.3 |
+| 11 | First throttle | short flood | first pass 576; flood 813; next 5 s 534; then 369 | 1.02 | 1.6 |
+| 12 | The same | short lying flood | first pass 1,115; flood 1,064; next 5 s 422; then 376 | 1.03 | 1.3 |
+| 13 | a5bd973: IFMA, cheaper tally, paced compaction, no throttle | mix | first 20 s 569; 20 to 60 s 553; no fault 491; starved 6,922; extra clients 1,348; flood 3,439 | 0.81 | 1.6 |
+| 14 | a5bd973 | return | first pass 935; no fault 538; away 484; catch-up 3,217; current after 59 s | 0.82 | 1.6 |
+| 15 | About run 9, cycling through pacing variants | reference, 3 GiB | first pass 4,464; no fault 13,480 | 0.95 | 1.3 |
+| 16 | 591d45f: throttle | clients | first pass 1,476; no fault 933; clients start 3,132; extra clients 6,767; flood 1,436; next 5 s 937; then 494 | 0.81 | 1.5 |
+| 17 | a1c18bc | liars | first pass 5,322; liars 2,734 | 0.94 | 1.5 |
+| 18 | a1c18bc | failure | first pass 2,818; the cut 2,541; only a quorum 510; catch-up 2,722; then 1,585 | 0.88 | 1.5 |
+| 19 | a1c18bc | burst | first pass 939; burst 26,230; next 20 s 22,770 | 0.91 | 1.8 |
+| 20 | 0d1ac86: 30 ms intervals | reference | first pass 12,050; no fault 31,130 | 0.75 | 1.8 |
+| 21 | 0d1ac86 | clients | first pass 965; no fault 386; clients start 3,633; extra clients 911; flood 772; next 5 s 429; then 582 | 0.76 | 1.6 |
+
+Run 20 was decided by one machine with lasting steal. The whole set was then exchanged, which is a selection of a
+kind, so that run stays among the published figures. The second set had as much steal.
+
+| Run | Commit and change | Scenario | Completion p99, ms | Node cores | Steal |
+|---|---|---|---|---|---|
+| 22 | 0d1ac86 | starvation | first 20 s 3,894; 20 to 70 s 2,573; starved 752; jump 670 | 0.70 | 1.1 |
+| 23 | 02eb23b | ramp | first pass 2,650; 1,000/s: 1,222; 10,000/s: 332; 25,000/s: 353; 50,000/s: 356; 60,000/s: 476; 70,000/s: 2,082; 80,000/s: 9,921; 90,000/s: 19,380; 100,000/s: 14,330 | 0.72 | 1.4 |
+| 24 | 02eb23b | absent | first pass 815; no fault 412; away 7,293; current after 64 s | 0.73 | 1.8 |
+| 25 | 02eb23b | return | first pass 857; no fault 458; away 893; catch-up 804; current after 58 s | 0.72 | 1.8 |
+| 26 | 02eb23b, `guaranteed_rate` 400 MiB | short ramp | first pass 630; 60,000/s: 441; 70,000/s: 796; 80,000/s: 1,088; 90,000/s: 732; 100,000/s: 8,048 | 0.82 | 1.6 |
+
+### What the records showed
+
+- **The subscriber's stream starved first.** In runs 1 and 2, nodes that lagged by 0.1 to 1.5 s had subscribers 9 to 34 s behind.
+  From run 3 on, the lag of slow machines is mostly in the node.
+- **A node that lagged by 0.5 s stopped.** In run 3 one held 50 to 400 ms for 14 s under 2 cores of steal, and then delivered
+  nothing for 6 s while its CPU use rose. With following (run 9), such a node loses 3 to 5 s and then about holds its lag. It still
+  costs more CPU than a live node, 1.1 to 1.4 cores against 0.85, so it gains only once the steal ends.
+- **Extra clients collapsed in the client.** A call that timed out dropped its connection, and each new connection parsed the
+  committee file again: 1.7 cores in run 3. Behind that were a queue of receipts (run 13) and a whole-stream subscriber that fell
+  to 4% of its rate (run 16). Starting 3,000 clients at once still costs 3 to 4 s.
+- **Compaction took 0.5 cores on every node at once** (runs 8 and 10). Paced, it takes 0.15 to 0.2, which can still push
+  one machine with steal behind (run 24).
+- **A flood is bound by its window,** at about 40,000 messages/s, and that alone overloads the few slowest machines.
+  The throttle protects them, but it cannot tell a flood from honest growth: its lag target of 150 ms is below what steal causes, so it is
+  nearly always active above `guaranteed_rate`. In run 23 no node lagged by more than 0.5 s while receipts took 19 s; run 26 is the same without it.
+- **One run is unexplained.** In run 14 some messages had no receipt for 7 s, while one node sent 281 fork probes without a liar present.
+  It did not recur in run 25.
+- **Direct I/O saved no CPU** (runs 4 and 5: 0.96 and 0.95 cores).
+
+Run 15 changed pacing every 10 s. Lagging nodes spoiled its completion figures, so these are the median subscriber's p99, from three slots each:
+
+| Pacing | p99, ms | Node cores |
+|---|---|---|
+| 20 ms intervals | 340 | 0.91 |
+| Batches by deadline | 319 | 0.99 |
+| Relays flush after 4 ms | 324 | 0.94 |
+| 10 ms intervals | 345 | 1.16 |
+| Two paths for acks | 344 | 0.95 |
+| 30 ms intervals | 342 | 0.80 |
+
+Mistakes:
+
+- The flood of run 13 was first blamed on the throttle, which that commit lacks.
+- The machines of run 18 were away for 42 s instead of 30. Its catch-up figure may include returned nodes that fell behind again.
+- The first step of run 23 contains 2 s of one node's backlog; its median second had 325 ms.
+- In the return scenario the load ends 50 s after the return, so longer times are too low.
+- Two starts failed before any load: one lacked its binaries, and one missed its start time.
+
+The second series' published figures, which these replace, on selected machines: 326, 354, 382, 380, 771 and 979 ms at 1,000,
+10,000, 25,000, 40,000, 50,000 and 60,000/s; a burst completed within 30 s; 21 liars gave 39 to 49 s; 21 nodes were current 51 to 92 s
+after 43 s away; two regions cut off from each other gave 801 and then 489 ms, which was not repeated.
+
 ## Untried
 
 Read-ahead for lagging subscribers with direct I/O; machines with 8 cores.
