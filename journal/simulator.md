@@ -159,3 +159,16 @@ each, and no function of the replica above 1%. A fake signature scheme would gai
 
 Seeds 20000 to 20099 then all passed at 64 nodes. The slowest took over 15 minutes. They ran on a merge
 that preceded 074e898, without the last changes to recovery, the batch size and the reorder buffers.
+
+## Seeds during the rewrite of fetching
+
+Eleven short campaigns on successive commits up to 6fe94f2 ran 49,970 fresh seeds, of which four failed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 12007003936, 12007006025 at a1c18bc, by the new timeout | While a certified batch waited for space, an empty response to a *certificate* request counted as progress. The request was repeated without backoff, 895 times in 10 s in its test. | Only requests for batches are excused. |
+| 12003000243, 12003001734 | A new check that no liar halts its own replica. One saw its forgery in a snapshot, and one a bogus opening that happened to be valid. | The liar hides both. |
+
+The mutation script had not compiled since the Python client was added, and `--check` did not show that, because it builds nothing.
+It now copies the whole tree. Of 69 mutants, one survived: a new sync that only limits latency, which now has a test. The mutants
+take 15 s with 8 jobs, after a build of about 23 CPU-minutes.
