@@ -199,3 +199,4 @@ runs kept 100, 97, 96, 100 and 100%.
 The loss of 11% probably came from a lag in the first second, while the measured rate was still low.
 Ending every limit after 150 ms removed it, but whole windows then left at once: `overload.toml` took 534, 463 and 483 MiB, against 371 to 466
 before and a limit of 512. A limit now ends early only within one region, and while the measured rate is below the guaranteed one.
+Five runs of that on the busy machine kept 100, 100, 100, 98 and 100%, in 375 to 466 MiB. `local-throughput` was not measured again.
