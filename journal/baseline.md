@@ -56,3 +56,43 @@ commit used its own testbed, and every run passed the check.
 
 The median throughput is 41% higher on 4 nodes and 21% higher on 16. But one binary varied by a factor of 1.5 within minutes and the
 ranges overlap, so only the 4-node median lies outside the baseline's range. The idle latency has not improved.
+
+## Commit `6fe94f2` against the release `4ccb195`
+
+The same method on another such machine, the release first. Every scenario passed the check.
+
+| Figure, in the order of the runs | `4ccb195` | `6fe94f2` |
+|---|---|---|
+| `local-throughput`, messages/s | 90,717, 113,249, 114,164 | 137,763, 123,914, 111,341 |
+| CPU per message and node, µs | 16.2, 11.1, 11.1 | 9.1, 10.1, 11.3 |
+| Completion p99, ms | 968, 1,952, 1,879 | 360, 418, 482 |
+| `local-throughput-16`, messages/s | 28,926, 32,827, 31,267 | 37,320, 31,889, 30,209 |
+| CPU per message and node, µs | 15.3, 11.9, 12.3 | 11.4, 12.5, 12.7 |
+| Completion p99, ms | 2,995, 2,906, 3,129 | 1,601, 1,945, 2,015 |
+| `sustained-4`, completion p99, ms | 22.1, 23.4, 29.1 | 22.7, 24.2, 33.9 |
+| CPU per message and node, µs | 19.5, 20.0, 21.2 | 18.3, 18.7, 19.8 |
+| `publish --lines`, 100 B, thousands/s | 675, 596, 616 | 756, 677, 727 |
+| Their replay | 931, 890, 855 | 894, 755, 815 |
+| The same, with a filter that matches one | 6,049, 4,602, 6,062 | 4,657, 4,638, 3,768 |
+| `publish --lines`, 2 KiB, thousands/s | 170, 178, 151 | 170, 157, 139 |
+| Their replay | 279, 261, 260 | 299, 259, 244 |
+| **`publish --lines`, 2 KiB, to 10 subscribers, thousands/s** | 63.7, 63.2, 48.8 | 33.8, 29.5, 29.9 |
+
+The throughput ranges overlap. The clear gain is p99 at saturation. The filtered replay takes 0.2 s and is timed in steps of 50 ms,
+so its difference is one step.
+
+**The rate with 10 subscribers has halved**, at about the same CPU time per message. In a separate run of commit `25f804c`, the
+[gRPC thread](client-scheduling.md) ran for 5.97 of 6.41 s, 40% of that in the kernel, and no other thread of the node for more than
+0.53 s. The release spread that work over its workers. This is not fixed. Several gRPC threads, each with a share of the
+connections, have not been tried. One run of `3fced27` on the previous machine gave 40,357/s.
+
+One run of `clients/python/benchmarks/throughput.py` at `6fe94f2`, in messages/s ([earlier runs](python-client.md#throughput)):
+
+| Payload | Interface | Publish | Replay | Publish and receive at once |
+|---|---|---|---|---|
+| 100 B | blocking | 140,960 | 671,810 | 102,621 |
+| 100 B | asyncio | 93,142 | 343,408 | 64,289 |
+| 2 KiB | blocking | 112,468 | 293,067 | 87,006 |
+| 2 KiB | asyncio | 67,356 | 253,901 | 54,943 |
+| 1 MiB | blocking | 360 | 637 | 304 |
+| 1 MiB | asyncio | 341 | 855 | 347 |
