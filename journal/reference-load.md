@@ -135,6 +135,12 @@ kind, so that run stays among the published figures. The second set had as much 
 | 24 | 02eb23b | absent | first pass 815; no fault 412; away 7,293; current after 64 s | 0.73 | 1.8 |
 | 25 | 02eb23b | return | first pass 857; no fault 458; away 893; catch-up 804; current after 58 s | 0.72 | 1.8 |
 | 26 | 02eb23b, `guaranteed_rate` 400 MiB | short ramp | first pass 630; 60,000/s: 441; 70,000/s: 796; 80,000/s: 1,088; 90,000/s: 732; 100,000/s: 8,048 | 0.82 | 1.6 |
+| 27 | 02eb23b | return-shards | first pass 684; no fault 548; away 5,910; catch-up 19,790; current after 116 s | 0.76 | 1.9 |
+| 28 | 02eb23b | lying-flood | first pass 765; flood 2,044; next 5 s 498; then 386 | 0.82 | 1.6 |
+| 29 | 02eb23b | short, with loss on all links | first pass 1,382; 0.1% loss: 420; 1% loss: 577 | 0.82 | 1.2 |
+| 30 | 2a4e2a0 | reference | first pass 629; no fault 634 | 0.74 | 1.7 |
+| 31 | 2a4e2a0 | reference | first pass 7,621; no fault 727 | 0.73 | 1.6 |
+| 32 | 2a4e2a0 | reference | first pass 2,501; no fault 900 | 0.71 | 1.3 |
 
 ### What the records showed
 
@@ -173,6 +179,11 @@ Mistakes:
 - The first step of run 23 contains 2 s of one node's backlog; its median second had 325 ms.
 - In the return scenario the load ends 50 s after the return, so longer times are too low.
 - Two starts failed before any load: one lacked its binaries, and one missed its start time.
+- The lying flooder of run 28 is the production node behind a filter, so it still refused its own clients. A liar that ignores
+  the throttle was not run on these machines.
+- Node 11 of the second set lagged by up to 2.6 s in several runs with little steal. The cause was not found.
+
+`power-loss-hosts.toml` passed at 2a4e2a0: 7 machines lost power together five times, and all 750,000 messages completed.
 
 The second series' published figures, which these replace, on selected machines: 326, 354, 382, 380, 771 and 979 ms at 1,000,
 10,000, 25,000, 40,000, 50,000 and 60,000/s; a burst completed within 30 s; 21 liars gave 39 to 49 s; 21 nodes were current 51 to 92 s
