@@ -75,3 +75,4 @@ where a machine that does not relay needs 1.35. A returning machine is bound by 
 | A peer's cost as its delay times its outstanding requests | Requests went to distant peers: 822 against 615 ms at the onset of lies. The terms are now added. |
 | Asking a second peer after a fixed time | A returning node received its backlog almost twice. The timeout now counts from the progress of the peer's earlier responses. |
 | Keeping suspensions of relays | After a tenfold jump of the load, 2 of 10 seeds were still above 1 s after 5 s: relays in slow start were replaced by colder connections. Longer timeouts and smaller fetches did not cure it. Without suspensions all 10 settle within 2 s, and liars cost the same. |
+| 16 ranges per chain, and one more chain at a time once the window was full | The first chains filled the window before they had an estimate of their pace, and a returning node was idle for 10 s. Each chain now starts with an estimate, and one with nothing to deliver may always fetch a range. |

@@ -112,13 +112,14 @@ impl RangeFetcher {
     fn find_next_stream(&mut self, view: View) -> Option<&mut Stream> {
         // R3: a stream that rests on unproven claims has one download, outside the window.
         let streams = self.streams.values().filter(|stream| stream.is_proven);
-        let mut downloads = streams.flat_map(|stream| &stream.downloads);
+        let download_count: usize = streams.map(|stream| stream.downloads.len()).sum();
         let window_count = MAX_WINDOW_BYTES / view.state.committee().limits().range_bytes;
-        let has_capacity = downloads.clone().count() < window_count.min(MAX_WINDOW_COUNT);
+        let has_capacity = download_count < window_count.min(MAX_WINDOW_COUNT);
         // Ranges that wait for their dependencies must not keep those from being requested.
-        let is_idle = downloads.all(|download| download.get_range().is_some());
+        let is_exempt =
+            |it: &Stream| it.downloads.is_empty() && (it.is_exhausted(view) || !it.is_proven);
         (self.streams.values_mut())
-            .filter(|it| has_capacity || (it.downloads.is_empty() && (is_idle || !it.is_proven)))
+            .filter(|it| has_capacity || is_exempt(it))
             .filter_map(|stream| Some((stream.find_next_rank(view)?, stream)))
             .min_by_key(|(rank, stream)| (*rank, stream.downloads.len()))
             .map(|(_, stream)| stream)

@@ -24,7 +24,7 @@ pub(super) struct Stream {
     pub(super) is_proven: bool,
     /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
     batches_per_range: usize,
-    /// How far one range advances the causal rank.
+    /// How far one range advances the causal rank. At first, all chains are assumed equally fast.
     rank_per_range: u64,
     /// Whether to request the next range even if no estimate says that it is closed, because
     /// peers may hold it only as shards.
@@ -43,13 +43,14 @@ impl Stream {
             (header.range.offset_bytes + header.body_bytes) / (header.range.batch_index + 1)
         });
         let batches_per_range = limits.range_bytes.div_ceil(mean_body_bytes.max(1) as usize);
+        let batches_per_range = batches_per_range.min(limits.window_batches);
         Self {
             chain,
             downloads: VecDeque::new(),
             target_height: Height(0),
             is_proven: false,
-            batches_per_range: batches_per_range.min(limits.window_batches),
-            rank_per_range: 0,
+            batches_per_range,
+            rank_per_range: (batches_per_range * view.state.committee().size()) as u64,
             may_be_compacted: false,
         }
     }
@@ -57,6 +58,12 @@ impl Stream {
     fn count_missing_ranges(&self, view: View) -> usize {
         let complete_height = view.state.get_chain(self.chain).complete_height();
         self.target_height.count_above(complete_height) / self.batches_per_range
+    }
+
+    /// Whether the chain has nothing left to deliver, so that others may be waiting for it.
+    pub(super) fn is_exhausted(&self, view: View) -> bool {
+        let chain = view.state.get_chain(self.chain);
+        chain.complete_height() == chain.delivered_height()
     }
 
     fn get_first_number(&self, view: View) -> u64 {
