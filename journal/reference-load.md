@@ -189,6 +189,11 @@ The second series' published figures, which these replace, on selected machines:
 10,000, 25,000, 40,000, 50,000 and 60,000/s; a burst completed within 30 s; 21 liars gave 39 to 49 s; 21 nodes were current 51 to 92 s
 after 43 s away; two regions cut off from each other gave 801 and then 489 ms, which was not repeated.
 
+## The stall of 7 s with 281 fork probes
+
+Compaction had fallen behind on n6. Its free space fell from 1,993 to 1,094 MB, where it reached the limit for publishing.
+Commit 8f9c879 addresses that.
+
 ## Untried
 
 Read-ahead for lagging subscribers with direct I/O; machines with 8 cores.

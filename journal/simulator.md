@@ -172,3 +172,5 @@ Eleven short campaigns on successive commits up to 6fe94f2 ran 49,970 fresh seed
 The mutation script had not compiled since the Python client was added, and `--check` did not show that, because it builds nothing.
 It now copies the whole tree. Of 69 mutants, one survived: a new sync that only limits latency, which now has a test. The mutants
 take 15 s with 8 jobs, after a build of about 23 CPU-minutes.
+
+12,000 fresh seeds from 31000000000 passed at 33fdf09. At f86c69b all 69 mutants are detected.
