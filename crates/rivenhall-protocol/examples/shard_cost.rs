@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
     Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Height, Limits, Member,
-    Message, NodeId, PeerMessage, Progress, Range, Rebuild, SigningKey, Tip, encode_range,
-    encode_shard,
+    Message, NodeId, PeerMessage, Progress, Protection, Range, Rebuild, SigningKey, Tip,
+    encode_range, encode_shard,
 };
 
 const SENDER: NodeId = NodeId(0);
@@ -67,7 +67,7 @@ fn measure_duration<T>(operation: impl Fn() -> T) -> Duration {
 
 fn main() {
     println!(
-        "| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | Verify | Rebuild |"
+        "| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | With a path | Verify | Rebuild |"
     );
     for node_count in [16, 64, 256] {
         let create_member = |node| Member {
@@ -78,24 +78,30 @@ fn main() {
         let committee = Committee::new(members, Limits::default()).expect("the limits are valid");
         for messages_per_batch in [2, 100] {
             let range = create_range(&committee, messages_per_batch);
-            let compute_shard = || range.compute_shard(SENDER, &committee);
-            let stored_bytes = encode_shard(&compute_shard(), Some(&range.proof)).size_bytes();
+            let holder = NodeId(node_count - 1);
+            let compute_shard = |protection| range.compute_shard(holder, protection, &committee);
+            let stored_bytes =
+                encode_shard(&compute_shard(Protection::Correction), Some(&range.proof))
+                    .size_bytes();
             let frame = encode_range(&range).to_frame();
             let verify_range =
                 || PeerMessage::decode(frame.clone(), &committee).expect("the range is valid");
             let holders =
                 committee.node_ids().step_by(committee.size() / committee.shard_threshold());
-            let shards = holders.map(|holder| range.compute_shard(holder, &committee)).collect();
+            let shards = holders
+                .map(|it| range.compute_shard(it, Protection::Correction, &committee))
+                .collect();
             let proof = range.proof.clone().verify(&committee).expect("the proof is valid");
             let rebuild = Rebuild::new(proof.into(), shards);
             let rebuild_range =
                 || rebuild.clone().run(&committee).range.expect("the shards are valid");
             println!(
-                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} | {:.1?} |",
+                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} | {:.1?} | {:.1?} |",
                 committee.shard_threshold(),
                 range.encoding.len() >> 10,
                 range.encoding.len() as f64 / stored_bytes as f64,
-                measure_duration(compute_shard),
+                measure_duration(|| compute_shard(Protection::Correction)),
+                measure_duration(|| compute_shard(Protection::MerklePath)),
                 measure_duration(verify_range),
                 measure_duration(rebuild_range),
             );

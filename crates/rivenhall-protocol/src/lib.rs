@@ -57,8 +57,8 @@ pub use types::output::{
 pub use types::position;
 pub use types::query::{Answer, Query};
 pub use types::range::{
-    HashedShard, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,
-    RebuildOutcome, Shard, VerifiedProof, VerifiedRange,
+    Protection, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,
+    RebuildOutcome, Shard, VerifiedProof, VerifiedRange, compute_correction_quorum,
 };
 pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use types::subject::{SubjectPattern, validate_subject};

@@ -177,6 +177,7 @@ fn run_store(
             last_index: state.last_index(),
             stable: if is_member_absent { Vec::new() } else { released.clone() },
             quorum_delivered: released.clone(),
+            correctable: released.clone(),
             horizon: released.clone(),
             released,
             pinned: state.list_pinned_indexes().collect(),

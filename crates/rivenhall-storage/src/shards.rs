@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
-use rivenhall_protocol::{Committee, Height, NodeId, Range, RangeId, RangeProof, Shard};
+use rivenhall_protocol::{Batch, Committee, Height, Protection, RangeId, RangeProof, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName, NamedFile};
 use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
 use crate::error::Result;
 use crate::identity::Salt;
+use crate::store::Store;
 
 const MAGIC: &[u8; 8] = b"RVNHSHRD";
 const TRAILER_BYTES: u64 = size_of::<u64>() as u64;
@@ -35,9 +36,20 @@ pub(crate) struct EncodedShard {
 }
 
 impl EncodedShard {
-    pub(crate) fn new(range: &Range, holder: NodeId, committee: &Committee) -> Self {
-        let content = encode_body(&(&*range.compute_shard(holder, committee), &range.proof));
-        let last = &range.proof.certificate.headers[0];
+    /// `correctable` is that of a [`rivenhall_protocol::MaintenanceRequest`].
+    pub(crate) fn new(
+        batches: &[Batch],
+        proof: &RangeProof,
+        correctable: &[Height],
+        store: &Store,
+    ) -> Self {
+        let last = &proof.certificate.headers[0];
+        let is_correctable = correctable.get(last.sender.index()) >= Some(&last.height);
+        let protection =
+            if is_correctable { Protection::Correction } else { Protection::MerklePath };
+        let shard =
+            Shard::from_batches(batches, store.identity.node(), protection, &store.committee);
+        let content = encode_body(&(shard, proof));
         let entry = ShardEntry {
             id: last.range_id(),
             first_height: last.range.get_first_height(last.height),

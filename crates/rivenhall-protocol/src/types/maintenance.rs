@@ -36,6 +36,8 @@ pub struct MaintenanceRequest {
     pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.
     pub quorum_delivered: Vec<Height>,
+    /// G2: what a correction quorum reports as delivered. Its shards need no Merkle path.
+    pub correctable: Vec<Height>,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
     pub restored_ranges: Vec<Arc<VerifiedRange>>,
     /// D4: the heights above which digests are needed.

@@ -1,6 +1,7 @@
 //! G2 and R5: range boundaries, rebuilding from shards beside liars, and bulk catch-up.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -91,8 +92,9 @@ fn g2_shards_depend_on_neither_signatures_nor_the_quorum() {
     chain[2].header.signature.0.reverse();
     let other = Range::assemble(&chain, fixture.sign_certificate(&chain[3..], 3..10));
     for holder in fixture.committee.node_ids() {
-        let compute_shard = |range: &Range| range.compute_shard(holder, &fixture.committee);
-        assert_eq!(*compute_shard(&range), *compute_shard(&other));
+        let compute_shard =
+            |range: &Range| range.compute_shard(holder, Protection::MerklePath, &fixture.committee);
+        assert_eq!(compute_shard(&range), compute_shard(&other));
     }
 }
 
@@ -103,19 +105,22 @@ enum Behaviour {
     Shard,
     Deleted,
     Silent,
+    /// In a column of the peer's own.
     FlippedBit,
     /// The shard and the path of another node, under the peer's own index.
     SwappedIndex,
     /// The unchanged shard of another node.
     OtherHolder,
-    // All peers with one of the following agree on a root.
+    // All peers with one of the following agree on a codeword.
     OtherCodeword,
+    /// Differs in the first part only, so the right shards of the other k - 1 agree with it.
+    NearestCodeword,
     AlteredPadding,
     LongerPadding,
     WrongSignature,
 }
 
-const LIES: [Behaviour; 9] = {
+const LIES: [Behaviour; 10] = {
     use Behaviour::*;
     [
         Deleted,
@@ -124,6 +129,7 @@ const LIES: [Behaviour; 9] = {
         SwappedIndex,
         OtherHolder,
         OtherCodeword,
+        NearestCodeword,
         AlteredPadding,
         LongerPadding,
         WrongSignature,
@@ -134,7 +140,7 @@ fn create_response(
     fixture: &Fixture,
     mut range: Range,
     request: RangeRequest,
-    (peer, behaviour): (NodeId, Behaviour),
+    (peer, behaviour, protection): (NodeId, Behaviour, Protection),
 ) -> Option<PeerMessage> {
     let mut holder = peer;
     match behaviour {
@@ -150,6 +156,7 @@ fn create_response(
             let certificate = range.proof.certificate.clone();
             range = Range::assemble(&fixture.create_chain(1, 4, "b"), certificate);
         }
+        Behaviour::NearestCodeword => range.encoding = edit_bytes(&range.encoding, |it| it[0] ^= 1),
         Behaviour::AlteredPadding => range.encoding = edit_bytes(&range.encoding, |it| it.push(1)),
         Behaviour::LongerPadding => {
             range.encoding = edit_bytes(&range.encoding, |bytes| bytes.extend([0; 100]));
@@ -157,12 +164,15 @@ fn create_response(
         Behaviour::WrongSignature => range.proof.signatures.swap(0, 1),
         Behaviour::Shard | Behaviour::FlippedBit => {}
     }
-    let mut shard = Shard::clone(&range.compute_shard(holder, &fixture.committee));
+    let mut shard = range.compute_shard(holder, protection, &fixture.committee);
     match behaviour {
-        Behaviour::FlippedBit => shard.data = edit_bytes(&shard.data, |bytes| bytes[0] ^= 1),
+        Behaviour::FlippedBit => {
+            shard.data =
+                edit_bytes(&shard.data, |bytes| bytes[peer.index() % shard.data.len()] ^= 1)
+        }
         Behaviour::SwappedIndex => {
             shard.holder = peer;
-            let path_length = range.compute_shard(peer, &fixture.committee).path.len();
+            let path_length = range.compute_shard(peer, protection, &fixture.committee).path.len();
             shard.path.resize(path_length, Digest::default());
         }
         _ => {}
@@ -173,7 +183,10 @@ fn create_response(
 
 /// Lets node 0 fetch one range from peers 1 and up, which are ordered by distance and serve no
 /// single batch. Returns the number of decodings, or `None` if the range is not delivered.
-fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
+fn download_protected_range(
+    behaviours: &[Behaviour],
+    get_protection: impl Fn(NodeId) -> Protection,
+) -> Option<usize> {
     let fixture = create_fixture(behaviours.len() as u16 + 1);
     let chain = fixture.create_chain(1, 4, "a");
     let range = create_range(&fixture, &chain);
@@ -190,7 +203,12 @@ fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
                 PeerMessage::Fetch(request) => Some(PeerMessage::FetchDone(request)),
                 PeerMessage::RangeRequest(request) => {
                     let behaviour = behaviours[peer.index() - 1];
-                    create_response(&fixture, range.clone(), request, (peer, behaviour))
+                    create_response(
+                        &fixture,
+                        range.clone(),
+                        request,
+                        (peer, behaviour, get_protection(peer)),
+                    )
                 }
                 _ => None,
             };
@@ -204,6 +222,10 @@ fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
         node.log.load_proof(delivery, &fixture.committee).verify(&fixture.committee).unwrap();
     }
     Some(count_decodings(&node))
+}
+
+fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
+    download_protected_range(behaviours, |_| Protection::MerklePath)
 }
 
 #[test]
@@ -246,6 +268,103 @@ fn g2_range_is_rebuilt_from_any_mix_of_holders_and_liars() {
         behaviours.shuffle(&mut random);
         let rebuild_count = download_range(&behaviours);
         assert!(rebuild_count.is_some_and(|it| it <= max_faulty + 1), "{behaviours:?}");
+    }
+}
+
+/// What a correction quorum leaves after f liars and as many lost disks as a quorum tolerates.
+fn count_right_shards(committee: &Committee) -> usize {
+    let lost_count = committee.quorum() - committee.max_faulty() - committee.shard_threshold();
+    compute_correction_quorum(committee) - committee.max_faulty() - lost_count
+}
+
+/// Stored shards rely on these values.
+#[test]
+fn g2_correction_quorum_lets_an_eighth_of_64_nodes_be_away() {
+    let actual = [4, 7, 10, 16, 64, 100, 256, 1000]
+        .map(|node_count| compute_correction_quorum(&create_fixture(node_count).committee));
+    assert_eq!(actual, [4, 6, 8, 14, 56, 88, 234, 958]);
+}
+
+#[test]
+fn g2_correction_quorum_needs_no_path_beside_f_liars_and_all_tolerated_disk_losses() {
+    for node_count in [4, 5, 7, 10, 16, 20, 64] {
+        let committee = create_fixture(node_count).committee;
+        let right_count = count_right_shards(&committee);
+        for lie in LIES {
+            // The nearest k - 1 are honest, so that they add to the agreement of `NearestCodeword`.
+            let mut behaviours = vec![Behaviour::Shard; committee.shard_threshold() - 1];
+            behaviours.extend(vec![lie; committee.max_faulty()]);
+            behaviours.resize(right_count + committee.max_faulty(), Behaviour::Shard);
+            behaviours.resize(committee.size() - 1, Behaviour::Deleted);
+            let rebuild_count = download_protected_range(&behaviours, |_| Protection::Correction);
+            assert!(matches!(rebuild_count, Some(..=4)), "{behaviours:?}: {rebuild_count:?}");
+        }
+    }
+}
+
+/// Holders compact at different times, so only some may have seen a correction quorum.
+#[test]
+fn g2_range_is_rebuilt_from_any_mix_of_shards_with_and_without_paths() {
+    for seed in 0..60 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let node_count = if seed < 2 { 64 } else { random.random_range(4..=22) };
+        let (committee, is_correctable) = (create_fixture(node_count).committee, seed % 3 > 0);
+        let right_count = match is_correctable {
+            true => count_right_shards(&committee),
+            false => committee.shard_threshold(),
+        };
+        let mut behaviours = vec![Behaviour::Shard; right_count];
+        behaviours.extend((0..committee.max_faulty()).map(|_| *LIES.choose(&mut random).unwrap()));
+        behaviours.resize(committee.size() - 1, Behaviour::Deleted);
+        behaviours.shuffle(&mut random);
+        let protections = Vec::from_iter(behaviours.iter().map(|&behaviour| {
+            let has_path = random.random() || (behaviour == Behaviour::Shard && !is_correctable);
+            if has_path { Protection::MerklePath } else { Protection::Correction }
+        }));
+        let result = download_protected_range(&behaviours, |peer| protections[peer.index() - 1]);
+        assert!(result.is_some(), "{behaviours:?}, {protections:?}");
+    }
+}
+
+/// Each size has another multiplicity.
+#[test]
+fn g2_rebuild_exposes_exactly_the_liars_whether_they_share_a_column_or_not() {
+    for node_count in [64, 130, 256, 400] {
+        let fixture = create_fixture(node_count);
+        let (committee, liar_count) = (&fixture.committee, fixture.committee.max_faulty());
+        let range = create_range(&fixture, &fixture.create_chain(1, 4, &"a".repeat(5000)));
+        let proof = Arc::new(range.proof.clone().verify(committee).unwrap());
+        let holders = committee.node_ids().take(liar_count + count_right_shards(committee));
+        let right_shards = Vec::from_iter(
+            holders.map(|it| range.compute_shard(it, Protection::Correction, committee)),
+        );
+        for column_count in [1, 21] {
+            let mut shards = right_shards.clone();
+            for (index, shard) in shards[..liar_count].iter_mut().enumerate() {
+                let offset = shard.data.len() - 1 - 7 * (index % column_count);
+                shard.data = edit_bytes(&shard.data, |bytes| bytes[offset] ^= 1);
+            }
+            let outcome = Rebuild::new(proof.clone(), shards).run(committee);
+            assert!(outcome.range.is_some(), "{node_count} nodes, {column_count} columns");
+            assert!(outcome.liars.into_iter().eq(committee.node_ids().take(liar_count)));
+        }
+    }
+}
+
+#[test]
+fn g2_shard_with_an_invalid_size_path_or_holder_is_rejected() {
+    let fixture = create_fixture(7);
+    let range = create_range(&fixture, &fixture.create_chain(1, 4, "a"));
+    let edits: [fn(&mut Shard); 4] = [
+        |shard| shard.data.clear(),
+        |shard| shard.data.truncate(3),
+        |shard| shard.path.push(Digest::default()),
+        |shard| shard.holder = NodeId(7),
+    ];
+    for edit_shard in edits {
+        let mut shard = range.compute_shard(NodeId(3), Protection::MerklePath, &fixture.committee);
+        edit_shard(&mut shard);
+        assert!(decode_frame(&fixture, encode_shard(&shard, None)).is_err(), "{shard:?}");
     }
 }
 

@@ -42,6 +42,18 @@ fn receive_release(node: &mut Node, fixture: &Fixture, signer: u16, counter: u64
 }
 
 #[test]
+fn g2_only_what_a_correction_quorum_has_delivered_is_correctable() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 5, "payload"));
+    for (peer, height) in [(1, 4), (2, 3), (3, 2)] {
+        receive_release(&mut node, &fixture, peer, 1, height);
+    }
+    let request = report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES, None);
+    assert_eq!((request.quorum_delivered[1], request.correctable[1]), (Height(3), Height(2)));
+}
+
+#[test]
 fn stability_needs_every_node_that_is_not_abandoned_whatever_one_claims() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);

@@ -1,29 +1,37 @@
 //! Lies about ranges and their shards (G2).
 
 use rand::RngExt;
-use rivenhall_protocol::{HashedShard, NodeId, RangeProof, RangeResponse, Shard, encode_shard};
+use rivenhall_protocol::{NodeId, Protection, RangeProof, RangeResponse, Shard, encode_shard};
 
 use super::context::Context;
 
 /// Sends a wrong shard or proof instead of `response`, even where the replica has no shard. The
-/// range decides the kind of lie, so that the coalition's shards have one root.
+/// range decides the kind of lie, so that the coalition's shards agree with each other.
 pub(super) fn send_wrong_shard(peer: NodeId, response: RangeResponse, context: &mut Context) {
     let (id, holder, committee) = (response.id(), context.node, &context.committee);
-    let forged = HashedShard::new(id, format!("{id:?}").as_bytes(), holder, committee);
-    let (shard, mut proof) = match response {
+    let kind = id.number.wrapping_add(id.chain.0.into());
+    let protection = [Protection::Correction, Protection::MerklePath][kind as usize % 2];
+    let forged = Shard::new(id, &[format!("{id:?}")], holder, protection, committee);
+    let (mut shard, mut proof) = match response {
         RangeResponse::Absent(_) => (forged.clone(), None),
         RangeResponse::Shard(shard, proof) => (shard, proof.map(|it| RangeProof::clone(&it))),
         RangeResponse::Whole(range) => {
             let range = range.to_range();
-            (range.compute_shard(holder, committee), Some(range.proof))
+            (range.compute_shard(holder, protection, committee), Some(range.proof))
         }
     };
-    let mut shard = Shard::clone(&shard);
-    match id.number % 3 {
-        0 => shard = Shard::clone(&forged),
+    let mut data = shard.data.to_vec();
+    match kind % 5 {
+        0 => shard = forged,
+        // Another codeword of the right size.
         1 => {
-            let mut data = shard.data.to_vec();
-            data[context.rng.random_range(..shard.data.len())] ^= 1;
+            let encoding = vec![1; data.len() * committee.shard_threshold()];
+            shard = Shard::new(id, &[encoding], holder, protection, committee);
+        }
+        // Each liar in a column of its own, or all in the same one.
+        remainder @ (2 | 3) => {
+            let offset = if remainder == 2 { context.rng.random_range(..data.len()) } else { 0 };
+            data[offset] ^= 1;
             shard.data = data.into();
         }
         _ => proof.iter_mut().for_each(|proof| proof.signatures[0].0[0] ^= 1),

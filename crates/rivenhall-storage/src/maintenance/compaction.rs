@@ -94,7 +94,7 @@ impl Maintainer {
         let extra_count =
             if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
         let EncodingRound { remaining, shards, failure, .. } =
-            EncodingRound::run(range_ends, step.reader, pace, remaining_bytes, 1 + extra_count);
+            EncodingRound::run(range_ends, step, pace, remaining_bytes, 1 + extra_count);
         let is_done = remaining.is_empty();
         shards.into_iter().for_each(|shard| self.add_shard(step, shard));
         match failure {
@@ -191,8 +191,9 @@ impl Maintainer {
     pub(super) fn restore_shards(&mut self, step: &Step) -> Result<()> {
         let now = step.request.now;
         for range in &step.request.restored_ranges {
-            let (node, committee) = (self.store.identity.node(), &self.store.committee);
-            self.add_shard(step, EncodedShard::new(&range.to_range(), node, committee));
+            let (batches, correctable) = (range.to_batches(), &step.request.correctable);
+            let shard = EncodedShard::new(&batches, range.proof(), correctable, &self.store);
+            self.add_shard(step, shard);
         }
         if self.is_buffer_full() || now >= self.compaction.write_due_at {
             // On a full file system, the step must go on to free space.

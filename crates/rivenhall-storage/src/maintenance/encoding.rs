@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{Delivery, RangeId};
+use rivenhall_protocol::{Delivery, RangeId, RangeProof};
 
+use super::Step;
 use super::pace::Pace;
+use crate::envelope::count_body_bytes;
 use crate::error::StorageError;
-use crate::reader::StoreReader;
 use crate::shards::EncodedShard;
 
 /// A thread encodes about this much in a round, so that other maintenance is not delayed.
@@ -28,7 +29,7 @@ impl<'a> EncodingRound<'a> {
     /// The calling thread is one of `thread_count`.
     pub(super) fn run(
         range_ends: &'a [Arc<Delivery>],
-        reader: &StoreReader,
+        step: &Step,
         pace: &'a mut Pace,
         output_allowance_bytes: u64,
         thread_count: usize,
@@ -45,20 +46,25 @@ impl<'a> EncodingRound<'a> {
             for _ in 1..thread_count.min(range_ends.len()) {
                 let builder = std::thread::Builder::new().name("compaction".into());
                 // If a thread cannot start, the others take its ranges.
-                let _ = builder.spawn_scoped(scope, || Self::encode_ranges(&round, reader));
+                let _ = builder.spawn_scoped(scope, || Self::encode_ranges(&round, step));
             }
-            Self::encode_ranges(&round, reader);
+            Self::encode_ranges(&round, step);
         });
         round.into_inner()
     }
 
-    fn encode_ranges(round: &Mutex<Self>, reader: &StoreReader) {
-        let (store, reader) = (&reader.store, reader.keep_segments_open());
+    fn encode_ranges(round: &Mutex<Self>, step: &Step) {
+        let (store, reader) = (&step.reader.store, step.reader.keep_segments_open());
         for last in std::iter::from_fn(|| round.lock().take_range_end()) {
             match reader.load_range(last) {
-                Ok(Some(range)) => {
-                    let shard = EncodedShard::new(&range, store.identity.node(), &store.committee);
-                    round.lock().add_shard(shard, range.encoding.len());
+                Ok(Some((batches, certificate))) => {
+                    let proof = RangeProof::new(&batches, certificate);
+                    let shard =
+                        EncodedShard::new(&batches, &proof, &step.request.correctable, store);
+                    let encoding_bytes = batches
+                        .iter()
+                        .map(|it| count_body_bytes(&it.header.content) + it.body.len());
+                    round.lock().add_shard(shard, encoding_bytes.sum());
                 }
                 // The log starts within the range, which is reported as missing.
                 Ok(None) => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Committee, DurableState, Height, Limits, LogIndex, MaintenanceReport, MaintenanceRequest,
-    Member, NodeId, Outgoing, RangeId, RangeRequest,
+    Member, NodeId, Outgoing, PeerMessage, RangeId, RangeRequest, RangeResponse,
 };
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StoreOptions, StoreReader, open_store,
@@ -130,6 +130,26 @@ fn extra_threads_compute_the_same_shards() {
     });
     assert!(expected.iter().all(|frame| frame.len() as u64 > RANGE_BYTES / 2));
     assert!(actual == expected);
+}
+
+#[test]
+fn g2_shard_has_a_path_unless_its_whole_range_is_correctable() {
+    let mut store = CompactingStore::open(75, 0);
+    store.request.correctable = vec![Height(0), Height(0), Height(12)];
+    while store.run_step().0.disk.is_maintenance_urgent() {}
+    let has_path = |number| {
+        let request =
+            RangeRequest { id: RangeId { chain: NodeId(2), number }, is_shard_only: false };
+        let frame = store.reader.load_outgoing(Outgoing::Range(request)).unwrap()[0].to_frame();
+        let Ok(PeerMessage::RangeResponse(RangeResponse::Shard(shard, Some(proof)))) =
+            PeerMessage::decode(frame, &DISK.0)
+        else {
+            panic!("range {number} is not compacted");
+        };
+        assert_eq!(shard.path.is_empty(), proof.certificate.headers[0].height <= Height(12));
+        !shard.path.is_empty()
+    };
+    assert!((1..20).contains(&(0..20).filter(|&number| has_path(number)).count()));
 }
 
 #[test]

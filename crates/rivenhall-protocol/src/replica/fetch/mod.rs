@@ -170,6 +170,9 @@ impl Fetcher {
         } else {
             Counter::RebuildFailed
         });
+        if outcome.is_corrected {
+            outbox.counters.increment(Counter::ShardsCorrected);
+        }
         self.ranges.handle_outcome(now, outcome, &mut self.scheduler);
     }
 }

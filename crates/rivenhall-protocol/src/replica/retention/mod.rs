@@ -25,6 +25,7 @@ use crate::types::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
 };
 use crate::types::output::Output;
+use crate::types::range::compute_correction_quorum;
 use crate::types::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -119,6 +120,8 @@ impl Retention {
             let (statement, progress) = releases.find_peer_release(node)?;
             Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
         };
+        let committee = state.committee();
+        let correction_quorum = compute_correction_quorum(committee);
         let request = MaintenanceRequest {
             now,
             last_index: state.last_index(),
@@ -126,9 +129,10 @@ impl Retention {
             archived: state.archived_heights().map(<[_]>::to_vec),
             stable: releases.compute_stable_heights(&snapshots.released_by_all),
             released_by_all: snapshots.released_by_all.clone(),
-            peer_releases: state.committee().node_ids().map(get_release).collect(),
+            peer_releases: committee.node_ids().map(get_release).collect(),
             refetched: fetcher.refetcher.take_results(),
-            quorum_delivered: compute_quorum_delivered_heights(tally, state),
+            quorum_delivered: select_delivered_heights(committee.quorum(), tally, state),
+            correctable: select_delivered_heights(correction_quorum, tally, state),
             restored_ranges: fetcher.ranges.restoration.take_ranges(),
             horizon: state.list_horizon_heights(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
@@ -204,10 +208,9 @@ impl Retention {
     }
 }
 
-/// G2
-fn compute_quorum_delivered_heights(tally: &Tally, state: &DurableState) -> Vec<Height> {
-    let committee = state.committee();
+/// G2: what `node_count` nodes report as delivered.
+fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Vec<Height> {
     let compute_height =
-        |chain| select_height(tally.list_delivered_heights(chain, state), committee.quorum());
-    committee.node_ids().map(compute_height).collect()
+        |chain| select_height(tally.list_delivered_heights(chain, state), node_count);
+    state.committee().node_ids().map(compute_height).collect()
 }

@@ -5,7 +5,9 @@
 //! one header in many ways, and each node has its own quorum. They travel in a [`RangeProof`].
 
 mod erasure;
+mod list_decoding;
 mod position;
+mod rebuild;
 mod shard;
 
 use std::sync::Arc;
@@ -14,7 +16,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::position::{RangeId, RangePosition};
-pub use self::shard::{HashedShard, Rebuild, RebuildOutcome, Shard};
+pub use self::rebuild::{Rebuild, RebuildOutcome, compute_correction_quorum};
+pub use self::shard::{Protection, Shard};
 use crate::crypto::Signature;
 use crate::crypto::verifier::verify_signatures;
 use crate::types::batch::{Batch, VerifiedBatch};
@@ -36,7 +39,7 @@ pub struct RangeRequest {
 pub enum RangeResponse {
     Absent(RangeId),
     Whole(Arc<VerifiedRange>),
-    Shard(HashedShard, Option<Arc<VerifiedProof>>),
+    Shard(Shard, Option<Arc<VerifiedProof>>),
 }
 
 impl RangeResponse {
@@ -58,6 +61,11 @@ pub struct RangeProof {
 }
 
 impl RangeProof {
+    /// `certificate` starts at the last of `batches`.
+    pub fn new(batches: &[Batch], certificate: Certificate) -> Self {
+        Self { certificate, signatures: batches.iter().map(|it| it.header.signature).collect() }
+    }
+
     pub fn verify(self, committee: &Committee) -> Result<VerifiedProof, PeerFault> {
         let certificate = self.certificate.verify(committee)?.into_inner();
         let position = certificate.headers[0].range;
@@ -124,12 +132,15 @@ pub struct Range {
 impl Range {
     /// `certificate` starts at the last of `batches`.
     pub fn assemble(batches: &[Batch], certificate: Certificate) -> Self {
-        let parts: Vec<_> = (batches.iter())
-            .flat_map(|batch| [codec::encode(&batch.header.content).into(), batch.body.clone()])
-            .collect();
-        let signatures = batches.iter().map(|batch| batch.header.signature).collect();
-        Self { encoding: parts.concat().into(), proof: RangeProof { certificate, signatures } }
+        let encoding = encode_batches(batches).concat().into();
+        Self { encoding, proof: RangeProof::new(batches, certificate) }
     }
+}
+
+/// The slices whose concatenation is the encoding of `batches`.
+fn encode_batches(batches: &[Batch]) -> Vec<Bytes> {
+    let encode_batch = |it: &Batch| [codec::encode(&it.header.content).into(), it.body.clone()];
+    batches.iter().flat_map(encode_batch).collect()
 }
 
 /// The well-formed, signed and certified batches of one range.
@@ -152,9 +163,16 @@ impl VerifiedRange {
         self.proof.last_header()
     }
 
+    pub fn proof(&self) -> &RangeProof {
+        &self.proof
+    }
+
+    pub fn to_batches(&self) -> Vec<Batch> {
+        self.batches.iter().map(|batch| batch.to_batch()).collect()
+    }
+
     pub fn to_range(&self) -> Range {
-        let batches: Vec<_> = self.batches.iter().map(|batch| batch.to_batch()).collect();
-        Range::assemble(&batches, self.proof.certificate.clone())
+        Range::assemble(&self.to_batches(), self.proof.certificate.clone())
     }
 
     /// The certificate that lists every header of the range.

@@ -1,14 +1,13 @@
 //! Obtains one range from any mix of peers that hold it whole, hold a shard, or lie.
 //!
 //! One peer at a time is asked for the range. If it sends a shard and a proof instead, enough
-//! others are asked for their shards. A peer without a shard may hold the range whole, so it is
-//! asked for that in turn.
+//! others are asked for their shards, and k more after each failed rebuild. A peer without a shard
+//! may hold the range whole, so it is asked for that in turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::crypto::Digest;
 use crate::replica::fetch::scheduler::{LIAR_DELAY, REQUEST_TIMEOUT, Scheduler, Subject};
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
@@ -16,7 +15,7 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::output::Output;
 use crate::types::query::Query;
 use crate::types::range::{
-    HashedShard, RangeId, RangeRequest, RangeResponse, Rebuild, RebuildOutcome, VerifiedProof,
+    RangeId, RangeRequest, RangeResponse, Rebuild, RebuildOutcome, Shard, VerifiedProof,
     VerifiedRange,
 };
 use crate::wire::PeerMessage;
@@ -49,7 +48,9 @@ pub(super) struct Download {
     stage: Stage,
     attempts: BTreeMap<NodeId, Attempt>,
     /// At most one per peer.
-    shards: Vec<HashedShard>,
+    shards: Vec<Shard>,
+    /// How many shards the last rebuild had, unless it has exposed a liar. The next awaits k more.
+    attempted_count: usize,
     /// With its sender. A proof costs q signature verifications, so only one is requested.
     proof: Option<(NodeId, Arc<VerifiedProof>)>,
 }
@@ -57,7 +58,7 @@ pub(super) struct Download {
 impl Download {
     pub(super) fn new(id: RangeId) -> Self {
         let (attempts, shards) = (BTreeMap::new(), Vec::new());
-        Self { id, stage: Stage::Collecting, attempts, shards, proof: None }
+        Self { id, stage: Stage::Collecting, attempts, shards, attempted_count: 0, proof: None }
     }
 
     pub(super) fn get_range(&self) -> Option<&Arc<VerifiedRange>> {
@@ -88,18 +89,18 @@ impl Download {
         outbox: &mut Outbox,
     ) {
         let Stage::Collecting = self.stage else { return };
+        let claims = &view.tally.get_claims(self.id.chain).delivered;
+        let holders = view.peers.connected_ids().filter(|peer| claims[peer.index()] >= min_height);
+        let committee = view.state.committee();
         let mut missing_count = 0;
         if let Some((proof_sender, proof)) = self.proof.clone() {
-            let (root, shard_count) = self.find_largest_group();
-            missing_count = view.state.committee().shard_threshold().saturating_sub(shard_count);
+            missing_count = self.count_missing_shards(holders.clone(), committee.shard_threshold());
             if missing_count == 0 {
-                let rebuild = Rebuild { proof, proof_sender, shards: self.shards.clone(), root };
-                self.stage = Stage::Rebuilding;
+                let rebuild = Rebuild { proof, proof_sender, shards: self.shards.clone() };
+                (self.stage, self.attempted_count) = (Stage::Rebuilding, self.shards.len());
                 return outbox.push_output(Output::Query(Query::Rebuild(rebuild)));
             }
         }
-        let claims = &view.tally.get_claims(self.id.chain).delivered;
-        let committee = view.state.committee();
         let mut has_failed = true;
         for (is_shard_only, request_count) in [(false, 1), (true, missing_count)] {
             let request = RangeRequest { id: self.id, is_shard_only };
@@ -108,9 +109,8 @@ impl Download {
             let divisor = if is_shard_only { committee.shard_threshold() } else { 1 };
             let size_bytes = usize::from(is_proven) * committee.limits().range_bytes / divisor;
             for _ in outstanding_count..request_count {
-                let candidates = (view.peers.connected_ids())
-                    .filter(|peer| claims[peer.index()] >= min_height)
-                    .filter(|&peer| self.is_candidate(peer, is_shard_only));
+                let candidates =
+                    holders.clone().filter(|&peer| self.is_candidate(peer, is_shard_only));
                 has_failed &= candidates.clone().next().is_none();
                 let peer =
                     scheduler.start_request(Subject::Range(self.id), size_bytes, candidates, view);
@@ -146,11 +146,20 @@ impl Download {
         }
     }
 
-    /// The most frequent root, and its number of shards.
-    fn find_largest_group(&self) -> (Digest, usize) {
-        let mut counts = BTreeMap::new();
-        self.shards.iter().for_each(|shard| *counts.entry(shard.root).or_default() += 1);
-        counts.into_iter().max_by_key(|&(_, count)| count).unwrap_or_default()
+    /// How many more shards the next rebuild awaits. The last one runs with all that `holders` have.
+    fn count_missing_shards(
+        &self,
+        mut holders: impl Iterator<Item = NodeId>,
+        threshold: usize,
+    ) -> usize {
+        let is_last = self.shards.len() >= threshold.max(self.attempted_count + 1)
+            && self.count_outstanding(true) == 0
+            && !holders.any(|peer| self.is_candidate(peer, true));
+        if is_last {
+            0
+        } else {
+            (self.attempted_count + threshold).saturating_sub(self.shards.len())
+        }
     }
 
     /// A shard's holder must be `peer`.
@@ -206,6 +215,7 @@ impl Download {
             self.attempts.insert(liar, Attempt::Lied);
             self.shards.retain(|shard| shard.holder != liar);
             self.proof.take_if(|(sender, _)| *sender == liar);
+            self.attempted_count = 0;
         }
         if let Some(range) = outcome.range {
             self.complete(range, now, scheduler);
