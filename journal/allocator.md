@@ -31,3 +31,20 @@ median of 10.6 µs per message with huge pages, and 11.67 without. A longer purg
 
 mimalloc with huge pages. It keeps freed memory for a few seconds and then returns it, so the node's quotas still bound
 its resident size. Buffer pools would not reach the buffers of rustls and h2, and tuning glibc needs `unsafe`.
+
+## A stack of freed blocks per thread
+
+On 64 machines the allocator took 0.08 cores, most of it in the fast path's one load: a cache miss on the free list. mimalloc
+reuses a freed block only after the rest of its page, so even a TLS record's buffer, which lives for microseconds, is always cold.
+
+Single runs on a shared machine differ by more than any such gain. So one run of 32 nodes in 4 regions, at 4,000 messages/s from
+uniform senders, gave each variant 8 nodes. The figures are milliseconds of CPU per second in the runtime's workers, with the
+standard error over those nodes. All nodes shared 8 cores, which makes their caches colder than on separate machines.
+
+| Run | Stacks disabled | 15 blocks per size class, up to 32 KiB |
+|---|---|---|
+| 60 ms intervals | 111.8 ± 1.1 and 111.2 ± 1.0 | 108.7 ± 0.7 and 107.3 ± 1.6 |
+| 50 ms intervals, machine saturated | 78.5 ± 2.9 and 76.6 ± 2.3 | 72.8 ± 3.3 and 73.0 ± 2.1 |
+
+mimalloc's share of the workers' profile fell from 10.8% to 5.7%, and the stacks take 1.1%. What remains is the first write to blocks
+that live long, such as bodies and acks. Removing each short-lived allocation instead would not reach those of rustls and h2.

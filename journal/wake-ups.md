@@ -57,3 +57,13 @@ Node cores with 32 nodes in 8 regions at 12,000 messages/s on 32 cores, in three
 Validating ASCII text as bytes, and skipping hidden messages without decoding them, are in the code. The first is within the noise
 of `replica_cost`, and the second was not measured. Not built, because the profile bounds each at about 0.02 cores: decrypting into
 the logged buffer, one decoding pass per response, and borrowed strings in the client.
+
+## Deferring the engine's input: not kept
+
+A relayed message can only take effect at the next flush, ack or commit. `experiments/deferred-input.patch` therefore leaves the
+engine asleep until its next timeout. With [variants side by side in one run](allocator.md#a-stack-of-freed-blocks-per-thread), and
+50 ms intervals, one worker took 105.4 ± 1.3 ms of CPU per second. With the patch and the allocator's stacks it took 96.5 ± 0.8, of
+which the stacks explain about 4. On a saturated machine the patch gained nothing (78.5 ± 2.9 and 76.6 ± 2.3), because inputs
+accumulate there anyway. Those machines set the p99, and a striped batch would wait up to 7.5 ms longer.
+
+The same runs put one worker at 96.0 ± 0.6, two at about 112 and four at 126.8 ± 1.0, with 60 ms intervals.

@@ -1,5 +1,6 @@
 //! The `rivenhall` binary: argument parsing, the runtime, logging and the exit status.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod exit_status;
@@ -16,12 +17,13 @@ use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
+use crate::allocator::CachingAllocator;
 use crate::commands::Command;
 use crate::standard_error::StandardError;
 
 /// glibc returns large buffers to the kernel, which zeroes them again (`journal/allocator.md`).
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CachingAllocator = CachingAllocator;
 
 /// Workers get half of the cores, because the kernel's network and disk paths take as much CPU time
 /// as they do. More than this would only add wake-ups.
