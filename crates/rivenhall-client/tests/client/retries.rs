@@ -60,17 +60,6 @@ async fn node_without_a_quorum_is_left_before_earlier_messages_have_receipts() {
 }
 
 #[tokio::test]
-async fn connected_node_without_progress_is_left() {
-    let mut firm = ScriptedFirm::start().await;
-    let options = ProducerOptions { failover_timeout: Duration::from_secs(2), ..create_options(1) };
-    let producer = firm.client.create_producer(options).unwrap();
-    let [pending] = publish_orders(&producer, [1]).await;
-    let _silent_call = firm.nodes[0].accept_publish(1..=1).await;
-    firm.nodes[1].accept_publish(1..=1).await.send_receipts(1..=1);
-    assert_eq!(expect_receipt(pending).await.id, parse_id("1:1"));
-}
-
-#[tokio::test]
 async fn paused_node_is_left_and_new_producers_avoid_it() {
     let mut firm = ScriptedFirm::start().await;
     let options = ProducerOptions { failover_timeout: Duration::from_secs(6), ..create_options(1) };

@@ -10,9 +10,19 @@ use crate::*;
 
 #[tokio::test]
 async fn silent_node_leaves_the_next_one_its_share_of_the_publish_timeout() {
-    let mut firm = ScriptedFirm::start().await;
     let timeout = Duration::from_secs(6);
     let options = ProducerOptions { timeout, failover_timeout: timeout, ..create_options(1) };
+    expect_failover_from_silent_node(options).await;
+}
+
+#[tokio::test]
+async fn connected_node_without_progress_is_left() {
+    let options = ProducerOptions { failover_timeout: Duration::from_secs(2), ..create_options(1) };
+    expect_failover_from_silent_node(options).await;
+}
+
+async fn expect_failover_from_silent_node(options: ProducerOptions) {
+    let mut firm = ScriptedFirm::start().await;
     let producer = firm.client.create_producer(options).unwrap();
     let [pending] = publish_orders(&producer, [1]).await;
     let _silent_call = firm.nodes[0].accept_publish(1..=1).await;
