@@ -9,29 +9,29 @@ mod schedule;
 mod subscriber;
 #[cfg(test)]
 mod tests;
+mod thread;
 mod workload;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter,
     path::PathBuf,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rivenhall_client::Client;
 use rivenhall_node::{NodeConfig, provision::ClusterLayout};
 use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use self::{
     filtered::FilteredSubscription,
     publisher::{Publisher, PublisherState},
     subscriber::{Subscriber, SubscriberState},
+    thread::ClientThreads,
 };
 pub(crate) use self::{
     publisher::PublishCounters,
@@ -45,8 +45,6 @@ use crate::{
 
 /// The resolution of a run's duration: 0.1% of a 10 s run.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A quarter of the handshakes that a node lets run at once.
-const CONCURRENT_CONNECT_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClientRecord {
@@ -78,10 +76,11 @@ pub(crate) struct Clients {
     subscriber_states: BTreeMap<usize, Arc<Mutex<SubscriberState>>>,
     filtered_latencies: Arc<Mutex<LatencyHistogram>>,
     /// Each of these four moves to a task when the load starts.
-    publishers: Vec<Publisher>,
-    subscribers: Vec<Subscriber>,
-    filtered_subscriptions: Vec<FilteredSubscription>,
+    publishers: Vec<(Handle, Publisher)>,
+    subscribers: Vec<(Handle, Subscriber)>,
+    filtered_subscriptions: Vec<(Handle, FilteredSubscription)>,
     liar_clients: Vec<Client>,
+    threads: ClientThreads,
 }
 
 impl Clients {
@@ -103,6 +102,7 @@ impl Clients {
             subscribers: Vec::new(),
             filtered_subscriptions: Vec::new(),
             liar_clients: Vec::new(),
+            threads: ClientThreads::default(),
         };
         clients.connect_subscribers(layout, home_nodes).await?;
         clients.connect_publishers(layout, home_nodes).await?;
@@ -116,20 +116,20 @@ impl Clients {
 
     /// Starts one task per client. A task fails only with an error that no retry can cure.
     pub(crate) fn spawn_tasks(&mut self, tasks: &mut JoinSet<Result<()>>, clock: Clock) {
-        for subscriber in self.subscribers.drain(..) {
-            tasks.spawn(subscriber.read_stream(clock));
+        for (runtime, subscriber) in self.subscribers.drain(..) {
+            tasks.spawn_on(subscriber.read_stream(clock), &runtime);
         }
         for state in self.subscriber_states.values() {
             tasks.spawn(subscriber::sample_progress(state.clone(), clock));
         }
-        for subscription in self.filtered_subscriptions.drain(..) {
-            tasks.spawn(subscription.read_during_period(clock));
+        for (runtime, subscription) in self.filtered_subscriptions.drain(..) {
+            tasks.spawn_on(subscription.read_during_period(clock), &runtime);
         }
-        for mut publisher in self.publishers.drain(..) {
+        for (runtime, mut publisher) in self.publishers.drain(..) {
             if self.earlier_record.start_count > 1 {
                 publisher.schedule.skip_until(clock.now());
             }
-            tasks.spawn(publisher.publish_schedule(clock));
+            tasks.spawn_on(publisher.publish_schedule(clock), &runtime);
         }
         for client in self.liar_clients.drain(..) {
             tasks.spawn(liar_load::publish_unrecorded(client, self.workload.clone(), clock));
@@ -204,7 +204,11 @@ impl Clients {
                 layout.node_profile_path(NodeId(spec.home_node as u16))
             }
         });
-        for ((index, spec), client) in specs.zip(connect_clients(profile_paths).await?) {
+        let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
+        let clients =
+            self.threads.connect_clients("publishers", thread_count, profile_paths.collect());
+        for ((index, spec), (runtime, client)) in specs.zip(clients.await?) {
+            let _context = runtime.enter();
             // A liar has no subscriber, so its publishers have nothing to react to.
             let subscriber =
                 self.subscriber_states.get(&spec.home_node).cloned().unwrap_or_else(|| {
@@ -213,7 +217,7 @@ impl Clients {
             let publisher =
                 Publisher::new(&self.workload, first_producer + index, client, subscriber)?;
             self.publisher_states.insert(index, publisher.state.clone());
-            self.publishers.push(publisher);
+            self.publishers.push((runtime.clone(), publisher));
         }
         Ok(())
     }
@@ -223,17 +227,18 @@ impl Clients {
         let Some(extra) = &load.extra_clients else { return Ok(()) };
         let Some(subscriber) = self.subscriber_states.get(&extra.node) else { return Ok(()) };
         let profile_path = layout.node_profile_path(NodeId(extra.node as u16));
-        let clients =
-            connect_clients(iter::repeat_n(profile_path, extra.subscription_count as usize))
-                .await?;
-        for (client, account) in clients.into_iter().zip((1..=load.account_count).rev()) {
-            self.filtered_subscriptions.push(FilteredSubscription {
+        let profile_paths = vec![profile_path; extra.subscription_count as usize];
+        let clients = self.threads.connect_clients("filters", 1, profile_paths).await?;
+        for ((runtime, client), account) in clients.into_iter().zip((1..=load.account_count).rev())
+        {
+            let subscription = FilteredSubscription {
                 client,
                 account,
                 period: load.get_period(&extra.phases),
                 subscriber: subscriber.clone(),
                 latencies: self.filtered_latencies.clone(),
-            });
+            };
+            self.filtered_subscriptions.push((runtime, subscription));
         }
         Ok(())
     }
@@ -255,21 +260,18 @@ impl Clients {
             let state = state.unwrap_or_else(|| SubscriberState::new(checker_plan, index));
             let state = Arc::new(Mutex::new(state));
             self.subscriber_states.insert(index, state.clone());
-            let client = connect_client(profile_path).await?;
+            let clients = self.threads.connect_clients("subscriber", 1, vec![profile_path]);
+            let (runtime, client) = clients.await?.remove(0);
             let config = NodeConfig::load(layout.node_config_path(NodeId(node as u16)))?;
             let mut consumers = apply_node_settings(scenario, &config)?.consumers;
             // Only the node's own subscriber commits for the consumers of `node_settings`.
             consumers.retain(|_| index == node);
             consumers.insert(spec.format_consumer_name());
-            self.subscribers.push(Subscriber { spec: spec.clone(), client, consumers, state });
+            let subscriber = Subscriber { spec: spec.clone(), client, consumers, state };
+            self.subscribers.push((runtime, subscriber));
         }
         Ok(())
     }
-}
-
-async fn connect_clients(profile_paths: impl Iterator<Item = PathBuf>) -> Result<Vec<Client>> {
-    let connections = stream::iter(profile_paths.map(connect_client));
-    connections.buffered(CONCURRENT_CONNECT_COUNT).try_collect().await
 }
 
 pub(crate) async fn connect_client(profile_path: PathBuf) -> Result<Client> {
