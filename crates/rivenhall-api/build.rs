@@ -4,12 +4,17 @@ use std::error::Error;
 use std::path::PathBuf;
 
 use prost::Message;
+use protox::prost_reflect::prost_types::field_descriptor_proto::Type;
 
 const PROTO_ROOT: &str = "../../proto";
 
+/// Their strings are generated as `Bytes`, which has the same encoding and is decoded without an
+/// allocation.
+const ZERO_COPY_MESSAGES: [&str; 2] = ["DeliveredBatch", "DeliveredMessage"];
+
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO_ROOT}");
-    let descriptors = protox::compile(["rivenhall/v1/service.proto"], [PROTO_ROOT])?;
+    let mut descriptors = protox::compile(["rivenhall/v1/service.proto"], [PROTO_ROOT])?;
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let services = descriptors.file.iter().flat_map(|file| &file.service);
@@ -18,6 +23,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         output_directory.join("method.rs"),
         generate_method_enum(&Vec::from_iter(methods)),
     )?;
+    let messages = descriptors.file.iter_mut().flat_map(|file| &mut file.message_type);
+    let messages = messages.filter(|message| ZERO_COPY_MESSAGES.contains(&message.name()));
+    for field in messages.flat_map(|message| &mut message.field) {
+        if field.r#type() == Type::String {
+            field.set_type(Type::Bytes);
+        }
+    }
     tonic_prost_build::configure()
         .bytes(".")
         .codec_path("crate::codec::BoundedCodec")

@@ -39,7 +39,7 @@ impl Client {
         let connector = Arc::new(connector);
         let selector = Arc::new(Mutex::new(NodeSelector::new(connector.clone(), None)?));
         let client = Self { connector, observed: ObservedCursor::default(), selector };
-        match client.call_any_node(Duration::ZERO, request_status).await {
+        match client.call_any_node(Duration::ZERO, request_availability).await {
             Err(error) if !error.is_temporary() => Err(error),
             _ => Ok(client),
         }
@@ -75,6 +75,9 @@ impl Client {
 
     /// Returns the status of the first node that responds. Each node is tried once.
     pub async fn get_status(&self) -> Result<NodeStatus, Error> {
+        let request_status = |mut connection: GrpcClient| async move {
+            connection.get_status(proto::GetStatusRequest::default()).await
+        };
         let (_, status) = self.call_any_node(Duration::MAX, request_status).await?;
         Ok(status)
     }
@@ -159,10 +162,10 @@ impl Client {
     }
 }
 
-pub(crate) async fn request_status(
+pub(crate) async fn request_availability(
     mut connection: GrpcClient,
 ) -> Result<Response<NodeStatus>, Status> {
-    connection.get_status(proto::GetStatusRequest {}).await
+    connection.get_status(proto::GetStatusRequest { availability_only: true }).await
 }
 
 fn verify_evidence(

@@ -8,7 +8,7 @@ use rivenhall_api::decode_cursor;
 use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::{Instant, sleep};
 
-use crate::client::request_status;
+use crate::client::request_availability;
 use crate::selector::NodeSelector;
 use crate::{Client, Error, NodeStatus};
 
@@ -45,7 +45,7 @@ impl Client {
         let poll_node = |mut selector: NodeSelector| async move {
             loop {
                 sleep(interval.max(POLL_INTERVAL)).await;
-                let status = selector.call_without_failover(&request_status).await;
+                let status = selector.call_without_failover(&request_availability).await;
                 if status.is_ok_and(|status| status.ready && is_usable(&status)) {
                     return selector.endpoint().node;
                 }
@@ -64,7 +64,7 @@ async fn poll_cursor(mut selector: NodeSelector, timeout: Duration) -> Result<Cu
     let start_time = Instant::now();
     loop {
         let elapsed = start_time.elapsed();
-        let status = selector.call_without_failover(&request_status).await?;
+        let status = selector.call_without_failover(&request_availability).await?;
         let endpoint = selector.endpoint();
         if status.current && status.lag_ms.is_some_and(|it| Duration::from_millis(it) < elapsed) {
             return decode_cursor(&status.delivered)

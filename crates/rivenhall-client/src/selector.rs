@@ -191,14 +191,15 @@ mod tests {
     use rivenhall_node::testing::{Cluster, wait_until};
 
     use super::*;
-    use crate::client::request_status;
+    use crate::client::request_availability;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn timeout_keeps_the_connection_and_an_error_drops_it() {
         let mut cluster = Cluster::generate();
         cluster.start_node(0).await;
         let mut selector = NodeSelector::new(cluster.load_connector(0).into(), None).unwrap();
-        wait_until(async || selector.call_without_failover(&request_status).await.is_ok()).await;
+        wait_until(async || selector.call_without_failover(&request_availability).await.is_ok())
+            .await;
 
         let stalled_call = |_| pending::<Result<Response<()>, Status>>();
         selector.call_any_node(Instant::now(), &stalled_call).await.unwrap_err();

@@ -12,7 +12,7 @@ use tonic::{Response, Status, Streaming};
 
 use super::Shared;
 use super::retry::Progress;
-use crate::client::{request_status, verify_certificate};
+use crate::client::{request_availability, verify_certificate};
 use crate::error::require_response;
 use crate::selector::{MIN_CALL_TIMEOUT, compute_deadline};
 use crate::{Certified, Error};
@@ -257,7 +257,8 @@ async fn wait_until_unusable(
 ) {
     loop {
         sleep(probe_timeout).await;
-        let Ok(status) = timeout(probe_timeout, request_status(connection.clone())).await else {
+        let Ok(status) = timeout(probe_timeout, request_availability(connection.clone())).await
+        else {
             return;
         };
         // Leaving before the node can refuse a missing dependency would make the outcome unknown.

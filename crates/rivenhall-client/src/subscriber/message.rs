@@ -1,19 +1,18 @@
 //! A message as a subscriber returns it.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
+use bytestring::ByteString;
 use rivenhall_api::{decode_digest, proto};
 use rivenhall_protocol::{Digest, InvalidInput, Message, MessageId, NodeId, Requirement, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeliveredMessage {
     id: MessageId,
-    firm: Arc<str>,
-    producer: String,
+    firm: ByteString,
+    producer: ByteString,
     producer_sequence: u64,
     fingerprint: Option<Digest>,
-    subject: String,
+    subject: ByteString,
     requires: Vec<Requirement>,
     payload: Bytes,
 }
@@ -22,7 +21,7 @@ impl DeliveredMessage {
     pub(super) fn decode(
         message: proto::DeliveredMessage,
         sender: NodeId,
-        firm: Arc<str>,
+        firm: ByteString,
     ) -> Result<Self, InvalidInput> {
         let requires = message.requires.into_iter().map(Requirement::try_from);
         let fingerprint =
@@ -30,10 +29,10 @@ impl DeliveredMessage {
         Ok(Self {
             id: MessageId { sender, sequence: Sequence(message.sequence) },
             firm,
-            producer: message.producer,
+            producer: decode_text("producer", message.producer)?,
             producer_sequence: message.producer_sequence,
             fingerprint: fingerprint.transpose()?,
-            subject: message.subject,
+            subject: decode_text("subject", message.subject)?,
             requires: requires.collect::<Result<_, _>>()?,
             payload: message.payload,
         })
@@ -83,4 +82,11 @@ impl DeliveredMessage {
     pub fn payload(&self) -> &Bytes {
         &self.payload
     }
+}
+
+pub(super) fn decode_text(
+    parameter: &'static str,
+    text: Bytes,
+) -> Result<ByteString, InvalidInput> {
+    text.try_into().map_err(|error| InvalidInput::new(parameter, error, "expected UTF-8"))
 }

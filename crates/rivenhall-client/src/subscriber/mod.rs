@@ -12,17 +12,13 @@ use std::vec;
 
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, SubjectPattern};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::message::DeliveredMessage;
 use self::stream::SubscriptionStream;
 use crate::observed::ObservedCursor;
 use crate::{Client, Error};
-
-/// Lets the task decode one response while the application processes another. Beyond that, HTTP/2
-/// flow control holds the node back.
-const QUEUE_CAPACITY: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct SubscribeOptions {
@@ -74,7 +70,7 @@ impl Default for SubscribeOptions {
 ///
 /// An error is final. To continue, subscribe again with [`Subscriber::cursor`].
 pub struct Subscriber {
-    updates: mpsc::Receiver<Result<Update, Error>>,
+    updates: mpsc::UnboundedReceiver<Result<Update, Error>>,
     /// The unread messages of the current update.
     messages: vec::IntoIter<DeliveredMessage>,
     /// Its `batch_ends`, which the cursor may cover only once `messages` is empty.
@@ -93,6 +89,7 @@ struct Update {
     messages: Vec<DeliveredMessage>,
     /// The last ID of each batch, which may be filtered out or a hidden copy (D3).
     batch_ends: Vec<MessageId>,
+    _capacity: OwnedSemaphorePermit,
 }
 
 impl Subscriber {
@@ -104,7 +101,7 @@ impl Subscriber {
         }
         let selector = client.create_selector(options.preferred_node)?;
         let cursor = options.cursor.clone();
-        let (sender, updates) = mpsc::channel(QUEUE_CAPACITY);
+        let (sender, updates) = mpsc::unbounded_channel();
         let stream = SubscriptionStream::new(client.clone(), selector, options, sender);
         Ok(Self {
             updates,

@@ -8,19 +8,27 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_cursor, proto};
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, Sequence};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tonic::{Response, Status, Streaming};
 
 use super::idle::{Progress, wait_until_idle};
+use super::message::decode_text;
 use super::{DeliveredMessage, SubscribeOptions, Update};
-use crate::client::request_status;
+use crate::client::request_availability;
 use crate::error::require_response;
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Client, Error, NodeStatus};
 
 /// An idle subscriber requests its node's status once per this many failover timeouts.
 const PROBE_INTERVAL_FACTOR: u32 = 5;
+
+/// Responses that wait for the application; beyond that, HTTP/2 flow control holds the node back.
+/// On a busy runtime, this is what a subscription receives per turn of its task.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+
+/// What a queued batch or message takes beside its payload.
+const ENTRY_BYTES: usize = 512;
 
 pub(super) struct SubscriptionStream {
     client: Client,
@@ -30,7 +38,9 @@ pub(super) struct SubscriptionStream {
     /// What the application read before this subscription. It counts as observed once a node has
     /// confirmed that those messages exist.
     initial_cursor: Option<Cursor>,
-    updates: mpsc::Sender<Result<Update, Error>>,
+    updates: mpsc::UnboundedSender<Result<Update, Error>>,
+    /// One permit per free byte in `updates`.
+    queue_capacity: Arc<Semaphore>,
     progress: watch::Sender<Progress>,
 }
 
@@ -44,10 +54,11 @@ impl SubscriptionStream {
         client: Client,
         selector: NodeSelector,
         options: SubscribeOptions,
-        updates: mpsc::Sender<Result<Update, Error>>,
+        updates: mpsc::UnboundedSender<Result<Update, Error>>,
     ) -> Self {
         let (initial_cursor, progress) = (Some(options.cursor.clone()), watch::Sender::default());
-        Self { client, selector, initial_cursor, options, updates, progress }
+        let queue_capacity = Semaphore::new(MAX_QUEUED_BYTES).into();
+        Self { client, selector, initial_cursor, options, updates, queue_capacity, progress }
     }
 
     pub(super) async fn run(mut self) {
@@ -60,7 +71,7 @@ impl SubscriptionStream {
                 result.err().unwrap_or(Error::EndOfSubscription)
             }
         };
-        self.send_update(Err(error)).await;
+        self.send_update(Err(error));
     }
 
     async fn receive_from_any_node(&mut self) -> Result<Infallible, Error> {
@@ -105,10 +116,10 @@ impl SubscriptionStream {
                 self.client.observed.extend(cursor.entries());
             }
             let is_healthy = response.ready && response.waiting_for.is_none();
-            let update = (self.decode_response(response))
+            let (messages, batch_ends) = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
-            self.progress.send_modify(|it| it.received_count += update.messages.len());
-            self.send_update(Ok(update)).await;
+            self.progress.send_modify(|it| it.received_count += messages.len());
+            self.queue_messages(messages, batch_ends).await;
             self.progress.send_modify(|progress| {
                 progress.queued_count = progress.received_count;
                 progress.cursor.merge(&self.options.cursor);
@@ -140,7 +151,7 @@ impl SubscriptionStream {
         let failover_timeout = self.options.failover_timeout;
         while is_healthy {
             sleep(failover_timeout.saturating_mul(PROBE_INTERVAL_FACTOR)).await;
-            let status = self.selector.call_without_failover(&request_status).await;
+            let status = self.selector.call_without_failover(&request_availability).await;
             let delivered = status.ok().and_then(|status| decode_cursor(&status.delivered).ok());
             is_healthy =
                 delivered.is_some_and(|delivered| self.options.cursor.includes(&delivered));
@@ -148,11 +159,11 @@ impl SubscriptionStream {
         sleep(failover_timeout).await;
     }
 
-    /// Advances the cursor past `response`.
+    /// Advances the cursor past `response`, and returns its messages and the last ID of each batch.
     fn decode_response(
         &mut self,
         response: proto::SubscribeResponse,
-    ) -> Result<Update, InvalidInput> {
+    ) -> Result<(Vec<DeliveredMessage>, Vec<MessageId>), InvalidInput> {
         let cursor = &mut self.options.cursor;
         let message_count = response.batches.iter().map(|batch| batch.messages.len()).sum();
         let mut messages = Vec::with_capacity(message_count);
@@ -162,7 +173,7 @@ impl SubscriptionStream {
             if !self.client.committee().contains(sender) {
                 return Err(InvalidInput::new("sender", sender, "it is not in the committee"));
             }
-            let firm = Arc::<str>::from(batch.firm);
+            let firm = decode_text("firm", batch.firm)?;
             for message in batch.messages {
                 let message = DeliveredMessage::decode(message, sender, firm.clone())?;
                 if cursor.covers(message.id()) {
@@ -176,12 +187,23 @@ impl SubscriptionStream {
             cursor.advance(batch_end);
             batch_ends.push(batch_end);
         }
-        Ok(Update { node: self.selector.endpoint().node, messages, batch_ends })
+        Ok((messages, batch_ends))
     }
 
-    async fn send_update(&self, update: Result<Update, Error>) {
+    async fn queue_messages(&self, messages: Vec<DeliveredMessage>, batch_ends: Vec<MessageId>) {
+        let payload_bytes: usize = messages.iter().map(|message| message.payload().len()).sum();
+        let size_bytes = payload_bytes + (1 + messages.len() + batch_ends.len()) * ENTRY_BYTES;
+        // Any two responses fit, so that one is decoded while the application processes another.
+        let permit_count = size_bytes.min(MAX_QUEUED_BYTES / 2) as u32;
+        let permit = self.queue_capacity.clone().acquire_many_owned(permit_count).await;
+        let (node, _capacity) =
+            (self.selector.endpoint().node, permit.expect("it is never closed"));
+        self.send_update(Ok(Update { node, messages, batch_ends, _capacity }));
+    }
+
+    fn send_update(&self, update: Result<Update, Error>) {
         // This fails only after the subscriber is dropped, which also aborts this task.
-        let _ = self.updates.send(update).await;
+        let _ = self.updates.send(update);
     }
 }
 

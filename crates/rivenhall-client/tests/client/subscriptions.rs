@@ -50,6 +50,17 @@ async fn cursor_covers_only_returned_and_hidden_messages() {
 }
 
 #[tokio::test]
+async fn many_small_responses_are_received_without_a_turn_of_the_application() {
+    let mut firm = ScriptedFirm::start().await;
+    let _subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    (1..=50).for_each(|sequence| call.send_response(create_response(2, &[sequence], sequence)));
+    drop(call);
+    let request = firm.nodes[1].accept_subscribe().await.request;
+    assert_eq!(decode_cursor(&request.cursor).unwrap(), parse_cursor("2:50"));
+}
+
+#[tokio::test]
 async fn failover_continues_after_the_messages_that_are_not_yet_read() {
     let mut firm = ScriptedFirm::start().await;
     let subjects = vec!["settlement.>".parse().unwrap()];

@@ -75,9 +75,12 @@ impl BroadcastService for NodeService {
 
     async fn get_status(
         &self,
-        _request: Request<proto::GetStatusRequest>,
+        request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
-        Ok(Response::new(self.monitor.get_status().await?))
+        Ok(Response::new(match request.get_ref().availability_only {
+            true => self.monitor.get_availability().await?,
+            false => self.monitor.get_status().await?,
+        }))
     }
 
     async fn get_producer(

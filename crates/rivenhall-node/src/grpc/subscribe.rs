@@ -205,7 +205,7 @@ impl SubscribeStream {
 fn create_batch(last_id: MessageId, committee: &Committee) -> proto::DeliveredBatch {
     proto::DeliveredBatch {
         sender: last_id.sender.0.into(),
-        firm: committee.firm_name(last_id.sender).to_owned(),
+        firm: committee.firm_name(last_id.sender).to_owned().into(),
         messages: Vec::new(),
         last_sequence: last_id.sequence.0,
     }

@@ -40,7 +40,6 @@ impl Monitor {
         let expires_at = trust.get_current().expires_at;
         let warnings = status.warnings.iter().map(ToString::to_string);
         Ok(proto::GetStatusResponse {
-            node: node.0.into(),
             firm: committee.firm_name(*node).to_owned(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             committee_digest: committee.digest().0.to_vec().into(),
@@ -48,19 +47,8 @@ impl Monitor {
             quorum: committee.quorum() as u32,
             quorum_slack: available_count as i32 - committee.quorum() as i32,
             warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
-            ready: readiness.is_ready(),
-            not_ready_reason: if readiness.is_ready() {
-                String::new()
-            } else {
-                readiness.to_string()
-            },
-            current: staleness.is_none(),
-            lag_ms: lag.map(|lag| lag.as_millis() as u64),
-            disk_stalled: staleness == Some(Staleness::DiskStalled),
             has_quorum: status.has_quorum,
             connected_peers,
-            // The store has only durable deliveries (B5), unlike `status`.
-            delivered: encode_cursor(&store.get_delivered_cursor()),
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: store.get_size_bytes(),
             retention: Some(encode_retention(&self.context, &status.retention, remaining_time)),
@@ -70,7 +58,44 @@ impl Monitor {
             max_request_bytes: get_max_request_bytes(committee) as u64,
             tls_expiry_unix_s: expires_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
             members,
+            ..self.encode_availability(&readiness, staleness, lag)
         })
+    }
+
+    /// The response to `availability_only`, which every client of a slow node requests at once.
+    pub(crate) async fn get_availability(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
+        let NodeContext { engine, store, .. } = &self.context;
+        let (staleness, lag) = engine.get_freshness().await?;
+        let readiness = engine.watch_ready().borrow().clone();
+        let earliest = encode_cursor(&store.get_earliest_cursor());
+        Ok(proto::GetStatusResponse {
+            retention: Some(proto::RetentionStatus { earliest, ..Default::default() }),
+            ..self.encode_availability(&readiness, staleness, lag)
+        })
+    }
+
+    fn encode_availability(
+        &self,
+        readiness: &Readiness,
+        staleness: Option<Staleness>,
+        lag: Option<Duration>,
+    ) -> proto::GetStatusResponse {
+        let NodeContext { node, store, .. } = &self.context;
+        proto::GetStatusResponse {
+            node: node.0.into(),
+            ready: readiness.is_ready(),
+            not_ready_reason: if readiness.is_ready() {
+                String::new()
+            } else {
+                readiness.to_string()
+            },
+            current: staleness.is_none(),
+            lag_ms: lag.map(|lag| lag.as_millis() as u64),
+            disk_stalled: staleness == Some(Staleness::DiskStalled),
+            // The store has only durable deliveries (B5), unlike the replica.
+            delivered: encode_cursor(&store.get_delivered_cursor()),
+            ..Default::default()
+        }
     }
 
     fn encode_members(

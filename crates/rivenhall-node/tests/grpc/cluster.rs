@@ -17,7 +17,7 @@ pub(crate) async fn start_quorum_in(mut cluster: Cluster) -> (Cluster, GrpcClien
 }
 
 pub(crate) async fn get_status(client: &GrpcClient) -> GetStatusResponse {
-    client.clone().get_status(GetStatusRequest {}).await.unwrap().into_inner()
+    client.clone().get_status(GetStatusRequest::default()).await.unwrap().into_inner()
 }
 
 pub(crate) async fn wait_for_status(

@@ -125,7 +125,7 @@ async fn client_of_another_committee_learns_both_digests() {
         .await
         .unwrap();
     for status in [
-        client.get_status(GetStatusRequest {}).await.unwrap_err(),
+        client.get_status(GetStatusRequest::default()).await.unwrap_err(),
         client.subscribe(SubscribeRequest::default()).await.unwrap_err(),
         client.publish(stream::pending()).await.unwrap_err(),
     ] {
@@ -167,7 +167,7 @@ async fn client_with_default_grpc_settings_reads_the_status() {
     let mut client =
         BroadcastServiceClient::new(endpoint.tls_config(config).unwrap().connect().await.unwrap());
 
-    let status = client.get_status(GetStatusRequest {}).await.unwrap().into_inner();
+    let status = client.get_status(GetStatusRequest::default()).await.unwrap().into_inner();
     assert_eq!(status.committee_digest[..], committee.digest().0);
     assert_eq!((status.committee_size, status.quorum), (4, 3));
     assert!(status.ready && status.has_quorum && status.not_ready_reason.is_empty());
@@ -177,6 +177,11 @@ async fn client_with_default_grpc_settings_reads_the_status() {
         (status.members[0].delivered_height, status.members[3].firm.as_str()),
         (1, "firm-1")
     );
+
+    let request = GetStatusRequest { availability_only: true };
+    let availability = client.get_status(request).await.unwrap().into_inner();
+    assert!(availability.ready && availability.current && availability.members.is_empty());
+    assert_eq!(availability.delivered, status.delivered);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

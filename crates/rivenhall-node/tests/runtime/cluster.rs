@@ -36,7 +36,7 @@ pub(crate) async fn send_http_get(cluster: &Cluster, node: u16, path: &str) -> S
 }
 
 pub(crate) async fn get_connected_peers(cluster: &Cluster, node: u16) -> Vec<u32> {
-    let status = cluster.connect_client(node).await.get_status(GetStatusRequest {}).await;
+    let status = cluster.connect_client(node).await.get_status(GetStatusRequest::default()).await;
     status.unwrap().into_inner().connected_peers
 }
 

@@ -37,7 +37,7 @@ async fn node_publishes_again_after_an_old_and_then_an_empty_disk() {
     }
 
     let mut client = cluster.connect_client(0).await;
-    let status = client.get_status(GetStatusRequest {}).await.unwrap().into_inner();
+    let status = client.get_status(GetStatusRequest::default()).await.unwrap().into_inner();
     assert_eq!((status.members[0].recovery_count, status.delivered[0].sequence), (2, 4));
     assert!(status.equivocating_nodes.is_empty());
     cluster.stop_all_nodes().await;

@@ -55,7 +55,7 @@ fn assemble_committee(cluster: &Cluster) {
 async fn connect_and_call(connector: &Connector) -> Result<GrpcClient, String> {
     let connection = connector.connect(&connector.endpoints()[0]).await;
     let mut client = connection.map_err(|error| error.to_string())?;
-    client.get_status(GetStatusRequest {}).await.map_err(|status| status.to_string())?;
+    client.get_status(GetStatusRequest::default()).await.map_err(|status| status.to_string())?;
     Ok(client)
 }
 

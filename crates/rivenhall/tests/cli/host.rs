@@ -111,7 +111,7 @@ async fn connections_above_the_open_file_limit_leave_descriptors_for_storage_and
     let (mut clients, mut sockets, mut refusal) = (Vec::new(), Vec::new(), None);
     for _ in 0..OPEN_FILE_LIMIT {
         let mut client = connector.connect(&connector.endpoints()[0]).await.unwrap();
-        refusal = client.get_status(GetStatusRequest {}).await.err();
+        refusal = client.get_status(GetStatusRequest::default()).await.err();
         clients.push(client);
         for port in workspace.base_port()..workspace.base_port() + 3 {
             sockets.push(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap());
