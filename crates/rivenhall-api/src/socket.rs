@@ -2,12 +2,14 @@
 //! system call for every two messages.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::{self, Handle};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
@@ -15,12 +17,24 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// connections take no memory.
 pub struct ReadAheadSocket {
     socket: TcpStream,
+    /// The runtime that `socket` is registered with.
+    runtime_id: runtime::Id,
     unread: BytesMut,
 }
 
 impl ReadAheadSocket {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, unread: BytesMut::new() }
+        Self { socket, runtime_id: Handle::current().id(), unread: BytesMut::new() }
+    }
+
+    /// A node moves connections between runtimes. The socket follows, or else each of its events
+    /// would wake two threads.
+    fn register_with_current_runtime(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self.runtime_id != Handle::current().id() {
+            self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+            self.runtime_id = Handle::current().id();
+        }
+        Ok(Pin::new(&mut self.socket))
     }
 }
 
@@ -32,7 +46,7 @@ impl AsyncRead for ReadAheadSocket {
     ) -> Poll<io::Result<()>> {
         let mut unread = std::mem::take(&mut self.unread);
         if unread.is_empty() {
-            ready!(self.socket.poll_read_ready(context))?;
+            ready!(self.register_with_current_runtime()?.poll_read_ready(context))?;
             unread.reserve(READ_AHEAD_BYTES);
             ready!(pin!(self.socket.read_buf(&mut unread)).poll(context))?;
         }
@@ -52,7 +66,7 @@ impl AsyncWrite for ReadAheadSocket {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, data)
+        self.register_with_current_runtime()?.poll_write(context, data)
     }
 
     fn poll_write_vectored(
@@ -60,7 +74,7 @@ impl AsyncWrite for ReadAheadSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        self.register_with_current_runtime()?.poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

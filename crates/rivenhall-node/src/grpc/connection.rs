@@ -18,6 +18,7 @@ use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES}
 use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
@@ -32,7 +33,7 @@ use super::quota::NodeQuotas;
 use super::requests::RequestReceiver;
 use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
 use super::router::Call;
-use super::scheduler::{Scheduler, Task};
+use super::scheduler::{GROUP_LENGTH, Scheduler, Task};
 use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -72,7 +73,9 @@ pub(super) struct ConnectionServer {
     http2: h2::server::Builder,
     handler: CallHandler,
     quotas: NodeQuotas,
-    scheduler: Scheduler,
+    scheduler: Arc<Scheduler>,
+    /// For public-key operations, of which one takes as long as a group of other turns.
+    authentication_scheduler: Arc<Scheduler>,
     max_request_bytes: usize,
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
@@ -85,6 +88,7 @@ impl ConnectionServer {
     pub(super) fn new(
         trust: SharedTrust,
         handler: CallHandler,
+        bulk_runtimes: Vec<Handle>,
         supervisor: Supervisor,
         max_connections: usize,
         max_request_bytes: usize,
@@ -96,14 +100,15 @@ impl ConnectionServer {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_send_buffer_size(MAX_UNSENT_RESPONSES * TARGET_RESPONSE_BYTES);
-        let (scheduler, release_tasks) = Scheduler::new();
-        supervisor.spawn_service("gRPC scheduler", release_tasks);
+        let scheduler = Scheduler::start(GROUP_LENGTH, bulk_runtimes, &supervisor);
+        let authentication_scheduler = Scheduler::start(1, Vec::new(), &supervisor);
         Arc::new(Self {
             trust,
             http2,
             handler,
             quotas: NodeQuotas::new(),
             scheduler,
+            authentication_scheduler,
             max_request_bytes,
             supervisor,
             log_limiter: Mutex::default(),
@@ -121,7 +126,11 @@ impl ConnectionServer {
 
     /// An admitted client continues in a new task, which does not count as a handshake.
     async fn authenticate_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
-        let stream = match self.scheduler.create_task().run(self.accept_tls(socket)).await {
+        let stream = match self
+            .authentication_scheduler
+            .run_queued(Box::pin(self.accept_tls(socket)))
+            .await
+        {
             Ok(stream) => stream,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return self.log_rejection(address, &error.to_string());
@@ -141,9 +150,10 @@ impl ConnectionServer {
         self.supervisor.clone().spawn_service("gRPC connection", async move {
             let (client, task) = (&caller.name, self.scheduler.create_task());
             let _certificate = self.trust.client_certificates.record_connection(client, &chain);
-            let serve = Box::pin(self.serve_connection(Box::new(stream), &caller, &task));
+            let serve =
+                self.clone().serve_connection(Box::new(stream), caller.clone(), task.clone());
             tokio::select! {
-                result = task.clone().run(serve) => {
+                result = task.run_on_assigned_thread(Box::pin(serve)) => {
                     debug!(%address, %client, ?result, "client disconnected");
                 }
                 reason = self.wait_until_invalid(&chain, &caller) => {
@@ -165,14 +175,15 @@ impl ConnectionServer {
             let is_unchanged = trust.client_tls.authenticate_client(chain)? == *caller;
             if is_unchanged { Ok(()) } else { Err("its permissions have changed".into()) }
         };
-        self.trust.wait_until_invalid(chain, verify).await
+        let verification = Box::pin(self.trust.wait_until_invalid(chain, verify));
+        self.authentication_scheduler.run_queued(verification).await
     }
 
     async fn serve_connection(
-        &self,
+        self: Arc<Self>,
         mut stream: Box<TlsStream<ReadAheadSocket>>,
-        caller: &Arc<Caller>,
-        task: &Arc<Task>,
+        caller: Arc<Caller>,
+        task: Arc<Task>,
     ) -> Result<(), ConnectionError> {
         let client = self.quotas.get_client(caller.name.as_str());
         let mut http2 = self.http2.clone();
@@ -222,7 +233,8 @@ impl ConnectionServer {
         let (requests, reader) =
             RequestReceiver::new(body, account, task.clone(), self.max_request_bytes);
         let handler = (self.handler)(Call { head, requests, responder });
-        self.supervisor.spawn_service("gRPC call", task.run(handler).map(|()| drop(charge)));
+        let call = task.run_on_assigned_thread(handler).map(|()| drop(charge));
+        self.supervisor.spawn_service("gRPC call", call);
         Some(reader)
     }
 
@@ -323,12 +335,12 @@ mod tests {
             call.responder.reject_call(Status::unimplemented("admitted"));
             Box::pin(async {})
         });
-        let server = ConnectionServer::new(trust, handler, supervisor, 1, 1024);
+        let server = ConnectionServer::new(trust, handler, Vec::new(), supervisor, 1, 1024);
         tokio::spawn(server.accept_clients(listener));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {
             let mut client = connector.connect(&endpoint).await.unwrap();
-            (client.get_status(GetStatusRequest {}).await.unwrap_err(), client)
+            (client.get_status(GetStatusRequest::default()).await.unwrap_err(), client)
         };
 
         let sockets =

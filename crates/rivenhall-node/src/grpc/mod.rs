@@ -2,8 +2,8 @@
 //!
 //! `connection` accepts the clients that `tls` authenticates, and `router` passes each call that
 //! `authorization` permits to its handler.
-//! A call's `requests` and `responses` count against the limits in `quota`. All of this runs on
-//! one thread, in the order that `scheduler` sets.
+//! A call's `requests` and `responses` count against the limits in `quota`. `scheduler` sets the
+//! thread and the order of all this.
 
 mod authorization;
 mod certificates;
@@ -33,6 +33,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rivenhall_api::proto::broadcast_service_server::{BroadcastServiceServer, SERVICE_NAME};
 use rivenhall_api::{get_max_request_bytes, proto};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -44,6 +45,7 @@ use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
 use crate::engine::Readiness;
+use crate::error::Result;
 use crate::listener::Listener;
 use crate::monitor::{Monitor, NodeContext};
 use crate::supervisor::Supervisor;
@@ -52,9 +54,24 @@ use crate::supervisor::Supervisor;
 /// stays below `get_max_request_bytes`, which is the clients' limit on a response.
 const TARGET_RESPONSE_BYTES: usize = 2 << 20;
 
+/// One thread sends about 600 MB/s to subscribers.
+const MAX_BULK_THREADS: usize = 4;
+
+/// Bulk transfers get at most half of the cores, so that they cannot starve the peers' tasks.
+pub(crate) fn spawn_bulk_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / 2).clamp(1, MAX_BULK_THREADS);
+    (0..thread_count).map(|_| supervisor.spawn_runtime("grpc-bulk")).collect()
+}
+
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
 /// and clients resume on another node.
-pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor: Supervisor) {
+pub(crate) async fn serve(
+    listener: Listener,
+    monitor: Arc<Monitor>,
+    bulk_runtimes: Vec<Handle>,
+    supervisor: Supervisor,
+) {
     let NodeContext { committee, node, engine, store, trust, .. } = monitor.context.clone();
     let (reporter, health) = health_reporter();
     let readiness = engine.watch_ready();
@@ -77,8 +94,14 @@ pub(crate) async fn serve(listener: Listener, monitor: Arc<Monitor>, supervisor:
     let router = Arc::new(Router { service, routes });
     let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
     let max_connections = listener.limits.client_count;
-    let server =
-        ConnectionServer::new(trust, handler, supervisor, max_connections, max_request_bytes);
+    let server = ConnectionServer::new(
+        trust,
+        handler,
+        bulk_runtimes,
+        supervisor,
+        max_connections,
+        max_request_bytes,
+    );
     server.accept_clients(listener).await;
 }
 

@@ -1,22 +1,31 @@
-//! Orders the clients' tasks by the bytes that they transfer (see `journal/client-scheduling.md`).
+//! Schedules the clients' tasks by the bytes that they transfer (see `journal/client-scheduling.md`).
 //!
 //! Tokio polls ready tasks in turn, so a subscriber to the whole stream would get one turn for each
 //! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if it has
 //! recently transferred much. The others wait in order, and enter a few at a time.
+//!
+//! All tasks start on one thread. A connection with full credit moves to a **bulk thread** together
+//! with its calls, and returns when the credit has expired.
 
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{
     AtomicBool,
     Ordering::{Relaxed, SeqCst},
 };
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Duration, Instant};
+
+use crate::supervisor::Supervisor;
 
 /// Credit is time, so it grows for a task that transfers more than 1 MB/s.
 const CREDIT_PER_BYTE: Duration = Duration::from_micros(1);
@@ -28,21 +37,28 @@ const MIN_CREDIT: Duration = Duration::from_millis(32);
 const MAX_CREDIT: Duration = Duration::from_secs(2);
 
 /// The most turns without credit that precede one with credit: about half a millisecond.
-const GROUP_LENGTH: usize = 16;
+pub(super) const GROUP_LENGTH: usize = 16;
 
-#[derive(Clone)]
 pub(super) struct Scheduler {
     /// Holds each task at most once.
     queue: mpsc::UnboundedSender<Arc<Task>>,
+    runtime: Handle,
+    /// Each connection on one of them holds a reference.
+    bulk_runtimes: Vec<Arc<Handle>>,
+    supervisor: Supervisor,
 }
 
 impl Scheduler {
-    /// Also returns the future that releases the waiting tasks, which needs a task of its own.
-    pub(super) fn new() -> (Self, impl Future<Output = ()>) {
+    /// Releases `group_length` waiting tasks at a time, on the current runtime.
+    pub(super) fn start(
+        group_length: usize,
+        bulk_runtimes: Vec<Handle>,
+        supervisor: &Supervisor,
+    ) -> Arc<Self> {
         let (queue, mut waiting) = mpsc::unbounded_channel();
         let release_tasks = async move {
             let mut group = Vec::new();
-            while waiting.recv_many(&mut group, GROUP_LENGTH).await > 0 {
+            while waiting.recv_many(&mut group, group_length).await > 0 {
                 group.drain(..).for_each(Task::release);
                 if !waiting.is_empty() {
                     // Returns after the group has run and the sockets have been polled.
@@ -50,19 +66,32 @@ impl Scheduler {
                 }
             }
         };
-        (Self { queue }, release_tasks)
+        supervisor.spawn_service("gRPC scheduler", release_tasks);
+        Arc::new(Self {
+            queue,
+            runtime: Handle::current(),
+            bulk_runtimes: bulk_runtimes.into_iter().map(Arc::new).collect(),
+            supervisor: supervisor.clone(),
+        })
     }
 
-    pub(super) fn create_task(&self) -> Arc<Task> {
+    pub(super) fn create_task(self: &Arc<Self>) -> Arc<Task> {
         Task::new(self.clone(), None)
+    }
+
+    /// Runs `future` without credit. Its first turn waits in the queue too.
+    pub(super) async fn run_queued<T>(self: &Arc<Self>, future: impl Future<Output = T>) -> T {
+        let task = self.create_task();
+        task.clone().run(tokio::task::yield_now()).await;
+        task.run(future).await
     }
 }
 
 /// The scheduling state of one connection or call.
 pub(super) struct Task {
-    scheduler: Scheduler,
+    scheduler: Arc<Scheduler>,
     parent: Option<Arc<Task>>,
-    credit_expiry: Mutex<Instant>,
+    credit: Mutex<Credit>,
     is_queued: AtomicBool,
     is_prioritized: AtomicBool,
     is_running: AtomicBool,
@@ -70,12 +99,18 @@ pub(super) struct Task {
     waker: AtomicWaker,
 }
 
+struct Credit {
+    expiry: Instant,
+    /// Only a connection has one.
+    bulk_runtime: Option<Arc<Handle>>,
+}
+
 impl Task {
-    fn new(scheduler: Scheduler, parent: Option<Arc<Self>>) -> Arc<Self> {
+    fn new(scheduler: Arc<Scheduler>, parent: Option<Arc<Self>>) -> Arc<Self> {
         Arc::new(Self {
             scheduler,
             parent,
-            credit_expiry: Instant::now().into(),
+            credit: Credit { expiry: Instant::now(), bulk_runtime: None }.into(),
             is_queued: false.into(),
             is_prioritized: false.into(),
             is_running: false.into(),
@@ -90,11 +125,53 @@ impl Task {
     }
 
     pub(super) fn add_credit(&self, size_bytes: usize) {
-        let (now, mut expiry) = (Instant::now(), self.credit_expiry.lock());
-        *expiry = now + MAX_CREDIT.min(*expiry - now + CREDIT_PER_BYTE * size_bytes as u32);
+        let (now, mut credit) = (Instant::now(), self.credit.lock());
+        let duration = credit.expiry - now + CREDIT_PER_BYTE * size_bytes as u32;
+        credit.expiry = now + duration.min(MAX_CREDIT);
         if let Some(parent) = &self.parent {
             parent.add_credit(size_bytes);
+        } else if duration >= MAX_CREDIT && credit.bulk_runtime.is_none() {
+            let runtimes = self.scheduler.bulk_runtimes.iter();
+            credit.bulk_runtime = runtimes.min_by_key(|it| Arc::strong_count(it)).cloned();
         }
+    }
+
+    /// Like [`Self::run`], in a Tokio task that is replaced whenever the connection changes threads.
+    pub(super) async fn run_on_assigned_thread<T: Send + 'static>(
+        self: Arc<Self>,
+        mut future: BoxFuture<'static, T>,
+    ) -> T {
+        loop {
+            let runtime = self.select_runtime();
+            let child = {
+                let _context = runtime.enter();
+                self.scheduler.supervisor.spawn_child(self.clone().run_until_moved(future))
+            };
+            match child.await.expect("the task does not panic") {
+                ControlFlow::Break(output) => return output,
+                ControlFlow::Continue(remainder) => future = remainder,
+            }
+        }
+    }
+
+    async fn run_until_moved<F: Future + Unpin>(
+        self: Arc<Self>,
+        mut future: F,
+    ) -> ControlFlow<F::Output, F> {
+        let runtime_id = Handle::current().id();
+        let poll_unless_moved = poll_fn(|context| match self.select_runtime().id() == runtime_id {
+            true => future.poll_unpin(context).map(Some),
+            false => Poll::Ready(None),
+        });
+        let output = self.clone().run(poll_unless_moved).await;
+        output.map_or(ControlFlow::Continue(future), ControlFlow::Break)
+    }
+
+    fn select_runtime(&self) -> Handle {
+        let Credit { expiry, bulk_runtime } =
+            &mut *self.parent.as_deref().unwrap_or(self).credit.lock();
+        bulk_runtime.take_if(|_| *expiry <= Instant::now());
+        bulk_runtime.as_deref().unwrap_or(&self.scheduler.runtime).clone()
     }
 
     /// Runs `future`, whose wake-ups pass through the scheduler.
@@ -131,7 +208,7 @@ impl Task {
         self.is_prioritized.load(Relaxed)
             || self.has_running_child.load(Relaxed)
             || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
-            || *self.credit_expiry.lock() > Instant::now() + MIN_CREDIT
+            || self.credit.lock().expiry > Instant::now() + MIN_CREDIT
     }
 
     fn release(self: Arc<Self>) {
@@ -162,11 +239,14 @@ mod tests {
 
     use super::*;
 
+    fn start_scheduler(group_length: usize) -> Arc<Scheduler> {
+        Scheduler::start(group_length, Vec::new(), &Supervisor::default())
+    }
+
     /// How many turns 1,000 always ready tasks get during 100 turns that transfer `size_bytes` each.
     async fn count_light_turns(size_bytes: usize, is_prioritized: bool) -> usize {
-        let (scheduler, release_tasks) = Scheduler::new();
+        let scheduler = start_scheduler(GROUP_LENGTH);
         let (mut tasks, turn_count) = (tokio::task::JoinSet::new(), Arc::new(AtomicUsize::new(0)));
-        tasks.spawn(release_tasks);
         for _ in 0..1000 {
             let turn_count = turn_count.clone();
             tasks.spawn(scheduler.create_task().run(async move {
@@ -204,12 +284,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn queued_task_is_promoted_by_credit_for_any_number_of_turns_until_it_expires() {
         // Nothing releases the queue.
-        let (scheduler, _release_tasks) = Scheduler::new();
+        let (queue, _waiting) = mpsc::unbounded_channel();
+        let scheduler =
+            Arc::new(Scheduler { queue, ..Arc::into_inner(start_scheduler(1)).unwrap() });
         let (task, turn_count) = (scheduler.create_task(), Arc::new(AtomicUsize::new(0)));
         let counter = turn_count.clone();
         tokio::spawn(task.clone().run(poll_fn(move |_| {
             counter.fetch_add(1, Relaxed);
-            std::task::Poll::<()>::Pending
+            Poll::<()>::Pending
         })));
         let count_turns = async || {
             for _ in 0..1000 {
@@ -226,8 +308,54 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn storm_of_handshakes_takes_turns_with_an_established_connection() {
+        let [handshakes, connections] = [1, GROUP_LENGTH].map(start_scheduler);
+        let handshake_count = Arc::new(AtomicUsize::new(0));
+        for _ in 0..1000 {
+            let (handshakes, count) = (handshakes.clone(), handshake_count.clone());
+            tokio::spawn(async move {
+                handshakes.run_queued(async { count.fetch_add(1, Relaxed) }).await
+            });
+        }
+        let request = connections.create_task().run(async move {
+            yield_now().await;
+            handshake_count.load(Relaxed)
+        });
+        let preceding_count = tokio::spawn(request).await.unwrap();
+        assert!((1..50).contains(&preceding_count), "{preceding_count}");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn light_task_waits_for_all_earlier_ones() {
         let turn_count = count_light_turns(100, false).await;
         assert!((99_000..102_000).contains(&turn_count), "{turn_count}");
+    }
+
+    #[tokio::test]
+    async fn bulk_connections_spread_over_the_threads_until_their_credit_expires() {
+        let supervisor = Supervisor::default();
+        let runtimes = ["first", "second"].map(|name| supervisor.spawn_runtime(name).unwrap());
+        let scheduler = Scheduler::start(GROUP_LENGTH, runtimes.to_vec(), &supervisor);
+        let calls = [(); 2].map(|()| scheduler.create_task().create_child());
+        let find_runtime_after = async |index: usize, change: fn(&Task)| {
+            let call = calls[index].clone();
+            let find_runtime = async move {
+                change(&call);
+                yield_now().await;
+                Handle::current().id()
+            };
+            calls[index].clone().run_on_assigned_thread(find_runtime.boxed()).await
+        };
+        let main_id = Handle::current().id();
+        for (index, runtime) in runtimes.iter().enumerate() {
+            assert_eq!(find_runtime_after(index, |call| call.add_credit(1 << 20)).await, main_id);
+            assert_eq!(
+                find_runtime_after(index, |call| call.add_credit(2 << 20)).await,
+                runtime.id()
+            );
+        }
+        let expire = |call: &Task| call.parent.as_ref().unwrap().credit.lock().expiry -= MAX_CREDIT;
+        assert_eq!(find_runtime_after(0, expire).await, main_id);
+        supervisor.shutdown().await.unwrap();
     }
 }
