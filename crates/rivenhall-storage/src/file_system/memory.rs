@@ -8,10 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::content::{BLOCK_BYTES, Content};
 use super::{File, FileSystem};
-
-/// The smallest sector size of real devices; a block is persisted entirely or not at all.
-const BLOCK_BYTES: usize = 512;
 
 /// A change that a power loss may keep or discard, independently of every other one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +52,8 @@ type SharedInode = Arc<Mutex<Inode>>;
 
 #[derive(Clone, Default)]
 struct Inode {
-    cached: Vec<u8>,
-    durable: Vec<u8>,
+    cached: Content,
+    durable: Content,
     dirty_blocks: BTreeSet<usize>,
     /// Blocks of a failed sync: possibly on the medium, but no later sync writes them.
     failed_blocks: BTreeSet<usize>,
@@ -139,10 +137,12 @@ impl MemoryFileSystem {
         let inode = self.disk.lock().get_inode(name)?;
         let mut inode = inode.lock();
         let (offset, mask) = ((bit_offset / 8) as usize, 1 << (bit_offset % 8));
-        *inode.cached.get_mut(offset).ok_or(ErrorKind::UnexpectedEof)? ^= mask;
-        if let Some(byte) = inode.durable.get_mut(offset) {
-            *byte ^= mask;
-        }
+        let invert_bit = |content: &mut Content| {
+            let mut byte = [0];
+            content.read_at(&mut byte, offset).map(|()| content.write_at(&[byte[0] ^ mask], offset))
+        };
+        invert_bit(&mut inode.cached).ok_or(ErrorKind::UnexpectedEof)?;
+        invert_bit(&mut inode.durable);
         Ok(())
     }
 
@@ -220,13 +220,13 @@ impl DirectoryOperation {
 impl Inode {
     fn persist_changes(&mut self, name: &str, mut keep: impl FnMut(UnsyncedChange<'_>) -> bool) {
         if self.durable.len() != self.cached.len() && keep(UnsyncedChange::FileSize { name }) {
-            self.durable.resize(self.cached.len(), 0);
+            self.durable.resize(self.cached.len());
         }
         let size_bytes = self.durable.len().min(self.cached.len());
         for block in mem::take(&mut self.dirty_blocks) {
-            let (start, end) = (block * BLOCK_BYTES, size_bytes.min((block + 1) * BLOCK_BYTES));
-            if start < end && keep(UnsyncedChange::Block { name, offset: start as u64 }) {
-                self.durable[start..end].copy_from_slice(&self.cached[start..end]);
+            let start = block * BLOCK_BYTES;
+            if start < size_bytes && keep(UnsyncedChange::Block { name, offset: start as u64 }) {
+                self.durable.copy_block(&self.cached, block);
             }
         }
     }
@@ -235,10 +235,7 @@ impl Inode {
         if bytes.is_empty() {
             return;
         }
-        self.cached.resize(self.cached.len().max(offset), 0);
-        let (overwritten, appended) = bytes.split_at(bytes.len().min(self.cached.len() - offset));
-        self.cached[offset..][..overwritten.len()].copy_from_slice(overwritten);
-        self.cached.extend_from_slice(appended);
+        self.cached.write_at(bytes, offset);
         self.dirty_blocks
             .extend(offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES));
     }
@@ -327,9 +324,11 @@ impl File for MemoryFile {
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.lock_disk()?.read_bytes += buffer.len() as u64;
-        let range = offset as usize..offset as usize + buffer.len();
-        buffer
-            .copy_from_slice(self.inode.lock().cached.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        self.inode
+            .lock()
+            .cached
+            .read_at(buffer, offset as usize)
+            .ok_or(ErrorKind::UnexpectedEof)?;
         Ok(())
     }
 
@@ -354,7 +353,7 @@ impl File for MemoryFile {
         let mut disk = self.lock_disk()?;
         disk.begin_operation()?;
         disk.update_peak();
-        self.inode.lock().cached.truncate(size_bytes as usize);
+        self.inode.lock().cached.resize(size_bytes as usize);
         Ok(())
     }
 

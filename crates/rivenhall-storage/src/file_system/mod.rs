@@ -1,5 +1,7 @@
 //! The file operations that the store needs, on one flat directory.
 
+#[cfg(feature = "simulation")]
+mod content;
 mod direct;
 #[cfg(feature = "simulation")]
 mod memory;
