@@ -104,3 +104,32 @@ relays writing every 7.5 ms. That combination was not one of the variants; the [
 Pacing by deadline is the one to adopt on machines that lose no CPU.
 
 The stretch had a fault of its own on a single starved machine: see [following](following.md).
+
+## Intervals by region
+
+The variant by deadline above had the regions written into the code, and cost 0.08 cores. A node knows only its own round trips, but
+a message takes about the mean of its sender's and its receiver's round trips to a quorum: 259 ms for São Paulo, 251 for Sydney, 213,
+205, 187, 170, 150, and 143 for Oregon. So nodes report that one number, and each compares its own with the median. Comparing with the
+maximum would let one liar decide, and would shorten every interval where all regions are alike.
+
+`relay_latency --adaptive-intervals --seconds 10 --hot-payload-bytes 4000`, changed to 300 messages a second per node: 32 nodes, one seed,
+the median of the last five seconds. Each row after the third differs from the third alone.
+
+| Variant | p99, ms | Writes per node and second |
+|---|---|---|
+| 30 ms everywhere | 321 | 641 |
+| São Paulo and Sydney send two batches per ack | 308 | 712 |
+| ... and central nodes add a third of their advantage, up to 15 ms | 306 | 658 |
+| They add two thirds, up to 30 ms | 308 | 625 |
+| Three batches per ack | 305 | 754 |
+| Remote relays write 8 times per interval, not 4 | 305 | 719 |
+| Remote nodes commit 8 times per interval; twice. The other rows but the first have 4 | 308; 308 | 657; 655 |
+
+Central nodes now add half of their advantage, up to 21 ms, which lies between the third and fourth rows. By counting, the reference
+topology then has 18% fewer acks and 7% more batch intervals. Messages from central regions wait 10 ms longer on average.
+
+I expected the wait for a delivery's commit to be the second largest part. It is not, because a sender's batches and receipts already
+force commits. Acks need no shorter interval either: the last region of a quorum supplies only the first 3 of its 8.
+
+Taking distant regions' acks at a lower rate was rejected on paper. It saves about 0.015 cores, and leaves 48 prompt signers for a
+quorum of 43, so one slow relay would delay every delivery.

@@ -11,7 +11,7 @@ use rivenhall_simulation::{
 };
 use serde::Deserialize;
 
-/// What 64 nodes use.
+/// Between a node's messages, and by default between its batches and its acks.
 const INTERVAL: Duration = Duration::from_millis(20);
 const FAULT_START: Duration = Duration::from_millis(1500);
 
@@ -62,6 +62,9 @@ struct Arguments {
     /// Take no second copies under packet loss
     #[arg(long)]
     no_detours: bool,
+    /// Let the nodes choose their intervals, as in production. They adapt to the regions after 5 s
+    #[arg(long)]
+    adaptive_intervals: bool,
     /// Use no regional relays
     #[arg(long)]
     direct: bool,
@@ -120,10 +123,11 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         nodes.clone().map(|target| Duration::from_millis(row[get_region(target)])).collect()
     };
     let sender_count = if arguments.zipf { arguments.nodes.into() } else { 1 };
+    let interval = (!arguments.adaptive_intervals).then_some(INTERVAL);
     let mut run = LatencyRun {
         settings: Settings {
-            batch_interval: Some(INTERVAL),
-            ack_interval: Some(INTERVAL),
+            batch_interval: interval,
+            ack_interval: interval,
             uses_detours: !arguments.no_detours,
             ..Settings::default()
         },

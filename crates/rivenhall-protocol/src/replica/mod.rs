@@ -173,6 +173,7 @@ impl Replica {
             }
             PeerMessage::RelayRequest(request) => {
                 self.peers[peer].overload_level = request.overload_level;
+                self.peers[peer].quorum_round_trip_ms = request.quorum_round_trip_ms;
                 let Self { forwarder, intake, tally, .. } = self;
                 forwarder.handle_request(peer, request, intake, tally, state, outbox);
             }
@@ -490,7 +491,10 @@ impl Replica {
         if !self.fetcher.get_useful_lanes().contains(Lane::Acks) {
             self.peers.handle_local_pause(now);
         }
-        let has_checked = self.peers.advance(now, self.pacer.ack_interval(), &self.tally, outbox);
+        let has_checked =
+            self.peers.advance(now, self.pacer.common_interval(), &self.tally, outbox);
+        let is_overloaded = self.peers[self.state.node()].overload_level > 0;
+        self.pacer.handle_remoteness(self.peers.remoteness.excess_ms, is_overloaded);
         let view = create_view!(self, now);
         if has_checked {
             self.router.update_routes(view, outbox);
@@ -499,15 +503,15 @@ impl Replica {
             self.router.handle_fetch(peer, fetch, view, outbox);
         }
         self.router.advance(self.fetcher.get_useful_lanes(), view, outbox);
-        self.forwarder.advance(view, outbox);
+        self.forwarder.advance(self.pacer.flush_interval(), view, outbox);
     }
 
     /// Returns whether it signed an ack.
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.find_outage();
         let Self { key, state, outbox, pacer, tally, .. } = self;
-        if self.peers.topology.has_relays() && pacer.batch_interval() == pacer.ack_interval() {
-            self.batcher.align_with_ack(self.acker.extended_at, pacer.ack_interval());
+        if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
+            self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);
         let last_index = state.last_index();

@@ -102,11 +102,13 @@ pub struct RelayRequest {
     pub selections: Vec<FeedSelection>,
     /// Above zero, the requester is short of CPU or bandwidth and prefers not to be a relay.
     pub overload_level: u8,
+    /// From the requester to its nearest quorum, if it has one.
+    pub quorum_round_trip_ms: Option<u16>,
 }
 
 impl From<Vec<FeedSelection>> for RelayRequest {
     fn from(selections: Vec<FeedSelection>) -> Self {
-        Self { selections, overload_level: 0 }
+        Self { selections, overload_level: 0, quorum_round_trip_ms: None }
     }
 }
 

@@ -202,7 +202,7 @@ fn r6_at_most_a_quarter_of_a_region_is_excluded_from_relaying() {
     cluster.run_for(7 * SECOND);
     let node = &mut cluster.nodes[0];
     for (peer, overload_level) in [(1, 2), (2, 4), (3, 2)] {
-        let request = RelayRequest { selections: Vec::new(), overload_level };
+        let request = RelayRequest { overload_level, ..Vec::new().into() };
         node.handle_frame(peer, &PeerMessage::RelayRequest(request));
     }
     node.run_for(15 * SECOND);

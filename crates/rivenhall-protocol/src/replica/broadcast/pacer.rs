@@ -3,6 +3,8 @@
 //! Every batch and ack costs each peer a frame, a signature verification and a share of a sync. So
 //! the intervals are short only for a burst, and stretch while most nodes are short of CPU. The
 //! sign of that is how late timeouts fire (see `journal/pacing.md`).
+//!
+//! Under sustained load, remote nodes wait less and central ones longer, at the same total cost.
 
 use std::time::Duration;
 
@@ -22,6 +24,11 @@ const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
 const BURST_ACK_COUNT: u32 = 4;
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
 const COMMITS_PER_INTERVAL: u32 = 2;
+/// A message and its acks each wait for a relay's write, so frequent writes buy latency more cheaply
+/// than short intervals do.
+const FLUSHES_PER_INTERVAL: u32 = 4;
+/// A central node extends its interval by at most this fraction, which bounds a hot sender's bursts.
+const MAX_EXTENSION_RATIO: f64 = 0.7;
 
 /// With a free core, a millisecond timer fires up to 2 ms late.
 const TARGET_LATENESS: Duration = Duration::from_millis(3);
@@ -44,6 +51,10 @@ pub(crate) struct Pacer {
     settings: Settings,
     min_interval: Duration,
     sustained_interval: Duration,
+    /// What a central node adds to that.
+    extension: Duration,
+    /// A remote node sends two batches per ack.
+    is_remote: bool,
     /// When the token bucket will be full again.
     refilled_at: Duration,
     is_load_sustained: bool,
@@ -66,6 +77,8 @@ impl Pacer {
             settings,
             min_interval,
             sustained_interval: sustained_interval.min(MAX_SUSTAINED_INTERVAL).max(min_interval),
+            extension: Duration::ZERO,
+            is_remote: false,
             refilled_at: Duration::ZERO,
             is_load_sustained: false,
             excess_lateness: Duration::ZERO,
@@ -77,16 +90,51 @@ impl Pacer {
     }
 
     pub(crate) fn batch_interval(&self) -> Duration {
-        self.settings.batch_interval.unwrap_or(self.compute_interval())
+        let interval = self.compute_own_interval() / self.count_batches_per_ack();
+        self.settings.batch_interval.unwrap_or(interval)
     }
 
+    /// A quorum takes the earliest acks of its last region, so no node gains from acking more often.
     pub(crate) fn ack_interval(&self) -> Duration {
+        self.settings.ack_interval.unwrap_or(self.compute_own_interval())
+    }
+
+    /// The ack interval of the median node, which timeouts for peers are based on.
+    pub(crate) fn common_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.compute_interval())
     }
 
     /// The least time between commits, unless an output waits.
     pub(crate) fn commit_interval(&self) -> Duration {
         self.ack_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
+    }
+
+    /// The least time between writes of forwarded messages inside the region.
+    pub(crate) fn flush_interval(&self) -> Duration {
+        self.ack_interval() / FLUSHES_PER_INTERVAL
+    }
+
+    /// `excess_ms` is this node's round trip to a quorum, less the median node's.
+    pub(crate) fn handle_remoteness(&mut self, excess_ms: i32, is_overloaded: bool) {
+        if self.settings.batch_interval.or(self.settings.ack_interval).is_some() {
+            return;
+        }
+        // How much earlier or later this node's messages complete than the median node's.
+        let difference = Duration::from_millis(excess_ms.unsigned_abs().into()) / 2;
+        let max_extension = self.sustained_interval.mul_f64(MAX_EXTENSION_RATIO);
+        self.extension = if excess_ms < 0 { difference.min(max_extension) } else { Duration::ZERO };
+        self.is_remote = excess_ms > 0
+            && (self.min_interval..=difference).contains(&(self.sustained_interval / 2))
+            && !is_overloaded;
+    }
+
+    fn count_batches_per_ack(&self) -> u32 {
+        1 + u32::from(self.is_remote && self.is_load_sustained)
+    }
+
+    fn compute_own_interval(&self) -> Duration {
+        let extended = (self.sustained_interval + self.extension) * self.is_load_sustained.into();
+        self.compute_interval().max(extended)
     }
 
     fn compute_interval(&self) -> Duration {
@@ -155,6 +203,23 @@ mod tests {
         assert_eq!(intervals_us, [[600; 4].as_slice(), &[4000; 96]].concat());
         pacer.handle_own_ack(now + Duration::from_millis(50));
         assert_eq!(pacer.ack_interval(), Duration::from_micros(600));
+    }
+
+    #[test]
+    fn remote_node_batches_more_often_and_central_node_waits_longer() {
+        let get_intervals_ms = |ack_count, excess_ms, is_overloaded| {
+            let mut pacer = Pacer::new(Settings::default(), 64);
+            (0..ack_count).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
+            pacer.handle_remoteness(excess_ms, is_overloaded);
+            [pacer.batch_interval(), pacer.ack_interval(), pacer.common_interval()]
+                .map(|interval| interval.as_millis())
+        };
+        assert_eq!(
+            [54, 8, -18, -400].map(|excess_ms| get_intervals_ms(9, excess_ms, false)),
+            [[15, 30, 30], [30, 30, 30], [39, 39, 30], [51, 51, 30]]
+        );
+        assert_eq!(get_intervals_ms(9, 54, true), [30; 3]);
+        assert_eq!([54, -60].map(|excess_ms| get_intervals_ms(1, excess_ms, false)), [[9; 3]; 2]);
     }
 
     #[test]

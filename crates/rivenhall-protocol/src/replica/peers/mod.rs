@@ -5,6 +5,7 @@ mod health;
 mod input_delay;
 mod loss;
 mod overload;
+mod remoteness;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use self::input_delay::InputDelayMeter;
 pub(super) use self::input_delay::MAX_INPUT_DELAY;
 use self::loss::LossDetector;
 use self::overload::OverloadMeter;
+use self::remoteness::Remoteness;
 pub(super) use self::topology::Topology;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
@@ -37,8 +39,9 @@ pub(super) struct Peer {
     pub(super) round_trip: Option<Duration>,
     /// By reason.
     pub(super) fault_counts: BTreeMap<&'static str, u64>,
-    /// As the node reports it.
+    /// These two are as the node reports them.
     pub(super) overload_level: u8,
+    pub(super) quorum_round_trip_ms: Option<u16>,
     /// Whether it is among the most overloaded relays of its region.
     is_excluded: bool,
     health: Health,
@@ -47,6 +50,7 @@ pub(super) struct Peer {
 #[derive(Clone, Debug)]
 pub(super) struct Peers {
     pub(super) topology: Topology,
+    pub(super) remoteness: Remoteness,
     /// Indexed by node. This node's own entry is never connected.
     entries: Vec<Peer>,
     own_acks: OwnAcks,
@@ -63,6 +67,7 @@ impl Peers {
     pub(super) fn new(topology: Topology, committee: &Committee) -> Self {
         Self {
             topology,
+            remoteness: Remoteness::new(committee.quorum()),
             entries: vec![Peer::default(); committee.size()],
             own_acks: OwnAcks::new(committee.max_faulty()),
             input_delay_meter: InputDelayMeter::new(committee.size(), committee.limits()),
@@ -192,6 +197,7 @@ impl Peers {
             self[own_node].overload_level =
                 self.overload.add_sample(now, lateness, self.input_delay);
             self.check_health(now, tally);
+            self.remoteness.advance(now, &self.entries);
         }
         true
     }

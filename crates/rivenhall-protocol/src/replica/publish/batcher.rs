@@ -245,10 +245,15 @@ impl Batcher {
         self.handovers.release_events(now, tally, outbox);
     }
 
-    /// Makes the next batch due with the next ack, so that both share their writes.
-    pub(crate) fn align_with_ack(&mut self, acked_at: Option<Duration>, interval: Duration) {
-        if let Some(acked_at) = acked_at.filter(|&time| time >= self.drafted_at) {
-            self.next_draft_at = acked_at + interval;
+    /// Makes a batch due with the next ack, so that both share their writes.
+    pub(crate) fn align_with_ack(&mut self, acked_at: Option<Duration>, pacer: &Pacer) {
+        let Some(acked_at) = acked_at else { return };
+        let (batch_at, ack_at) =
+            (acked_at + pacer.batch_interval(), acked_at + pacer.ack_interval());
+        if self.drafted_at <= acked_at {
+            self.next_draft_at = batch_at;
+        } else if (batch_at..ack_at).contains(&self.drafted_at) {
+            self.next_draft_at = self.next_draft_at.min(ack_at);
         }
     }
 

@@ -26,9 +26,6 @@ const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.
 const MAX_ACK_COUNT: usize = 64;
-/// The least time between writes of forwarded messages inside the region, in ack intervals. A message
-/// and its acks wait for this twice, so it buys latency more cheaply than shorter intervals do.
-const FLUSH_INTERVAL_RATIO: f64 = 0.25;
 
 /// The feeds of one signer.
 #[derive(Clone, Debug, Default)]
@@ -221,15 +218,14 @@ impl Forwarder {
         }
     }
 
-    pub(crate) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+    pub(crate) fn advance(&mut self, flush_interval: Duration, view: View, outbox: &mut Outbox) {
         while let Some((lane, outgoing)) = outbox.poll_own_message() {
             self.send_own_message(lane, outgoing, view, outbox);
         }
         if self.get_timeout().is_some_and(|timeout| view.now >= timeout) {
             self.flush_messages(outbox);
         }
-        self.next_flush_at
-            .get_or_insert_with(|| view.now + view.ack_interval.mul_f64(FLUSH_INTERVAL_RATIO));
+        self.next_flush_at.get_or_insert(view.now + flush_interval);
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {

@@ -238,6 +238,7 @@ impl Router {
                 let request = RelayRequest {
                     selections: selections.iter().map(select_feeds).collect(),
                     overload_level: self.reported_overload_level,
+                    quorum_round_trip_ms: view.peers.remoteness.quorum_round_trip_ms,
                 };
                 outbox.send_immediately(peer, PeerMessage::RelayRequest(request));
                 self.requests[peer.index()] = Some(selections);
