@@ -36,6 +36,27 @@ pub(crate) struct Config {
 }
 
 impl Config {
+    /// For a load whose payloads are divided by `divisor`. Stable data is deleted at once.
+    pub(crate) fn divide_sizes(&mut self, divisor: u32) {
+        let Limits { max_payload_bytes, max_batch_bytes, window_bytes, range_bytes, .. } =
+            &mut self.limits;
+        let options = &mut self.store_options;
+        for size_bytes in [
+            &mut *max_payload_bytes,
+            max_batch_bytes,
+            window_bytes,
+            range_bytes,
+            &mut options.batch_cache_bytes,
+        ] {
+            *size_bytes /= divisor as usize;
+        }
+        // A message's other fields must still fit in a batch.
+        *max_payload_bytes /= 2;
+        options.checkpoint_interval_bytes /= u64::from(divisor);
+        options.segment_bytes = options.checkpoint_interval_bytes;
+        options.replay_retention = Duration::ZERO;
+    }
+
     // The defaults keep a run valid when a struct gains a field.
     #[allow(clippy::needless_update)]
     pub(crate) fn draw(random: &mut Random, node_count: Option<usize>) -> Self {

@@ -18,6 +18,7 @@ const SIGNATURE_COST: Duration = Duration::from_micros(20);
 pub(crate) struct Cpu {
     /// Without a limit, computation takes no time.
     pub(crate) core_count: Option<f64>,
+    pub(crate) byte_scale: Option<u32>,
     busy_until: Duration,
 }
 
@@ -29,17 +30,21 @@ impl Cpu {
             Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))) => range.batches().len(),
             _ => 0,
         };
-        let byte_cost = RECEIVED_BYTE_COST * count_body_bytes(frame) as u32;
+        let byte_cost = RECEIVED_BYTE_COST * self.count_scaled_bytes(frame);
         self.charge_time(now, FRAME_COST + SIGNATURE_COST * signature_count as u32 + byte_cost);
     }
 
     pub(crate) fn charge_sent_frame(&mut self, now: Duration, frame: &Frame) {
-        self.charge_time(now, FRAME_COST + SENT_BYTE_COST * count_body_bytes(frame) as u32);
+        self.charge_time(now, FRAME_COST + SENT_BYTE_COST * self.count_scaled_bytes(frame));
     }
 
     /// How long the work so far still takes. Timers fire that much later.
     pub(crate) fn get_backlog(&self, now: Duration) -> Duration {
         self.busy_until.saturating_sub(now)
+    }
+
+    fn count_scaled_bytes(&self, frame: &Frame) -> u32 {
+        count_body_bytes(frame) as u32 * self.byte_scale.unwrap_or(1)
     }
 
     fn charge_time(&mut self, now: Duration, cost: Duration) {

@@ -25,6 +25,7 @@ const LOAD_START: Duration = SECOND;
 /// When the transport closes a silent connection.
 const DISCONNECT_DELAY: Duration = Duration::from_secs(5);
 const FLOOD_QUEUE_BYTES: usize = 256 << 10;
+const RETRY_INTERVAL_MS: u32 = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub struct LatencyRun {
     pub message_interval: Duration,
     /// The size of each node's payloads. The nodes beyond its end send one byte.
     pub payload_sizes: Vec<usize>,
+    /// One byte counts as this many in the CPU's costs and in the limits, which saves memory.
+    pub byte_scale: Option<u32>,
     /// Payloads are `burst_factor` times as large during this time since the start of the load.
     pub burst_period: Range<Duration>,
     pub burst_factor: usize,
@@ -139,6 +142,9 @@ impl LatencyRun {
                     publisher.publish_message(world, self);
                 }
                 publisher.collect_completions(world, self, &mut completions);
+                if world.now.subsec_millis().is_multiple_of(RETRY_INTERVAL_MS) {
+                    publisher.retry_refused_messages(world);
+                }
             }
             world.run_for(MILLISECOND);
             if world.now <= load_end && world.now.subsec_millis() == 0 {
@@ -151,7 +157,7 @@ impl LatencyRun {
 
     fn create_world(&self) -> World {
         let mut random = Random::seed_from_u64(self.coalition.seed);
-        let config = Config {
+        let mut config = Config {
             nodes_per_firm: 1,
             faulty_nodes: self.coalition.members.iter().copied().collect(),
             limits: Limits::default(),
@@ -161,6 +167,7 @@ impl LatencyRun {
             fault_duration: Duration::ZERO,
             ..Config::draw(&mut random, Some(self.round_trips.len()))
         };
+        let byte_scale = self.byte_scale.inspect(|&scale| config.divide_sizes(scale));
         let mut world = World::new(config, random, false);
         world.network.has_false_timestamps = false;
         world.network.tcp_model = self.tcp_model;
@@ -183,7 +190,7 @@ impl LatencyRun {
         for &CpuLimit { node, starts_at, core_count } in &self.cpu_limits {
             world.schedule(LOAD_START + starts_at, move |world| {
                 let ingress = world.network.ingresses.entry(node.index()).or_default();
-                ingress.cpu.core_count = Some(core_count);
+                (ingress.cpu.core_count, ingress.cpu.byte_scale) = (Some(core_count), byte_scale);
             });
         }
         world
@@ -215,7 +222,8 @@ impl Outage {
 struct Publisher {
     node: NodeId,
     next_publish_at: Duration,
-    published_count: u64,
+    /// Of every message so far.
+    payload_sizes: Vec<usize>,
     /// Of an honest node's messages that are not complete yet.
     publish_times: VecDeque<Duration>,
 }
@@ -225,14 +233,13 @@ impl Publisher {
         Self {
             node,
             next_publish_at: LOAD_START,
-            published_count: 0,
+            payload_sizes: Vec::new(),
             publish_times: VecDeque::new(),
         }
     }
 
     fn publish_message(&mut self, world: &mut World, run: &LatencyRun) {
-        self.next_publish_at += world.random.random_range(Duration::ZERO..2 * run.message_interval);
-        self.published_count += 1;
+        let interval = world.random.random_range(Duration::ZERO..2 * run.message_interval);
         let machine = &world.machines[self.node.index()];
         let is_measured = !machine.is_faulty && !run.unmeasured_nodes.contains(&self.node);
         self.publish_times.extend(is_measured.then_some(world.now));
@@ -246,11 +253,35 @@ impl Publisher {
         let is_bursting = run.burst_period.contains(&(world.now - LOAD_START))
             && run.flooding_node.is_none_or(|node| node == self.node && has_capacity());
         let factor = if is_bursting { run.burst_factor } else { 1 };
-        let payload = vec![0; factor * size_bytes];
-        let process = machine.process_id().expect("no process stops");
+        // What exceeds the largest payload is sent in more messages.
+        let part_count =
+            (factor * size_bytes).div_ceil(world.committee.limits().max_payload_bytes).max(1);
+        self.next_publish_at += interval / part_count as u32;
+        self.payload_sizes.push(factor * size_bytes / part_count);
+        self.submit_message(world, self.payload_sizes.len() - 1);
+    }
+
+    /// C2 refuses a backlog, which leaves the node with nothing queued or undelivered.
+    fn retry_refused_messages(&self, world: &mut World) {
+        let process = world.machines[self.node.index()].process_id().expect("no process stops");
+        let status = world.get_process(process).replica.get_status();
+        let chain = &status.members[self.node.index()];
+        let indexes = chain.delivered_sequence.0 as usize..self.payload_sizes.len();
+        if status.queued_bytes == 0
+            && chain.stored_height == chain.delivered_height
+            && !indexes.is_empty()
+        {
+            world.pass_input(process, |replica, _| replica.close_session(SessionId(0)));
+            indexes.for_each(|index| self.submit_message(world, index));
+        }
+    }
+
+    fn submit_message(&self, world: &mut World, index: usize) {
+        let (number, payload) = (index as u64 + 1, vec![0; self.payload_sizes[index]]);
+        let process = world.machines[self.node.index()].process_id().expect("no process stops");
         let message = Message {
             producer: "load",
-            producer_sequence: self.published_count,
+            producer_sequence: number,
             subject: "load",
             requires: Vec::new().into(),
             payload: &payload,
@@ -263,7 +294,7 @@ impl Publisher {
             &world.committee,
             self.node,
             producer,
-            self.published_count,
+            number,
             after,
             DRAIN_TIMEOUT,
         )
@@ -278,7 +309,7 @@ impl Publisher {
         let machines = world.list_honest_machines().filter(|it| !ignored_nodes.contains(&it.node));
         let processes = machines.filter_map(|it| it.process.as_ref());
         let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
-        self.published_count - sequences.min().unwrap_or(0)
+        self.payload_sizes.len() as u64 - sequences.min().unwrap_or(0)
     }
 
     fn collect_completions(

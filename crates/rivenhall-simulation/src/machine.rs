@@ -146,6 +146,10 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     let mut settings = world.config.settings.clone();
     settings.has_archive = archive::start_archiver(world, id, &reader);
     settings.is_rejoining = std::mem::take(&mut world.machines[index].is_rejoin_requested);
+    if world.machines[index].is_faulty {
+        // C2: only its peers' acks limit a liar.
+        settings.guaranteed_bytes_per_second = u64::MAX;
+    }
     let mut replica = Replica::new(state, create_key(node), settings, world.random.random());
     replica.handle_maintenance(
         Duration::ZERO,
