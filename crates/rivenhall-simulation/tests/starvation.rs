@@ -79,7 +79,7 @@ fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
     };
     run.settings.guaranteed_bytes_per_second = 7_800_000;
     let (latencies_ms, _) = measure_seconds(&run);
-    assert!(latencies_ms[3] > latencies_ms[1], "the flood caused no queue");
+    assert!(latencies_ms[2] > latencies_ms[1], "the flood caused no queue");
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700));
     assert!(latencies_ms[11] < 200);
 }

@@ -33,8 +33,8 @@ pub enum Warning {
     )]
     ShareExceeded(String),
     #[error(
-        "the load exceeds protocol.guaranteed_rate and node {0} lags, so the heaviest firms are \
-         slowed; lower the load, or give that node and its subscribers more capacity"
+        "the load exceeds protocol.guaranteed_rate and node {0} lags, so flooding or heavy firms \
+         are slowed; lower the load, or give that node and its subscribers more capacity"
     )]
     Throttled(NodeId),
     #[error("{0}")]

@@ -10,6 +10,8 @@ const LIGHT_RATE: u64 = 50;
 /// With its metadata and the fixed cost, a message counts as about 2,500 bytes.
 const PAYLOAD_BYTES: usize = 2220;
 const STEP: Duration = Duration::from_millis(20);
+/// At one node, it stays below the target for the mean lag.
+const SMALL_LAG: Duration = Duration::from_millis(700);
 
 struct Load {
     cluster: Cluster,
@@ -33,6 +35,15 @@ impl Load {
             cluster.nodes[usize::from(id)] = Node::with_settings(&fixture, id, settings);
         }
         Self { cluster, submitted_counts: [0; 3] }
+    }
+
+    /// After 8 s at `rates`, which become the usual shares.
+    fn with_history(liar_count: u16, rates: [u64; 3]) -> Self {
+        let mut load = Self::new(liar_count);
+        for _ in 0..8 {
+            load.run_second(rates, Duration::ZERO);
+        }
+        load
     }
 
     /// Offers `rates` for one second, and returns how many messages of each node are delivered in it.
@@ -113,4 +124,53 @@ fn c2_false_report_slows_nobody_below_the_guaranteed_rate() {
         assert_rates(load.run_second(rates, Duration::ZERO), rates);
     }
     assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+}
+
+/// The guaranteed rate would leave the flood 150 messages/s.
+#[test]
+fn c2_small_lag_of_one_node_holds_a_flood_near_its_usual_share() {
+    for liar_count in [0, 2] {
+        let mut load = Load::with_history(liar_count, [50, 0, 250]);
+        let rates = [1500, 0, 250];
+        load.run_second(rates, SMALL_LAG);
+        for _ in 0..2 {
+            let [flood_rate, _, other_rate] = load.run_second(rates, SMALL_LAG);
+            assert!((50..=130).contains(&flood_rate), "{flood_rate} with {liar_count} liars");
+            assert_eq!(other_rate, 250);
+        }
+        load.run_second(rates, SMALL_LAG);
+        assert_eq!([0, 2].map(|index| load.is_refused(index)), [liar_count == 0, false]);
+    }
+}
+
+#[test]
+fn c2_small_lag_of_one_node_does_not_slow_growth_of_all_firms() {
+    let (mut load, rates) = (Load::with_history(0, [250, 0, 50]), [750, 0, 150]);
+    for _ in 0..3 {
+        assert_rates(load.run_second(rates, SMALL_LAG), rates);
+    }
+    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+}
+
+#[test]
+fn c2_flood_reaches_its_full_rate_while_no_node_lags() {
+    let (mut load, rates) = (Load::with_history(2, [50, 0, 250]), [300, 0, 250]);
+    let flood_rates = [(); 7].map(|()| load.run_second(rates, Duration::ZERO)[0]);
+    assert!(flood_rates[1] < 200 && flood_rates[6] >= 300, "{flood_rates:?}");
+}
+
+#[test]
+fn c2_firm_in_an_idle_committee_does_not_flood() {
+    let (mut load, rates) = (Load::with_history(0, [0; 3]), [1500, 0, 0]);
+    for _ in 0..2 {
+        assert_rates(load.run_second(rates, SMALL_LAG), rates);
+    }
+}
+
+/// Its usual share would allow it about 100 messages/s.
+#[test]
+fn c2_flood_keeps_most_of_the_unused_guaranteed_rate() {
+    let (mut load, rates) = (Load::with_history(2, [0, 0, 100]), [1500, 0, 100]);
+    load.run_second(rates, SMALL_LAG);
+    assert_rates(load.run_second(rates, SMALL_LAG), [GUARANTEED_RATE * 4 / 5 - 100, 0, 100]);
 }
