@@ -7,46 +7,25 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use clap::Parser;
 use rivenhall_protocol::*;
+use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, Steps, SyntheticLoad};
 use rivenhall_storage::{
     Maintainer, OsFileSystem, StorageError, StoreOptions, format_store, open_store,
 };
-use serde::Deserialize;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The replica is advanced once for all messages that arrive within this time.
-const STEP_US: u64 = 200;
 /// As under disk pressure.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
-/// Node `i` is in region `i % REGION_COUNT`.
-const REGION_COUNT: usize = 8;
-const OWN_NODE: NodeId = NodeId(0);
 /// The client's consumer commits its cursor this often.
-const CURSOR_INTERVAL_US: u64 = 50_000;
+const CURSOR_INTERVAL_US: u128 = 50_000;
 
 #[derive(Parser)]
 struct Arguments {
-    /// A multiple of 8
-    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(16..=1024))]
-    nodes: u16,
-    /// The time between a node's batches, and between its acks
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
-    interval_ms: u64,
-    /// Messages of 2,000 bytes per second, from all peers together
-    #[arg(long, default_value_t = 50_000)]
-    rate: u64,
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=60))]
-    seconds: u64,
-    /// Makes the node lag: batches arrive this much later than acks
-    #[arg(long, default_value_t = 0)]
-    batch_delay_ms: u64,
-    /// Every eighth batch of a chain arrives this much later than the others
-    #[arg(long, default_value_t = 0)]
-    stripe_delay_ms: u64,
+    #[command(flatten)]
+    load: SyntheticLoad,
     /// How many replicas receive the traffic, one after another
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     repetitions: u32,
@@ -64,30 +43,7 @@ struct Arguments {
     commit_steps: u16,
 }
 
-#[derive(Deserialize)]
-struct Regions {
-    round_trip_ms: Vec<Vec<u64>>,
-}
-
-impl Regions {
-    fn get_delay_us(&self, source: usize, destination: usize) -> u64 {
-        self.round_trip_ms[source % REGION_COUNT][destination % REGION_COUNT] * 500
-    }
-}
-
-enum SignedMessage {
-    Batch(Batch),
-    Ack(Ack),
-}
-
-enum Frame {
-    Batch(Bytes),
-    CompactAck(Bytes),
-}
-
-/// The frames that the node receives in each step, by connection.
-type Traffic = Vec<BTreeMap<NodeId, Vec<Frame>>>;
-/// The records that it appends in each step.
+/// The records that the node appends in each step.
 type Log = Vec<Vec<(LogIndex, Record)>>;
 
 /// Totals of one run, by the name of their rate.
@@ -112,9 +68,10 @@ impl Totals {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
-    let committee = create_committee(arguments.nodes);
-    let traffic = generate_traffic(&committee, &arguments);
-    let seconds = arguments.seconds as f64;
+    let committee = create_committee(arguments.load.nodes);
+    let keys = Vec::from_iter(committee.node_ids().map(create_key));
+    let traffic = arguments.load.generate_steps(&committee, &keys, &load_regions());
+    let seconds = arguments.load.seconds as f64;
 
     let (mut log, mut rates) = (Log::new(), BTreeMap::<_, Vec<_>>::new());
     for repetition in 0..arguments.repetitions {
@@ -149,7 +106,7 @@ fn run_store(
     file_system: OsFileSystem,
     is_member_absent: bool,
 ) -> Result<(), StorageError> {
-    let (committee, file_system) = (create_committee(arguments.nodes), Arc::new(file_system));
+    let (committee, file_system) = (create_committee(arguments.load.nodes), Arc::new(file_system));
     format_store(file_system.clone(), &committee, OWN_NODE, [0; 32])?;
     let options = StoreOptions {
         direct_io: arguments.direct_io,
@@ -160,7 +117,7 @@ fn run_store(
     let (mut maintainer, mut report) = (Maintainer::new(&reader)?, MaintenanceReport::default());
     // By phase: the CPU seconds of the commits and of maintenance in each interval.
     let mut samples = BTreeMap::<_, [Vec<f64>; 2]>::new();
-    let intervals = log.chunks((MAINTENANCE_INTERVAL.as_micros() as u64 / STEP_US) as usize);
+    let intervals = log.chunks((MAINTENANCE_INTERVAL.as_micros() / STEP.as_micros()) as usize);
     for (index, interval) in (0..).zip(intervals) {
         let phase = if report.retired_index.0 == 0 { "first pass" } else { "recycling" };
         let [commit_samples, maintenance_samples] = samples.entry(phase).or_default();
@@ -206,6 +163,10 @@ fn run_store(
     Ok(())
 }
 
+fn load_regions() -> Regions {
+    toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML")
+}
+
 fn create_committee(node_count: u16) -> Arc<Committee> {
     let create_member = |node| Member {
         firm: format!("firm-{}", node * 5 / 8),
@@ -231,119 +192,13 @@ fn read_cpu_seconds() -> f64 {
     nanoseconds.expect("the first field is the CPU time") / 1e9
 }
 
-/// The signer itself if it has this node's region or rank, and otherwise the relay of its rank.
-fn find_source(signer: usize) -> usize {
-    if signer < REGION_COUNT { signer } else { signer - signer % REGION_COUNT }
-}
-
-/// Each peer signs a batch and an ack per interval, at a phase of its own. A relay forwards twice
-/// per interval.
-fn generate_traffic(committee: &Committee, arguments: &Arguments) -> Traffic {
-    let (interval_us, duration_us) = (arguments.interval_ms * 1000, arguments.seconds * 1_000_000);
-    let regions: Regions =
-        toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML");
-    let node_count = committee.size();
-    let get_phase_us =
-        |node: usize| node as u64 * (interval_us * 618_034 / 1_000_000) % interval_us;
-    let message_count = (arguments.rate * arguments.interval_ms / 1000).div_ceil(node_count as u64);
-    let compute_delivery_delay_us = |chain, node| {
-        let mut delays_us: Vec<_> = (0..node_count)
-            .map(|signer| regions.get_delay_us(chain, signer) + regions.get_delay_us(signer, node))
-            .collect();
-        *delays_us.select_nth_unstable(committee.quorum() - 1).1 + interval_us
-    };
-    let delivery_delays_us: Vec<Vec<_>> = (0..REGION_COUNT)
-        .map(|node| (0..node_count).map(|chain| compute_delivery_delay_us(chain, node)).collect())
-        .collect();
-
-    let (mut traffic, mut in_flight) = (Traffic::new(), BTreeMap::new());
-    let mut dictionaries = vec![TipDictionary::new(committee); node_count];
-    let mut receive_messages =
-        |((step, signer, _), message): ((u64, usize, u64), SignedMessage)| {
-            let source = find_source(signer);
-            let frame = match message {
-                SignedMessage::Batch(it) => {
-                    Frame::Batch(encode_batch(&it.header, &it.body).to_frame())
-                }
-                SignedMessage::Ack(it) => {
-                    Frame::CompactAck(dictionaries[source].encode_ack(&it).to_frame())
-                }
-            };
-            traffic.resize_with(step as usize + 1, BTreeMap::new);
-            traffic[step as usize].entry(NodeId(source as u16)).or_default().push(frame);
-        };
-    let mut chains: Vec<Vec<SignedHeader>> = vec![Vec::new(); node_count];
-    let mut peers: Vec<_> = committee.node_ids().skip(1).collect();
-    peers.sort_by_key(|peer| get_phase_us(peer.index()));
-    for round in 0..duration_us / interval_us {
-        for &peer in &peers {
-            let (node, key) = (peer.index(), create_key(peer));
-            let now_us = round * interval_us + get_phase_us(node);
-            let find_tip = |chain: usize, delay_us| {
-                let age_us = now_us.checked_sub(delay_us + get_phase_us(chain));
-                let header = age_us.and_then(|it| chains[chain].get((it / interval_us) as usize));
-                header.map(|header| header.tip()).unwrap_or_default()
-            };
-            let tips =
-                (0..node_count).map(|it| find_tip(it, regions.get_delay_us(it, node))).collect();
-            let delivered: Vec<_> = (0..node_count)
-                .map(|it| find_tip(it, delivery_delays_us[node % REGION_COUNT][it]).height)
-                .collect();
-            let progress = Progress { delivered: delivered.clone(), released: delivered.clone() };
-            let ack =
-                Ack::sign(peer, round + 1, Knowledge::default(), tips, progress, committee, &key);
-            let parent = chains[node].last().map(|header| &**header);
-            let fields = HeaderFields::new_child(committee, peer, parent, delivered);
-            let batch = sign_batch(fields, message_count as usize, committee, &key);
-            chains[node].push(batch.header.clone());
-
-            let source = find_source(node);
-            let mut arrival_us = now_us + regions.get_delay_us(node, 0);
-            if source != node {
-                let offset_us = interval_us - get_phase_us(source);
-                arrival_us = (arrival_us + offset_us).next_multiple_of(interval_us / 2) - offset_us;
-            }
-            let is_late_stripe = (round + node as u64).is_multiple_of(8);
-            let delay_ms =
-                arguments.batch_delay_ms + arguments.stripe_delay_ms * u64::from(is_late_stripe);
-            let batch_step = (arrival_us + delay_ms * 1000) / STEP_US;
-            in_flight.insert((batch_step, node, 2 * round), SignedMessage::Batch(batch));
-            in_flight.insert((arrival_us / STEP_US, node, 2 * round + 1), SignedMessage::Ack(ack));
-            in_flight
-                .extract_if(..(now_us / STEP_US, 0, 0), |_, _| true)
-                .for_each(&mut receive_messages);
-        }
-    }
-    in_flight.into_iter().for_each(receive_messages);
-    traffic
-}
-
-fn sign_batch(
-    fields: HeaderFields,
-    message_count: usize,
-    committee: &Committee,
-    key: &SigningKey,
-) -> Batch {
-    let mut builder = BatchBuilder::default();
-    for producer_sequence in (fields.first_sequence.0..).take(message_count) {
-        let message = Message {
-            producer: &format!("producer-{}", fields.sender),
-            producer_sequence,
-            subject: "orders",
-            requires: Vec::new().into(),
-            payload: &[1; 2000],
-        };
-        builder.push(committee.firm_name(fields.sender), &message);
-    }
-    builder.sign(fields, committee, key)
-}
-
 /// A running replica whose peers have subscribed to the feeds that it relays.
 fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
+    let regions = load_regions();
     let settings = Settings {
         batch_interval: Some(interval),
         ack_interval: Some(interval),
-        regions: (0..committee.size()).map(|node| (node % REGION_COUNT).to_string()).collect(),
+        regions: (0..committee.size()).map(|node| regions.format_name(node)).collect(),
         consumers: [get_consumer_name()].into(),
         ..Settings::default()
     };
@@ -351,20 +206,8 @@ fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
     let mut replica = Replica::new(state, create_key(OWN_NODE), settings, 0);
     for peer in committee.node_ids().skip(1) {
         let response = RecoveryMessage::Response { nonce: 0, statements: Arc::default() };
-        let is_local = peer.index().is_multiple_of(REGION_COUNT);
-        let signer_count =
-            if is_local { REGION_COUNT } else { usize::from(peer.index() < REGION_COUNT) };
-        let select_feeds = |signer| FeedSelection {
-            signer,
-            lanes: LaneSet::ALL,
-            stored_height: Height(0),
-            buffered: Default::default(),
-        };
-        let request = RelayRequest::from(Vec::from_iter(
-            committee.node_ids().take(signer_count).map(select_feeds),
-        ));
         replica.handle_connected(peer);
-        for message in [PeerMessage::Recovery(response), PeerMessage::RelayRequest(request)] {
+        for message in [PeerMessage::Recovery(response), regions.create_relay_request(peer)] {
             replica.handle_message(Duration::ZERO, peer, message);
         }
     }
@@ -383,16 +226,16 @@ fn commit_deliveries(replica: &mut Replica) {
 }
 
 #[inline(never)]
-fn run_replica(arguments: &Arguments, traffic: &Traffic, totals: &mut Totals) -> Log {
+fn run_replica(arguments: &Arguments, traffic: &Steps, totals: &mut Totals) -> Log {
     // A new committee has verified no signature yet.
-    let committee = &create_committee(arguments.nodes);
+    let committee = &create_committee(arguments.load.nodes);
     committee.build_verification_tables();
-    let mut replica = create_replica(committee, Duration::from_millis(arguments.interval_ms));
+    let mut replica = create_replica(committee, Duration::from_millis(arguments.load.interval_ms));
     let [mut decoders, mut encoders] =
         [(); 2].map(|()| vec![TipDictionary::new(committee); committee.size()]);
     let mut log = Log::new();
     for (step, bundles) in (0..).zip(traffic) {
-        let now = Duration::from_micros(step * STEP_US);
+        let now = STEP * step;
         for (&peer, frames) in bundles {
             let messages = decode_frames(frames, &mut decoders[peer.index()], committee, totals);
             let handle_message = |message| replica.handle_message(now, peer, message);
@@ -401,7 +244,7 @@ fn run_replica(arguments: &Arguments, traffic: &Traffic, totals: &mut Totals) ->
         if !bundles.is_empty() || now >= replica.poll_timeout() {
             totals.time_work("cores: replica", || replica.advance(now));
         }
-        if (step * STEP_US).is_multiple_of(CURSOR_INTERVAL_US) {
+        if now.as_micros().is_multiple_of(CURSOR_INTERVAL_US) {
             commit_deliveries(&mut replica);
         }
         let records = Vec::from_iter(std::iter::from_fn(|| replica.poll_record()));

@@ -29,6 +29,7 @@ mod network;
 mod process;
 mod random;
 mod runner;
+pub mod synthetic;
 mod tcp;
 mod world;
 

@@ -1,0 +1,200 @@
+//! The traffic that node 0 receives from a fault-free committee, computed without running the peers.
+//! The benchmarks of one node's cost replay it. Node `i` is in region `i` modulo the region count.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rivenhall_protocol::*;
+use serde::Deserialize;
+
+pub const OWN_NODE: NodeId = NodeId(0);
+/// Messages that arrive within this time are one step.
+pub const STEP: Duration = Duration::from_micros(STEP_US);
+const STEP_US: u64 = 200;
+const FLUSHES_PER_INTERVAL: u64 = 4;
+
+#[derive(clap::Args)]
+pub struct SyntheticLoad {
+    /// A multiple of 8
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(16..=1024))]
+    pub nodes: u16,
+    /// The time between a node's batches, and between its acks
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    pub interval_ms: u64,
+    /// Messages of 2,000 bytes per second, from all peers together
+    #[arg(long, default_value_t = 50_000)]
+    pub rate: u64,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=60))]
+    pub seconds: u64,
+    /// Makes the node lag: batches arrive this much later than acks
+    #[arg(long, default_value_t = 0)]
+    batch_delay_ms: u64,
+    /// Every eighth batch of a chain arrives this much later than the others
+    #[arg(long, default_value_t = 0)]
+    stripe_delay_ms: u64,
+}
+
+/// The content of a regions file.
+#[derive(Deserialize)]
+pub struct Regions {
+    round_trip_ms: Vec<Vec<u64>>,
+}
+
+impl Regions {
+    fn count(&self) -> usize {
+        self.round_trip_ms.len()
+    }
+
+    pub fn format_name(&self, node: usize) -> String {
+        format!("region-{}", node % self.count())
+    }
+
+    fn get_delay_us(&self, source: usize, destination: usize) -> u64 {
+        self.round_trip_ms[source % self.count()][destination % self.count()] * 500
+    }
+
+    /// The signer itself if it has node 0's region or rank, and otherwise the relay of its rank.
+    fn find_source(&self, signer: usize) -> usize {
+        if signer < self.count() { signer } else { signer - signer % self.count() }
+    }
+
+    /// With this request, `peer` subscribes to the feeds that node 0 sends or relays to it.
+    pub fn create_relay_request(&self, peer: NodeId) -> PeerMessage {
+        let is_local = peer.index().is_multiple_of(self.count());
+        let signer_count =
+            if is_local { self.count() } else { usize::from(peer.index() < self.count()) };
+        let select_feeds = |signer| FeedSelection {
+            signer: NodeId(signer),
+            lanes: LaneSet::ALL,
+            stored_height: Height(0),
+            buffered: Default::default(),
+        };
+        PeerMessage::RelayRequest(Vec::from_iter((0..).take(signer_count).map(select_feeds)).into())
+    }
+}
+
+enum SignedMessage {
+    Batch(Batch),
+    Ack(Ack),
+}
+
+pub enum Frame {
+    Batch(Bytes),
+    CompactAck(Bytes),
+}
+
+/// The frames of each [`STEP`], by connection.
+pub type Steps = Vec<BTreeMap<NodeId, Vec<Frame>>>;
+
+impl SyntheticLoad {
+    /// Each peer signs a batch and an ack per interval, at a phase of its own. `keys` is by node.
+    pub fn generate_steps(
+        &self,
+        committee: &Committee,
+        keys: &[SigningKey],
+        regions: &Regions,
+    ) -> Steps {
+        let (interval_us, duration_us) = (self.interval_ms * 1000, self.seconds * 1_000_000);
+        let node_count = committee.size();
+        let get_phase_us =
+            |node: usize| node as u64 * (interval_us * 618_034 / 1_000_000) % interval_us;
+        let compute_delivery_delay_us = |chain, node| {
+            let mut delays_us = Vec::from_iter((0..node_count).map(|signer| {
+                regions.get_delay_us(chain, signer) + regions.get_delay_us(signer, node)
+            }));
+            *delays_us.select_nth_unstable(committee.quorum() - 1).1 + interval_us
+        };
+        let delivery_delays_us: Vec<Vec<_>> = (0..regions.count())
+            .map(|node| (0..node_count).map(|it| compute_delivery_delay_us(it, node)).collect())
+            .collect();
+
+        let (mut steps, mut in_flight) = (Steps::new(), BTreeMap::new());
+        let mut dictionaries = vec![TipDictionary::new(committee); node_count];
+        let mut receive_message = |((step, signer, _), message): ((u64, usize, u64), _)| {
+            let source = regions.find_source(signer);
+            let frame = match message {
+                SignedMessage::Batch(it) => {
+                    Frame::Batch(encode_batch(&it.header, &it.body).to_frame())
+                }
+                SignedMessage::Ack(it) => {
+                    Frame::CompactAck(dictionaries[source].encode_ack(&it).to_frame())
+                }
+            };
+            steps.resize_with(step as usize + 1, BTreeMap::new);
+            steps[step as usize].entry(NodeId(source as u16)).or_default().push(frame);
+        };
+        let count_messages =
+            |batch_count| batch_count * self.rate * self.interval_ms / 1000 / node_count as u64;
+        let mut message_counts = (0..).map(|it| count_messages(it + 1) - count_messages(it));
+        let mut chains: Vec<Vec<Tip>> = vec![Vec::new(); node_count];
+        let mut parents: Vec<Option<Header>> = vec![None; node_count];
+        let mut peers: Vec<_> = committee.node_ids().skip(1).collect();
+        peers.sort_by_key(|peer| get_phase_us(peer.index()));
+        for round in 0..duration_us / interval_us {
+            for (&peer, message_count) in peers.iter().zip(&mut message_counts) {
+                let (node, key) = (peer.index(), &keys[peer.index()]);
+                let now_us = round * interval_us + get_phase_us(node);
+                let find_tip = |chain: usize, delay_us| {
+                    let age_us = now_us.checked_sub(delay_us + get_phase_us(chain));
+                    let tip = age_us.and_then(|it| chains[chain].get((it / interval_us) as usize));
+                    tip.copied().unwrap_or_default()
+                };
+                let tips = (0..node_count).map(|it| find_tip(it, regions.get_delay_us(it, node)));
+                let delivered: Vec<_> = (0..node_count)
+                    .map(|it| find_tip(it, delivery_delays_us[node % regions.count()][it]).height)
+                    .collect();
+                let progress =
+                    Progress { delivered: delivered.clone(), released: delivered.clone() };
+                let (knowledge, tips) = (Knowledge::default(), tips.collect());
+                let ack = Ack::sign(peer, round + 1, knowledge, tips, progress, committee, key);
+                let fields =
+                    HeaderFields::new_child(committee, peer, parents[node].as_ref(), delivered);
+                let batch = sign_batch(fields, message_count as usize, committee, key);
+                chains[node].push(batch.header.tip());
+                parents[node] = Some(batch.header.content.clone());
+
+                let source = regions.find_source(node);
+                let mut arrival_us = now_us + regions.get_delay_us(node, 0);
+                if source != node {
+                    let offset_us = interval_us - get_phase_us(source);
+                    let flush_interval_us = interval_us / FLUSHES_PER_INTERVAL;
+                    arrival_us =
+                        (arrival_us + offset_us).next_multiple_of(flush_interval_us) - offset_us;
+                }
+                let is_late_stripe = (round + node as u64).is_multiple_of(8);
+                let delay_ms =
+                    self.batch_delay_ms + self.stripe_delay_ms * u64::from(is_late_stripe);
+                let [ack_step, batch_step] =
+                    [0, delay_ms].map(|delay_ms| (arrival_us + delay_ms * 1000) / STEP_US);
+                in_flight.insert((batch_step, node, 2 * round), SignedMessage::Batch(batch));
+                in_flight.insert((ack_step, node, 2 * round + 1), SignedMessage::Ack(ack));
+                in_flight
+                    .extract_if(..(now_us / STEP_US, 0, 0), |_, _| true)
+                    .for_each(&mut receive_message);
+            }
+        }
+        in_flight.into_iter().for_each(receive_message);
+        steps
+    }
+}
+
+fn sign_batch(
+    fields: HeaderFields,
+    message_count: usize,
+    committee: &Committee,
+    key: &SigningKey,
+) -> Batch {
+    let mut builder = BatchBuilder::default();
+    for producer_sequence in (fields.first_sequence.0..).take(message_count) {
+        let message = Message {
+            producer: &format!("producer-{}", fields.sender),
+            producer_sequence,
+            subject: "orders",
+            requires: Vec::new().into(),
+            payload: &[1; 2000],
+        };
+        builder.push(committee.firm_name(fields.sender), &message);
+    }
+    builder.sign(fields, committee, key)
+}

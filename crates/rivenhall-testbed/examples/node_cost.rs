@@ -1,0 +1,247 @@
+//! Prints what one real node process costs in a committee of any size. This process plays all of its
+//! peers over TLS, from traffic that is signed beforehand, and a subscriber that commits its cursor.
+//! `docs/performance.md` has the commands.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use procfs::process::Process;
+use rivenhall_api::CommitteeFile;
+use rivenhall_api::tls::{create_config_builder, load_certificate_chain, load_private_key};
+use rivenhall_client::{Client, SubscribeOptions};
+use rivenhall_node::process::NodeProcess;
+use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
+use rivenhall_node::{NodeConfig, load_signing_key};
+use rivenhall_protocol::{Committee, NodeId, PeerMessage, RecoveryMessage};
+use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_rustls::TlsAcceptor;
+
+/// The kinds of frames in the peer stream.
+const MESSAGE: u8 = 0;
+const PING: u8 = 1;
+const PONG: u8 = 2;
+const KEEPALIVE: u8 = 3;
+const COMPACT_ACK: u8 = 4;
+/// The wire version and the committee digest, which the node ID follows.
+const HELLO_PREFIX_BYTES: usize = 36;
+const IDLE_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Parser)]
+struct Arguments {
+    node_binary: PathBuf,
+    #[command(flatten)]
+    load: SyntheticLoad,
+    #[arg(long, default_value = "20GiB")]
+    disk_budget: bytesize::ByteSize,
+}
+
+/// As the node sees them.
+#[derive(Default)]
+struct Counters {
+    received_frames: AtomicU64,
+    received_bytes: AtomicU64,
+    sent_frames: AtomicU64,
+    sent_bytes: AtomicU64,
+    delivered_messages: AtomicU64,
+}
+
+#[derive(Clone)]
+struct MockPeer {
+    committee: Arc<Committee>,
+    counters: Arc<Counters>,
+    writes: mpsc::UnboundedSender<Vec<u8>>,
+}
+
+impl MockPeer {
+    fn send_frames(&self, frames: impl IntoIterator<Item = (u8, Bytes)>) {
+        let mut bytes = Vec::new();
+        for (kind, body) in frames {
+            bytes.extend(encode_header(kind, body.len() as u32));
+            bytes.extend_from_slice(&body);
+            self.counters.received_frames.fetch_add(1, Relaxed);
+        }
+        self.counters.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        // The connection's task reports its failure.
+        let _ = self.writes.send(bytes);
+    }
+
+    fn send_message(&self, message: PeerMessage) {
+        self.send_frames([(MESSAGE, message.encode().to_frame())]);
+    }
+
+    async fn serve_connection(
+        self,
+        config: NodeConfig,
+        mut writes: mpsc::UnboundedReceiver<Vec<u8>>,
+    ) -> Result<()> {
+        let chain = load_certificate_chain(&config.tls.certificate)?;
+        let tls = create_config_builder(rustls::ServerConfig::builder_with_provider)
+            .with_no_client_auth()
+            .with_single_cert(chain, load_private_key(&config.tls.key)?)?;
+        let (socket, _) = TcpListener::bind(config.listen.peer).await?.accept().await?;
+        socket.set_nodelay(true)?;
+        let mut stream = TlsAcceptor::from(Arc::new(tls)).accept(socket).await?;
+        let mut hello = [0; HELLO_PREFIX_BYTES + size_of::<NodeId>()];
+        stream.read_exact(&mut hello).await?;
+        hello[HELLO_PREFIX_BYTES..].copy_from_slice(&config.node_id.0.to_be_bytes());
+        stream.write_all(&hello).await?;
+        let (reader, mut writer) = tokio::io::split(stream);
+        let write_frames = async {
+            while let Some(bytes) = writes.recv().await {
+                writer.write_all(&bytes).await?;
+                writer.flush().await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(self.read_frames(reader), write_frames).map(drop)
+    }
+
+    async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> Result<()> {
+        loop {
+            let (kind, value) = (reader.read_u8().await?, reader.read_u32().await?);
+            match kind {
+                PING => self.writes.send(encode_header(PONG, value))?,
+                KEEPALIVE => self.writes.send(encode_header(KEEPALIVE, 0))?,
+                MESSAGE | COMPACT_ACK => {
+                    let mut body = vec![0; value as usize];
+                    reader.read_exact(&mut body).await?;
+                    self.counters.sent_frames.fetch_add(1, Relaxed);
+                    self.counters.sent_bytes.fetch_add(value.into(), Relaxed);
+                    // Only the start needs a response, and decoding would verify every batch.
+                    if kind == MESSAGE && self.counters.delivered_messages.load(Relaxed) == 0 {
+                        self.handle_message(PeerMessage::decode(body.into(), &self.committee)?);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_message(&self, message: PeerMessage) {
+        if let PeerMessage::Recovery(RecoveryMessage::Request { nonce }) = message {
+            let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
+            self.send_message(PeerMessage::Recovery(response));
+        }
+    }
+}
+
+fn encode_header(kind: u8, value: u32) -> Vec<u8> {
+    [&[kind], &value.to_be_bytes()[..]].concat()
+}
+
+struct Meter {
+    process: Process,
+    client: Client,
+    counters: Arc<Counters>,
+}
+
+impl Meter {
+    async fn read_totals(&self) -> Result<[(&'static str, f64); 7]> {
+        let (stat, counters) = (self.process.stat()?, &self.counters);
+        let read_counter = |counter: &AtomicU64| counter.load(Relaxed) as f64;
+        Ok([
+            ("cores", (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64),
+            ("signatures/s", self.client.get_status().await?.verified_signature_count as f64),
+            ("received frames/s", read_counter(&counters.received_frames)),
+            ("received MB/s", read_counter(&counters.received_bytes) / 1e6),
+            ("sent frames/s", read_counter(&counters.sent_frames)),
+            ("sent MB/s", read_counter(&counters.sent_bytes) / 1e6),
+            ("delivered messages/s", read_counter(&counters.delivered_messages)),
+        ])
+    }
+
+    async fn print_rates(&self, phase: &str, work: impl Future<Output = ()>) -> Result<()> {
+        let (start_totals, started_at) = (self.read_totals().await?, Instant::now());
+        work.await;
+        let (end_totals, seconds) = (self.read_totals().await?, started_at.elapsed().as_secs_f64());
+        print!("{phase}: peak memory {} MiB", self.process.status()?.vmhwm.unwrap_or(0) >> 10);
+        for ((name, end), (_, start)) in end_totals.into_iter().zip(start_totals) {
+            print!(", {:.2} {name}", (end - start) / seconds);
+        }
+        println!();
+        Ok(())
+    }
+}
+
+async fn read_messages(client: Client, counters: Arc<Counters>) -> Result<()> {
+    let consumer = client.open_consumer("default".parse()?, Duration::MAX).await?;
+    let options = SubscribeOptions { timeout: Duration::MAX, ..SubscribeOptions::default() };
+    let mut subscription = client.subscribe(options)?;
+    loop {
+        let message_count = subscription.read_batch().await?.len();
+        counters.delivered_messages.fetch_add(message_count as u64, Relaxed);
+        consumer.commit(subscription.cursor())?;
+    }
+}
+
+#[tokio::main(worker_threads = 3)]
+async fn main() -> Result<()> {
+    let Arguments { node_binary, load, disk_budget } = Arguments::parse();
+    let regions: Regions = toml::from_str(include_str!("../../../data/regions.toml"))?;
+    let (directory, node_count) = (tempfile::tempdir()?, usize::from(load.nodes));
+    let ports = reserve_ports(node_count * PORTS_PER_NODE)?;
+    let mut plan = ClusterPlan::new_local(node_count, 2, ports.first_port())?;
+    plan.storage.disk_budget = Some(disk_budget);
+    plan.protocol.ack_interval = Some(Duration::from_millis(load.interval_ms));
+    (0..).zip(&mut plan.nodes).for_each(|(index, node)| node.region = regions.format_name(index));
+    let layout = generate_cluster(&plan, directory.path())?;
+    let committee = Arc::new(CommitteeFile::load_with_committee(&layout.committee_path())?.1);
+    let configs = committee.node_ids().map(|node| NodeConfig::load(layout.node_config_path(node)));
+    let configs = configs.collect::<Result<Vec<_>, _>>()?;
+    let keys = configs.iter().map(|config| load_signing_key(&config.signing_key));
+    let steps = load.generate_steps(&committee, &keys.collect::<Result<Vec<_>, _>>()?, &regions);
+
+    let (counters, mut tasks, mut peers) = (Arc::<Counters>::default(), JoinSet::new(), Vec::new());
+    for config in &configs[1..] {
+        let (writes, receiver) = mpsc::unbounded_channel();
+        let peer = MockPeer { committee: committee.clone(), counters: counters.clone(), writes };
+        peer.send_message(regions.create_relay_request(config.node_id));
+        tasks.spawn(peer.clone().serve_connection(config.clone(), receiver));
+        peers.push(peer);
+    }
+    let (config_path, started_at) = (layout.node_config_path(OWN_NODE), Instant::now());
+    let log_path = directory.path().join("node.log");
+    let node = NodeProcess::spawn(&node_binary, &config_path, &log_path, configs[0].listen.http)?;
+    while counters.received_frames.load(Relaxed) < 2 * peers.len() as u64 {
+        let log = std::fs::read_to_string(&log_path)?;
+        ensure!(started_at.elapsed().as_secs() < 30, "the node has not connected:\n{log}");
+        sleep(Duration::from_millis(50)).await;
+    }
+    let process = Process::new(node.pid().context("the node has exited")?.cast_signed())?;
+    let client = Client::connect(&layout.node_profile_path(OWN_NODE)).await?;
+    tasks.spawn(read_messages(client.clone(), counters.clone()));
+    let meter = Meter { process, client, counters };
+    let cpu_seconds = meter.read_totals().await?[0].1;
+    println!("connected after {:.1?} and {cpu_seconds} s of CPU", started_at.elapsed());
+
+    let (step_count, started_at) = (steps.len(), Instant::now());
+    let mut steps = (0..).zip(steps);
+    for (phase, count) in
+        [("warm-up", step_count / 4), ("load", step_count * 2 / 3), ("end", step_count)]
+    {
+        let send_steps = async {
+            for (index, bundles) in steps.by_ref().take(count) {
+                sleep_until(started_at + STEP * index).await;
+                for (source, frames) in bundles {
+                    peers[source.index() - 1].send_frames(frames.into_iter().map(|it| match it {
+                        Frame::Batch(body) => (MESSAGE, body),
+                        Frame::CompactAck(body) => (COMPACT_ACK, body),
+                    }));
+                }
+            }
+        };
+        meter.print_rates(phase, send_steps).await?;
+    }
+    meter.print_rates("idle", sleep(IDLE_DURATION)).await?;
+    tasks.try_join_next().transpose()?.unwrap_or(Ok(()))
+}
