@@ -195,7 +195,7 @@ async fn main() -> Result<()> {
     plan.protocol.ack_interval = Some(Duration::from_millis(load.interval_ms));
     (0..).zip(&mut plan.nodes).for_each(|(index, node)| node.region = regions.format_name(index));
     let layout = generate_cluster(&plan, directory.path())?;
-    let committee = Arc::new(CommitteeFile::load_with_committee(&layout.committee_path())?.1);
+    let committee = Arc::new(CommitteeFile::load_with_committee(layout.committee_path())?.1);
     let configs = committee.node_ids().map(|node| NodeConfig::load(layout.node_config_path(node)));
     let configs = configs.collect::<Result<Vec<_>, _>>()?;
     let keys = configs.iter().map(|config| load_signing_key(&config.signing_key));

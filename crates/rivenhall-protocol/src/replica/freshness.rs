@@ -12,7 +12,7 @@ use super::broadcast::tally::{Tally, select_height};
 use crate::state::DurableState;
 use crate::{Height, LogIndex, NodeId, PeerMessage};
 
-/// A tick reads 2n² heights. Readiness and a subscriber's idle timeout wait for two ticks.
+/// Readiness and a subscriber's idle timeout wait for two ticks.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A check that takes this long makes a node stale. It is ten times the latency between the most
 /// distant regions.
@@ -135,6 +135,10 @@ impl FreshnessTracker {
             (self.check, self.is_caught_up) = (None, false);
             return;
         };
+        let check_interval = state.committee().scan_interval() / 2;
+        if self.is_caught_up && self.verified_at.is_some_and(|time| now < time + check_interval) {
+            return;
+        }
         let check = self.check.get_or_insert_with(|| {
             let target = vec![Height(u64::MAX); state.committee().size()];
             Check { started_at: now, target, reached_index: None }

@@ -113,7 +113,7 @@ impl Replica {
         let mut replica = Self {
             key,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
-            snapshots: Snapshots::new(settings.is_rejoining),
+            snapshots: Snapshots::new(settings.is_rejoining, committee),
             outbox: Outbox::new(&state),
             peers: Peers::new(topology.clone(), committee),
             intake: Intake::new(committee),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +166,13 @@ impl Committee {
     /// rate does not grow with the committee.
     pub fn period_factor(&self) -> u32 {
         self.size().div_ceil(64) as u32
+    }
+
+    /// The least time between two runs of a task that reads every node's height of every chain, so
+    /// that its share of a core does not grow with the committee: 131 ms at 256 nodes, 2 s at 1,000.
+    pub fn scan_interval(&self) -> Duration {
+        const HEIGHTS_PER_MILLISECOND: usize = 500;
+        Duration::from_millis((self.size().pow(2) / HEIGHTS_PER_MILLISECOND) as u64)
     }
 
     /// Membership is fixed, so there is one epoch.

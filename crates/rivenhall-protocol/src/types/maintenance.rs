@@ -32,7 +32,7 @@ pub struct MaintenanceRequest {
     pub stable: Vec<Height>,
     /// G5: what peers attest that every node has released. Empty without a snapshot.
     pub released_by_all: Vec<Height>,
-    /// G5: by node, what its newest ack has released.
+    /// G5: by node, what its newest ack has released. Empty if `stable` is that of an earlier request.
     pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.
     pub quorum_delivered: Vec<Height>,
@@ -72,7 +72,7 @@ pub struct MaintenanceReport {
     pub is_missing_shards: bool,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
-    pub peer_releases: Vec<PeerRelease>,
+    pub peer_releases: Arc<Vec<PeerRelease>>,
     /// G1: the highest stable heights of any request.
     pub stable: Vec<Height>,
     /// G5: the earliest position that the store can attest.

@@ -383,7 +383,7 @@ fn g5_release_below_the_stable_heights_does_not_replace_their_proof() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
     let stable = [0, 5, 0, 0].map(Height).to_vec();
-    let peer_releases = vec![PeerRelease { heights: stable.clone(), proof: None }; 4];
+    let peer_releases = vec![PeerRelease { heights: stable.clone(), proof: None }; 4].into();
     let disk = DiskUsage {
         capacity_bytes: CAPACITY_BYTES,
         free_bytes: CAPACITY_BYTES,

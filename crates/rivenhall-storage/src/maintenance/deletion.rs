@@ -47,7 +47,7 @@ impl Maintainer {
             deleted,
             retired,
             stable,
-            peer_releases: self.peer_releases.clone(),
+            peer_releases: self.peer_releases.to_vec(),
             carried,
             kept,
         };

@@ -60,7 +60,8 @@ pub(crate) struct Step<'a> {
 pub struct Maintainer {
     store: Arc<Store>,
     stable: Vec<Height>,
-    peer_releases: Vec<PeerRelease>,
+    /// Shared with steps and reports, because it has n² heights.
+    peer_releases: Arc<Vec<PeerRelease>>,
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
@@ -84,7 +85,7 @@ impl Maintainer {
         let recovered_index = store.catalog.read().progress.last_index;
         Ok(Self {
             stable,
-            peer_releases,
+            peer_releases: peer_releases.into(),
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
@@ -107,7 +108,8 @@ impl Maintainer {
     ) -> Result<MaintenanceReport> {
         self.expiry.advance_time(request, unix_ms, &self.store.catalog.read());
         raise_heights(&mut self.stable, &request.stable);
-        for (known, proof) in self.peer_releases.iter_mut().zip(&request.peer_releases) {
+        for (index, proof) in request.peer_releases.iter().enumerate() {
+            let known = &mut Arc::make_mut(&mut self.peer_releases)[index];
             raise_heights(&mut known.heights, &request.released_by_all);
             if let Some(proof) = proof
                 && (known.proof.as_ref())

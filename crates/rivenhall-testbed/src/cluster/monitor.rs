@@ -139,8 +139,10 @@ pub(super) async fn sample_counters(
 ) -> Result<()> {
     let client = connect_client(profile_path).await?;
     let get_region = |node: u32| workload.scenario.network.get_region(node as usize);
+    // A status reads every node's height of every chain.
+    let interval = PROGRESS_INTERVAL.max(client.committee().scan_interval());
     loop {
-        clock.wait_until(clock.find_next_tick(PROGRESS_INTERVAL)).await;
+        clock.wait_until(clock.find_next_tick(interval)).await;
         let pid = monitor.lock().pid;
         let Ok(status) = client.get_status().await else { continue };
         let total_bytes: u64 = (status.members.iter())

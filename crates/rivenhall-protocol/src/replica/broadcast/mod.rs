@@ -1,6 +1,7 @@
 //! B2 to B5: a batch is stored, acked, certified by a quorum of acks and delivered.
 
 pub(super) mod acker;
+mod claims;
 pub(super) mod delivery;
 pub(super) mod intake;
 pub(super) mod lineage;

@@ -29,6 +29,8 @@ const COMMITS_PER_INTERVAL: u32 = 2;
 const FLUSHES_PER_INTERVAL: u32 = 4;
 /// A central node extends its interval by at most this fraction, which bounds a hot sender's bursts.
 const MAX_EXTENSION_RATIO: f64 = 0.7;
+/// Consumers commit their cursors this often, so a longer wait would save no sync.
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// With a free core, a millisecond timer fires up to 2 ms late.
 const TARGET_LATENESS: Duration = Duration::from_millis(3);
@@ -44,6 +46,8 @@ const MAX_STRETCH: u32 = 64;
 /// may exceed their median by this factor, which lets them all rise together.
 const MAX_PEER_INTERVAL_RATIO: f64 = 1.25;
 const PEER_INTERVAL_PERIOD: Duration = Duration::from_millis(250);
+/// In a large committee, that period is extended to this many of the shortest intervals.
+const MIN_MEASURED_ACK_COUNT: u32 = 6;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
@@ -106,7 +110,8 @@ impl Pacer {
 
     /// The least time between commits, unless an output waits.
     pub(crate) fn commit_interval(&self) -> Duration {
-        self.ack_interval() / COMMITS_PER_INTERVAL * u32::from(self.is_load_sustained)
+        (self.ack_interval() / COMMITS_PER_INTERVAL).min(MAX_COMMIT_INTERVAL)
+            * u32::from(self.is_load_sustained)
     }
 
     /// The least time between writes of forwarded messages inside the region.
@@ -150,7 +155,10 @@ impl Pacer {
         now: Duration,
         counters: impl Iterator<Item = u64>,
     ) {
-        if now < self.measured_at + PEER_INTERVAL_PERIOD {
+        if now
+            < self.measured_at
+                + PEER_INTERVAL_PERIOD.max(MIN_MEASURED_ACK_COUNT * self.min_interval)
+        {
             return;
         }
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);

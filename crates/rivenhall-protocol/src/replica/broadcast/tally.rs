@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::claims::{Claims, HeightMatrix};
 use super::voters::Voters;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
@@ -16,6 +17,8 @@ use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
 /// Shared equally by the signers (R4). At 64 nodes it holds 3.4 s of acks. A node that lags further
 /// depends on its peers' certificates.
 const ACK_BUDGET_BYTES: usize = 48 << 20;
+/// A larger committee has that budget per 64 nodes, up to this one: 2 s at 256 nodes, 2.5 s at 1,000.
+const MAX_ACK_BUDGET_BYTES: usize = 384 << 20;
 /// The part of the budget that is also used for acks whose batches are all stored.
 const RECENT_ACK_BYTES: usize = ACK_BUDGET_BYTES / 4;
 /// One chain's entry in an ack, in memory.
@@ -26,6 +29,8 @@ struct QueuedAck {
     ack: Arc<VerifiedAck>,
     /// A peer's ack is written to the log when a quorum first uses it.
     index: Option<LogIndex>,
+    /// Its tips that were above the stored batches when it arrived.
+    unstored_tips: Vec<(NodeId, Height)>,
 }
 
 /// One signer's best ack for a chain.
@@ -36,13 +41,6 @@ struct Vote {
     signer: NodeId,
     /// How many of the signer's queued acks follow this one.
     newer_count: u16,
-}
-
-/// Unproven heights of one chain, indexed by the node that claims them.
-#[derive(Clone, Debug)]
-pub(crate) struct Claims {
-    pub(crate) acked: Vec<Height>,
-    pub(crate) delivered: Vec<Height>,
 }
 
 /// How many signers have acked a chain above `floor`, which is at most its certified height.
@@ -101,8 +99,9 @@ pub(crate) struct Tally {
     logged_acks: AckStream,
     quorum: usize,
     max_faulty: usize,
-    /// These three are indexed by chain.
-    claims: Vec<Claims>,
+    acked_heights: HeightMatrix,
+    delivered_heights: HeightMatrix,
+    /// These two are indexed by chain.
     supports: Vec<Support>,
     voters: Vec<Voters>,
     /// The chains on which a recent ack may have completed a quorum.
@@ -112,8 +111,8 @@ pub(crate) struct Tally {
 impl Tally {
     pub(crate) fn new(committee: &Committee) -> Self {
         let node_count = committee.size();
-        let heights = vec![Height(0); node_count];
         let round_bytes = node_count * node_count * ACK_ENTRY_BYTES;
+        let budget_bytes = ACK_BUDGET_BYTES * committee.period_factor() as usize;
         let count_rounds = |size_bytes: usize| (size_bytes / round_bytes).clamp(3, 256);
         Self {
             queues: vec![VecDeque::new(); node_count],
@@ -122,8 +121,9 @@ impl Tally {
             excluded: Vec::new(),
             report_counts: vec![vec![0; node_count]; node_count],
             recent_ack_count: count_rounds(RECENT_ACK_BYTES),
-            max_queue_length: count_rounds(ACK_BUDGET_BYTES),
-            claims: vec![Claims { acked: heights.clone(), delivered: heights }; node_count],
+            max_queue_length: count_rounds(budget_bytes.min(MAX_ACK_BUDGET_BYTES)),
+            acked_heights: HeightMatrix::new(node_count),
+            delivered_heights: HeightMatrix::new(node_count),
             logged_acks: AckStream::default(),
             quorum: committee.quorum(),
             max_faulty: committee.max_faulty(),
@@ -153,8 +153,18 @@ impl Tally {
         std::mem::take(&mut self.candidates)
     }
 
-    pub(crate) fn get_claims(&self, chain: NodeId) -> &Claims {
-        &self.claims[chain.index()]
+    #[inline]
+    pub(crate) fn get_claims(&self, chain: NodeId) -> Claims<'_> {
+        Claims {
+            acked: self.acked_heights.get_row(chain),
+            delivered: self.delivered_heights.get_row(chain),
+        }
+    }
+
+    /// Whether the newest ack of `signer` is known, without reading it, to name a stored batch.
+    pub(crate) fn is_tip_stored(&self, signer: NodeId, chain: NodeId) -> bool {
+        let height = self.acked_heights.get_row(chain)[signer.index()];
+        self.voters[chain.index()].get_vote(signer, height).is_some()
     }
 
     /// R3: the height of `chain` that `f+1` nodes claim, so that an honest one has delivered it.
@@ -168,7 +178,7 @@ impl Tally {
         chain: NodeId,
         state: &DurableState,
     ) -> impl Iterator<Item = Height> {
-        let mut heights = self.get_claims(chain).delivered.clone();
+        let mut heights = self.get_claims(chain).delivered.to_vec();
         heights[state.node().index()] = state.get_chain(chain).delivered_height();
         heights.into_iter()
     }
@@ -195,13 +205,14 @@ impl Tally {
             *count = None;
         }
         // A loop of its own, so that the cache misses on the claims overlap.
-        for ((claims, support), tip) in
-            self.claims.iter_mut().zip(&mut self.supports).zip(&ack.tips)
+        for ((claim, support), tip) in
+            self.acked_heights.iter_column(signer).zip(&mut self.supports).zip(&ack.tips)
         {
-            let old_height = std::mem::replace(&mut claims.acked[signer.index()], tip.height);
+            let old_height = std::mem::replace(claim, tip.height);
             support.signer_count += usize::from(tip.height > support.floor);
             support.signer_count -= usize::from(old_height > support.floor);
         }
+        let mut unstored_tips = Vec::new();
         let report_counts = &mut self.report_counts[signer.index()];
         let chains = self.voters.iter_mut().zip(&self.supports).zip(&ack.tips).zip(0..);
         for (((voters, support), tip), chain) in chains {
@@ -209,26 +220,29 @@ impl Tally {
             let is_stored = voters.set_vote(signer, is_vote.then_some(tip));
             let report_count = &mut report_counts[usize::from(chain)];
             *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
+            if tip.height > voters.get_last_height() {
+                unstored_tips.push((NodeId(chain), tip.height));
+            }
             // A batch that is stored later adds its chain to the work list.
             if is_stored && voters.missing_count == 0 && support.signer_count >= self.quorum {
                 self.candidates.insert(NodeId(chain));
             }
         }
         if has_lost_disk {
-            self.claims.iter_mut().for_each(|claims| claims.delivered[signer.index()] = Height(0));
+            self.delivered_heights.iter_column(signer).for_each(|claim| *claim = Height(0));
         }
         self.insert_delivered(signer, &ack.progress.delivered);
         let queue = &mut self.queues[signer.index()];
         let is_ahead = |queued: &QueuedAck| {
-            let mut chains = queued.ack.tips.iter().zip(&self.voters);
-            chains.any(|(tip, voters)| tip.height > voters.get_last_height())
+            let mut tips = queued.unstored_tips.iter();
+            tips.any(|&(chain, height)| height > self.voters[chain.index()].get_last_height())
         };
         while queue.len() == self.max_queue_length
             || queue.len() >= self.recent_ack_count && !is_ahead(&queue[1])
         {
             queue.pop_front();
         }
-        queue.push_back(QueuedAck { ack, index });
+        queue.push_back(QueuedAck { ack, index, unstored_tips });
         true
     }
 
@@ -254,8 +268,7 @@ impl Tally {
 
     /// Notes heights that `node` reports as delivered or depends on (R2).
     pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &[Height]) {
-        for (claims, &height) in self.claims.iter_mut().zip(heights) {
-            let claim = &mut claims.delivered[node.index()];
+        for (claim, &height) in self.delivered_heights.iter_column(node).zip(heights) {
             *claim = height.max(*claim);
         }
     }
@@ -291,7 +304,7 @@ impl Tally {
         for vote in votes {
             let queue = &mut self.queues[vote.signer.index()];
             let queue_index = queue.len() - 1 - usize::from(vote.newer_count);
-            let QueuedAck { ack, index } = &mut queue[queue_index];
+            let QueuedAck { ack, index, .. } = &mut queue[queue_index];
             acks.push(*index.get_or_insert_with(|| {
                 let index = LogIndex(state.last_index().0 + 1);
                 let ack = self.logged_acks.compress_ack(index, ack, state.committee());
@@ -304,9 +317,10 @@ impl Tally {
     }
 
     fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
-        let (claims, support) = (&self.claims[chain.index()], &mut self.supports[chain.index()]);
+        let (claims, support) =
+            (self.acked_heights.get_row(chain), &mut self.supports[chain.index()]);
         if support.floor != floor {
-            let signer_count = claims.acked.iter().filter(|&&height| height > floor).count();
+            let signer_count = claims.iter().filter(|&&height| height > floor).count();
             *support = Support { floor, signer_count };
         }
         support.signer_count
@@ -327,7 +341,7 @@ impl Tally {
         let stored_height = state.get_chain(sender).stored_height();
         let stale_counts = &self.stale_counts[excluded.len().min(1)].counts;
         let (claims, voters) = (self.get_claims(sender), &self.voters[sender.index()]);
-        for (signer, &height) in state.committee().node_ids().zip(&claims.acked) {
+        for (signer, &height) in state.committee().node_ids().zip(claims.acked) {
             let stale_count = stale_counts[signer.index()].expect("the counts are updated");
             if let Some(tip) = voters.get_vote(signer, height).filter(|_| stale_count == 0) {
                 let vote = Vote { incarnation: tip.incarnation, height, signer, newer_count: 0 };

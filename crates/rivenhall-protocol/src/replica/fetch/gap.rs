@@ -195,8 +195,8 @@ impl GapFetcher {
         let is_higher = |heights: &[Height]| heights.iter().any(|&it| it > height);
         self.has_checked_forks = view.now >= self.next_fork_check_at;
         if !(self.has_checked_forks
-            || is_higher(&claims.delivered)
-            || (self.kind == FetchKind::Batches && is_higher(&claims.acked)))
+            || is_higher(claims.delivered)
+            || (self.kind == FetchKind::Batches && is_higher(claims.acked)))
         {
             return Vec::new();
         }
@@ -228,6 +228,7 @@ impl GapFetcher {
         let chain = view.state.get_chain(self.chain);
         self.has_checked_forks
             && chain.evidence.is_none()
+            && !view.tally.is_tip_stored(peer, self.chain)
             && (chain.get_pending(height).zip(view.tally.get_newest_ack(peer)))
                 .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
     }

@@ -31,10 +31,6 @@ use crate::types::range::{RangeResponse, RebuildOutcome};
 use crate::wire::feed::LaneSet;
 use crate::wire::{Fetch, FetchKind};
 
-/// A node that is behind has an offer for every claim, and its scans must not keep it behind. This
-/// gives 130 ms at 256 nodes and 2 s at 1,000.
-const SCAN_INTERVAL_PER_CLAIM: Duration = Duration::from_micros(2);
-
 #[derive(Clone, Debug)]
 pub(super) struct Fetcher {
     scheduler: Scheduler,
@@ -52,14 +48,13 @@ impl Fetcher {
     pub(super) fn new(committee: &Committee) -> Self {
         let keys = (committee.node_ids())
             .flat_map(|chain| [(chain, FetchKind::Batches), (chain, FetchKind::Certificate)]);
-        let scan_interval = SCAN_INTERVAL_PER_CLAIM * committee.size().pow(2) as u32;
         Self {
             scheduler: Scheduler::new(committee.size()),
             follower: Follower::new(committee.size()),
             gaps: keys.map(|key| (key, GapFetcher::new(key.0, key.1))).collect(),
             ranges: RangeFetcher::default(),
             refetcher: Refetcher::default(),
-            min_scan_interval: scan_interval.max(MIN_STALL_TIMEOUT / 4),
+            min_scan_interval: committee.scan_interval().max(MIN_STALL_TIMEOUT / 4),
             scanned_at: Duration::ZERO,
             is_active: false,
         }
@@ -77,8 +72,9 @@ impl Fetcher {
         self.is_active |= self.ranges.is_active();
     }
 
+    /// Only a scan notices that a sample is delivered, so a long time since the last one is no lag.
     pub(super) fn get_lag(&self, now: Duration) -> Duration {
-        self.follower.get_lag(now)
+        self.follower.get_lag(now.min(self.scanned_at + MIN_STALL_TIMEOUT))
     }
 
     pub(super) fn is_following(&self) -> bool {

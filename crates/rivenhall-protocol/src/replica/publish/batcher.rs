@@ -96,7 +96,7 @@ impl Batcher {
         state: &DurableState,
     ) -> Self {
         let has_siblings = state.committee().get_firm_of(state.node()).len() > 1;
-        let check_sender = CheckSender::new(nonce);
+        let check_sender = CheckSender::new(nonce, state.committee());
         Self { max_queued_bytes, is_striping, has_siblings, check_sender, ..Self::default() }
     }
 

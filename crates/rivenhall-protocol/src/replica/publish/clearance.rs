@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
+use crate::types::committee::Committee;
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;
@@ -17,11 +18,16 @@ use crate::wire::PeerMessage;
 use crate::wire::number_check::{CheckRound, NumberCheck};
 
 /// From the start of a check. It is also the longest delay of a receipt at a handover (D7).
-pub(super) const PRODUCER_LEASE: Duration = Duration::from_secs(1);
+///
+/// While a sibling is silent or slow, every renewal goes to all peers. So the lease is 1 s up to 192
+/// nodes, 2 s at 256 and 3 s at 1,000.
+pub(super) fn get_lease_duration(committee: &Committee) -> Duration {
+    Duration::from_secs(1) * (1 + committee.period_factor().ilog(4))
+}
 
-/// A third of the lease, so that it outlasts a renewal that a failed sibling leaves unanswered and
-/// a worldwide round trip to a quorum after that.
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(333);
+/// A lease outlasts a renewal that a failed sibling leaves unanswered, and a worldwide round trip to
+/// a quorum after that.
+const RENEWALS_PER_LEASE: u32 = 3;
 
 /// What a check clears once it has passed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,16 +115,18 @@ impl Clearance {
     fn try_pass_check(&mut self, state: &DurableState) -> bool {
         let Some(Check { scope, claims, .. }) = &self.pending else { return false };
         let is_lower = |peer: &NodeId| claims.get(peer).is_some_and(|&it| it < self.next_number);
+        let peer_count = state.committee().quorum() - 1;
         let has_passed = state.committee().list_siblings(state.node()).all(|it| is_lower(&it))
-            || claims.keys().copied().filter(is_lower).count() + 1 >= state.committee().quorum();
+            || (claims.len() >= peer_count
+                && claims.values().filter(|&&it| it < self.next_number).count() >= peer_count);
         if has_passed {
             (self.cleared, self.pending) = (*scope, None);
         }
         has_passed
     }
 
-    fn start_check(&mut self, now: Duration, first_round_index: u64) {
-        let scope = Scope { end_number: self.end_number, lease_expires_at: now + PRODUCER_LEASE };
+    fn start_check(&mut self, lease_expires_at: Duration, first_round_index: u64) {
+        let scope = Scope { end_number: self.end_number, lease_expires_at };
         self.pending = Some(Check { scope, first_round_index, claims: BTreeMap::new() });
     }
 }
@@ -132,12 +140,14 @@ pub(super) struct CheckSender {
     for_other_peers: BTreeMap<SessionId, ProducerKey>,
     /// The siblings that have not responded since they were last asked.
     silent_siblings: BTreeSet<NodeId>,
+    lease_duration: Duration,
     renew_at: Option<Duration>,
 }
 
 impl CheckSender {
-    pub(super) fn new(nonce: u128) -> Self {
-        Self { round: CheckRound { nonce, index: 0 }, ..Self::default() }
+    pub(super) fn new(nonce: u128, committee: &Committee) -> Self {
+        let lease_duration = get_lease_duration(committee);
+        Self { lease_duration, round: CheckRound { nonce, index: 0 }, ..Self::default() }
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
@@ -159,7 +169,7 @@ impl CheckSender {
     ) {
         let scope = clearance.pending.as_ref().map_or(clearance.cleared, |check| check.scope);
         if clearance.next_number < clearance.end_number && !clearance.is_within(scope, now) {
-            clearance.start_check(now, self.round.index);
+            clearance.start_check(now + self.lease_duration, self.round.index);
             self.queue_request(id, clearance.producer, true);
         }
     }
@@ -177,7 +187,7 @@ impl CheckSender {
             if clearance.pending.is_some() {
                 self.queue_request(id, clearance.producer, true);
             } else if clearance.is_continuing {
-                clearance.start_check(now, self.round.index);
+                clearance.start_check(now + self.lease_duration, self.round.index);
                 self.queue_request(id, clearance.producer, !self.silent_siblings.is_empty());
             }
         }
@@ -210,6 +220,6 @@ impl CheckSender {
             }
         }
         self.round.index += 1;
-        self.renew_at.get_or_insert(now + RENEWAL_INTERVAL);
+        self.renew_at.get_or_insert(now + self.lease_duration / RENEWALS_PER_LEASE);
     }
 }

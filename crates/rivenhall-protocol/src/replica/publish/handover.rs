@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::clearance::PRODUCER_LEASE;
+use super::clearance::get_lease_duration;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
@@ -64,7 +64,7 @@ impl Handovers {
         }
         let chains = committee.get_firm_of(state.node()).iter();
         let heights = chains.map(|&it| (it, state.get_chain(it).delivered_height())).collect();
-        let deadline = now + PRODUCER_LEASE;
+        let deadline = now + get_lease_duration(committee);
         self.0.entry(id).or_default().push_back(DelayedEvent {
             event,
             leaseholders,

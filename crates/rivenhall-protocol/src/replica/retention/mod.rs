@@ -9,23 +9,21 @@ pub(super) mod space;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use self::releases::Releases;
+use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
-use super::broadcast::tally::{Tally, select_height};
+use super::broadcast::tally::Tally;
 use super::fetch::Fetcher;
 use super::outbox::Outbox;
 use super::recovery::Recovery;
 use super::snapshots::Snapshots;
 use crate::state::DurableState;
-use crate::types::ack::ReleaseProof;
 use crate::types::consumer::{ConsumerName, ReleaseBlocker};
 use crate::types::ids::Height;
 use crate::types::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
 };
 use crate::types::output::Output;
-use crate::types::range::compute_correction_quorum;
 use crate::types::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +39,7 @@ const HOLDER_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Retention {
     pub(super) report: MaintenanceReport,
+    peer_progress: PeerProgress,
     is_step_running: bool,
     next_step_at: Duration,
     pub(super) shares: Shares,
@@ -103,36 +102,32 @@ impl Retention {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        let Self { report, is_step_running, next_step_at, .. } = &*self;
+        let report = &self.report;
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
-        let is_due = now >= *next_step_at
+        let is_due = now >= self.next_step_at
             || fetcher.refetcher.has_patch()
             || outbox.space.unmeasured_bytes() > interval_bytes
             || fetcher.ranges.restoration.has_ranges();
-        if *is_step_running || !is_due {
+        if self.is_step_running || !is_due {
             return;
         }
         tally.forget_indexes(state.node(), report.retired_index);
         let pinned = state.list_pinned_indexes().chain(tally.list_pinned_indexes());
         let releases = Releases { report, recovery, tally, state };
-        let get_release = |node| {
-            let (statement, progress) = releases.find_peer_release(node)?;
-            Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
-        };
-        let committee = state.committee();
-        let correction_quorum = compute_correction_quorum(committee);
+        let peer_releases =
+            self.peer_progress.update_heights(now, releases, &snapshots.released_by_all);
         let request = MaintenanceRequest {
             now,
             last_index: state.last_index(),
             released: state.released_heights().to_vec(),
             archived: state.archived_heights().map(<[_]>::to_vec),
-            stable: releases.compute_stable_heights(&snapshots.released_by_all),
+            stable: self.peer_progress.stable.clone(),
             released_by_all: snapshots.released_by_all.clone(),
-            peer_releases: committee.node_ids().map(get_release).collect(),
+            peer_releases,
             refetched: fetcher.refetcher.take_results(),
-            quorum_delivered: select_delivered_heights(committee.quorum(), tally, state),
-            correctable: select_delivered_heights(correction_quorum, tally, state),
+            quorum_delivered: self.peer_progress.quorum_delivered.clone(),
+            correctable: self.peer_progress.correctable.clone(),
             restored_ranges: fetcher.ranges.restoration.take_ranges(),
             horizon: state.list_horizon_heights(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
@@ -206,11 +201,4 @@ impl Retention {
             abandoned_nodes: nodes.filter(|&node| state.is_abandoned(node)).collect(),
         }
     }
-}
-
-/// G2: what `node_count` nodes report as delivered.
-fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Vec<Height> {
-    let compute_height =
-        |chain| select_height(tally.list_delivered_heights(chain, state), node_count);
-    state.committee().node_ids().map(compute_height).collect()
 }

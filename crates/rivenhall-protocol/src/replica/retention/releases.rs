@@ -1,13 +1,54 @@
 //! G1: what each peer has released, and so what is stable.
 
+use std::time::Duration;
+
 use crate::crypto::signed::{Hashed, Signed};
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::tally::{Tally, select_height};
 use crate::replica::recovery::Recovery;
 use crate::state::DurableState;
-use crate::types::ack::{AckStatement, Progress};
+use crate::types::ack::{AckStatement, Progress, ReleaseProof};
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::position::{compute_intersection, is_within, raise_heights};
+use crate::types::range::compute_correction_quorum;
+
+/// What maintenance needs of the peers' progress. Its steps can be far more frequent than the scans
+/// of a large committee.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PeerProgress {
+    pub(super) stable: Vec<Height>,
+    pub(super) quorum_delivered: Vec<Height>,
+    pub(super) correctable: Vec<Height>,
+    /// G5: the store raises the peers' releases to this only together with their proofs.
+    released_by_all: Vec<Height>,
+    next_scan_at: Duration,
+}
+
+impl PeerProgress {
+    /// Returns the proofs of the new `stable` by node, or none if no scan is due.
+    pub(super) fn update_heights(
+        &mut self,
+        now: Duration,
+        releases: Releases,
+        released_by_all: &[Height],
+    ) -> Vec<Option<ReleaseProof>> {
+        if now < self.next_scan_at && released_by_all == self.released_by_all {
+            return Vec::new();
+        }
+        let (tally, committee) = (releases.tally, releases.state.committee());
+        self.next_scan_at = now + committee.scan_interval();
+        released_by_all.clone_into(&mut self.released_by_all);
+        self.stable = releases.compute_stable_heights(released_by_all);
+        [self.quorum_delivered, self.correctable] =
+            [committee.quorum(), compute_correction_quorum(committee)]
+                .map(|rank| select_delivered_heights(rank, tally, releases.state));
+        let get_proof = |node| {
+            let (statement, progress) = releases.find_peer_release(node)?;
+            Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
+        };
+        committee.node_ids().map(get_proof).collect()
+    }
+}
 
 /// The statements of peers: their acks, and the proofs that they send while they recover.
 #[derive(Clone, Copy)]
@@ -20,7 +61,7 @@ pub(in crate::replica) struct Releases<'a> {
 
 impl Releases<'_> {
     /// A peer that claims too much gives up only its own hold, since this is a minimum (R3).
-    pub(super) fn compute_stable_heights(&self, released_by_all: &[Height]) -> Vec<Height> {
+    fn compute_stable_heights(&self, released_by_all: &[Height]) -> Vec<Height> {
         let mut stable = self.state.released_heights().to_vec();
         for (_, released) in self.list_peer_releases() {
             for (chain, height) in stable.iter_mut().enumerate() {
@@ -55,4 +96,11 @@ impl Releases<'_> {
                 (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
             })
     }
+}
+
+/// G2: what `node_count` nodes report as delivered.
+fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Vec<Height> {
+    let compute_height =
+        |chain| select_height(tally.list_delivered_heights(chain, state), node_count);
+    state.committee().node_ids().map(compute_height).collect()
 }

@@ -166,7 +166,7 @@ pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut O
     let committee = state.committee();
     for (sender, allowance) in committee.node_ids().zip(&mut outbox.space.allowances) {
         if state.get_chain(sender).stored_bytes() >= allowance.max_stored_bytes {
-            let mut heights = tally.get_claims(sender).acked.clone();
+            let mut heights = tally.get_claims(sender).acked.to_vec();
             allowance.quorum_height =
                 *heights.select_nth_unstable(committee.size() - committee.quorum()).1;
         }

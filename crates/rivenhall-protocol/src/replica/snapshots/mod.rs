@@ -49,6 +49,8 @@ pub(super) struct Snapshots {
     target: Vec<Height>,
     /// Whether `2f + 1` peers had acked by then, so that liars could not lower `target`.
     is_target_reliable: bool,
+    /// Every peer answers a poll with an ack, which must not keep a lagging node behind.
+    tick_interval: Duration,
     tick_at: Option<Duration>,
     transfer: Option<Transfer>,
     progressed_at: Duration,
@@ -58,8 +60,9 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(is_rejoining: bool) -> Self {
-        Self { selection: Selection::new(is_rejoining), ..Self::default() }
+    pub(super) fn new(is_rejoining: bool, committee: &Committee) -> Self {
+        let tick_interval = TICK_INTERVAL * committee.period_factor();
+        Self { tick_interval, selection: Selection::new(is_rejoining), ..Self::default() }
     }
 
     pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
@@ -75,7 +78,7 @@ impl Snapshots {
 
     /// Notes that claims may have changed. An idle node has no tick.
     pub(super) fn activate(&mut self, now: Duration) {
-        self.tick_at.get_or_insert(now + TICK_INTERVAL);
+        self.tick_at.get_or_insert(now + self.tick_interval);
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
