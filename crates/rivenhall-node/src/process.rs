@@ -16,6 +16,9 @@ use rustix::process::{Pid, Signal, kill_process, setpriority_pgrp};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{sleep, timeout};
 
+/// The environment variable that overrides the number of a node's worker threads.
+pub const WORKER_THREADS_VARIABLE: &str = "RIVENHALL_WORKER_THREADS";
+
 /// Short against a node's start time; 64 starting nodes cause about 2,500 requests a second.
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -51,12 +54,14 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Starts `binary_path node run` and appends its output to `log_path`. `http_address` is where the
-    /// configuration makes the node serve `/readyz`. Must be called within a Tokio runtime.
+    /// configuration makes the node serve `/readyz`, and `local_node_count` nodes share this machine. Must be called
+    /// within a Tokio runtime.
     pub fn spawn(
         binary_path: &Path,
         config_path: &Path,
         log_path: &Path,
         http_address: SocketAddr,
+        local_node_count: usize,
     ) -> Result<Self, ProcessError> {
         let open_log = || {
             File::options()
@@ -65,7 +70,11 @@ impl NodeProcess {
                 .open(log_path)
                 .map_err(|source| ProcessError::OpenLog { path: log_path.to_owned(), source })
         };
+        // Without a second core for the node, more workers only wake each other.
+        let has_one_core = std::thread::available_parallelism()
+            .is_ok_and(|count| count.get() < 2 * local_node_count);
         let mut child = Command::new(binary_path)
+            .envs(has_one_core.then_some((WORKER_THREADS_VARIABLE, "1")))
             .args(["node", "run", "--stop-on-stdin-close", "--config"])
             .arg(config_path)
             .stdin(Stdio::piped())

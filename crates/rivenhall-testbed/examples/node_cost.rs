@@ -43,6 +43,9 @@ struct Arguments {
     load: SyntheticLoad,
     #[arg(long, default_value = "20GiB")]
     disk_budget: bytesize::ByteSize,
+    /// Start the node as if this many shared the machine
+    #[arg(long, default_value_t = 1)]
+    local_node_count: usize,
 }
 
 /// As the node sees them.
@@ -186,7 +189,7 @@ async fn read_messages(client: Client, counters: Arc<Counters>) -> Result<()> {
 
 #[tokio::main(worker_threads = 3)]
 async fn main() -> Result<()> {
-    let Arguments { node_binary, load, disk_budget } = Arguments::parse();
+    let Arguments { node_binary, load, disk_budget, local_node_count } = Arguments::parse();
     let regions: Regions = toml::from_str(include_str!("../../../data/regions.toml"))?;
     let (directory, node_count) = (tempfile::tempdir()?, usize::from(load.nodes));
     let ports = reserve_ports(node_count * PORTS_PER_NODE)?;
@@ -211,7 +214,13 @@ async fn main() -> Result<()> {
     }
     let (config_path, started_at) = (layout.node_config_path(OWN_NODE), Instant::now());
     let log_path = directory.path().join("node.log");
-    let node = NodeProcess::spawn(&node_binary, &config_path, &log_path, configs[0].listen.http)?;
+    let node = NodeProcess::spawn(
+        &node_binary,
+        &config_path,
+        &log_path,
+        configs[0].listen.http,
+        local_node_count,
+    )?;
     while counters.received_frames.load(Relaxed) < 2 * peers.len() as u64 {
         let log = std::fs::read_to_string(&log_path)?;
         ensure!(started_at.elapsed().as_secs() < 30, "the node has not connected:\n{log}");

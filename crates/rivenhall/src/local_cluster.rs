@@ -42,11 +42,19 @@ impl LocalCluster {
         nodes: impl IntoIterator<Item = NodeId>,
     ) -> Result<()> {
         let binary_path = std::env::current_exe().context("cannot find the rivenhall binary")?;
+        let nodes = Vec::from_iter(nodes);
+        let node_count = self.processes.len() + nodes.len();
         for node in nodes {
             let config_path = self.layout.node_config_path(node);
             let http_address = NodeConfig::load(&config_path)?.listen.http;
             let log_path = get_log_path(&self.layout, node);
-            let process = NodeProcess::spawn(&binary_path, &config_path, &log_path, http_address)?;
+            let process = NodeProcess::spawn(
+                &binary_path,
+                &config_path,
+                &log_path,
+                http_address,
+                node_count,
+            )?;
             self.processes.insert(node, process);
         }
         // Concurrently, since a node that has exited may be the reason why another is not ready.

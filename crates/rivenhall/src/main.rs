@@ -11,10 +11,12 @@ mod output_file;
 mod standard_error;
 
 use std::io::{self, IsTerminal};
+use std::num::NonZeroU8;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
+use rivenhall_node::process::WORKER_THREADS_VARIABLE;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 use crate::allocator::CachingAllocator;
@@ -57,10 +59,20 @@ fn main() -> ExitCode {
     exit_code
 }
 
+fn count_worker_threads() -> Result<usize> {
+    let Some(value) = std::env::var_os(WORKER_THREADS_VARIABLE) else {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        return Ok((core_count / 2).clamp(2, MAX_WORKER_THREADS).min(core_count));
+    };
+    let count: NonZeroU8 = value.to_string_lossy().trim().parse().with_context(|| {
+        format!("{WORKER_THREADS_VARIABLE} is {value:?}; unset it, or use a number from 1 to 255")
+    })?;
+    Ok(count.get().into())
+}
+
 fn run_command(command: Command) -> Result<()> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((core_count / 2).clamp(2, MAX_WORKER_THREADS).min(core_count))
+        .worker_threads(count_worker_threads()?)
         .enable_all()
         .build()
         .context("cannot start the Tokio runtime")?;

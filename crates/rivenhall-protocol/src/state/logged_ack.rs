@@ -80,7 +80,7 @@ impl AckStream {
 
     fn extend_group(&mut self, index: LogIndex, committee: &Committee) -> &mut TipDictionary {
         let group = self.0.get_or_insert_with(|| Group {
-            dictionary: TipDictionary::new(committee),
+            dictionary: TipDictionary::new_logged(committee),
             first_index: index,
             last_index: index,
             ack_count: 0,

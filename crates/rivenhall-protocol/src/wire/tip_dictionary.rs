@@ -17,8 +17,11 @@ use crate::wire::codec::{self, Encoded, byte_string};
 /// For all chains. A node receives about this many batches in 300 ms, the most by which two signers'
 /// acks of one batch differ.
 const TOTAL_SLOT_COUNT: usize = 2048;
-/// Per chain. However long the intervals are, acks of one round differ by up to two batches.
-const MIN_SLOT_COUNT: usize = 4;
+/// Per chain. Where the total allows no more, an interval exceeds the delay between any two regions,
+/// so acks of one round differ by one batch.
+const MIN_SLOT_COUNT: usize = 2;
+/// Part of the log's format.
+const MIN_LOGGED_SLOT_COUNT: usize = 4;
 const MAX_SLOT_COUNT: usize = 32;
 const NEW_TIP: u8 = u8::MAX;
 
@@ -49,13 +52,21 @@ pub struct TipDictionary {
     chain_count: usize,
     /// Per chain. A power of two, and a tip's slot is its height modulo this.
     slot_count: usize,
+    /// Once the stream has several signers.
+    shared_slot_count: usize,
     first_signer: Option<NodeId>,
     tips: Vec<Tip>,
 }
 
 impl TipDictionary {
     pub fn new(committee: &Committee) -> Self {
-        Self { chain_count: committee.size(), slot_count: 0, first_signer: None, tips: Vec::new() }
+        let (chain_count, shared_slot_count) =
+            (committee.size(), count_shared_slots(committee.size()));
+        Self { chain_count, slot_count: 0, shared_slot_count, first_signer: None, tips: Vec::new() }
+    }
+
+    pub(crate) fn new_logged(committee: &Committee) -> Self {
+        Self { shared_slot_count: count_logged_slots(committee.size()), ..Self::new(committee) }
     }
 
     /// `ack` must have one tip per node.
@@ -112,7 +123,7 @@ impl TipDictionary {
         let slot_count = if *self.first_signer.get_or_insert(signer) == signer {
             1
         } else {
-            count_shared_slots(self.chain_count)
+            self.shared_slot_count
         };
         if slot_count > self.slot_count {
             let old_tips = std::mem::replace(
@@ -128,8 +139,11 @@ impl TipDictionary {
     }
 }
 
-/// The slots per chain of a stream with several signers.
-pub(crate) fn count_shared_slots(node_count: usize) -> usize {
+pub(crate) fn count_logged_slots(node_count: usize) -> usize {
+    count_shared_slots(node_count).max(MIN_LOGGED_SLOT_COUNT)
+}
+
+fn count_shared_slots(node_count: usize) -> usize {
     1 << (TOTAL_SLOT_COUNT / node_count).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2()
 }
 

@@ -15,6 +15,7 @@ pub(super) struct NodeCommand {
     pub log_path: PathBuf,
     binary_path: PathBuf,
     has_low_priority: bool,
+    local_node_count: usize,
 }
 
 impl NodeCommand {
@@ -59,6 +60,7 @@ impl NodeCommand {
             binary_path,
             // That process is the network and all clients, which real nodes could not starve.
             has_low_priority: setup.is_only_host,
+            local_node_count: setup.share.nodes.len(),
         })
     }
 
@@ -71,7 +73,13 @@ impl NodeCommand {
 
     pub(super) fn spawn_process(&self) -> Result<NodeProcess> {
         let Self { binary_path, config_path, log_path, config, .. } = self;
-        let process = NodeProcess::spawn(binary_path, config_path, log_path, config.listen.http)?;
+        let process = NodeProcess::spawn(
+            binary_path,
+            config_path,
+            log_path,
+            config.listen.http,
+            self.local_node_count,
+        )?;
         if self.has_low_priority {
             process.lower_priority()?;
         }

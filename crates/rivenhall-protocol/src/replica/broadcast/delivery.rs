@@ -25,6 +25,10 @@ impl WorkList {
         self.0.insert(chain);
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().copied()
+    }
+
     pub(crate) fn handle_record(&mut self, record: &Record, committee: &Committee) {
         match record {
             Record::Batch(batch) => self.insert(batch.header().sender),

@@ -20,6 +20,9 @@ const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// A message waits for one interval on average. At 64 nodes, 20 ms cost 0.11 cores more, which the
 /// slowest machines lack, and gain no measurable latency.
 const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
+/// In a large committee, the sustained interval is this many of the shortest: 58 ms at 256 nodes and
+/// 600 ms at 1,000 (see `journal/scale.md`).
+const MIN_SUSTAINED_RATIO: f64 = 1.5;
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
 const BURST_ACK_COUNT: u32 = 4;
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
@@ -80,9 +83,11 @@ impl Pacer {
             throttle: Throttle::new(settings.guaranteed_bytes_per_second, node_count),
             settings,
             min_interval,
-            sustained_interval: sustained_interval.min(MAX_SUSTAINED_INTERVAL).max(min_interval),
             extension: Duration::ZERO,
             is_remote: false,
+            sustained_interval: sustained_interval
+                .min(MAX_SUSTAINED_INTERVAL)
+                .max(min_interval.mul_f64(MIN_SUSTAINED_RATIO)),
             refilled_at: Duration::ZERO,
             is_load_sustained: false,
             excess_lateness: Duration::ZERO,

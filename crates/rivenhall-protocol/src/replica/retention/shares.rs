@@ -164,8 +164,11 @@ impl Shares {
 /// Extends the exhausted allowances to what a quorum has acked without this node.
 pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
     let committee = state.committee();
-    for (sender, allowance) in committee.node_ids().zip(&mut outbox.space.allowances) {
-        if state.get_chain(sender).stored_bytes() >= allowance.max_stored_bytes {
+    // A chain with a batch that waits for its allowance is on the work list.
+    for sender in outbox.work_list.iter() {
+        if let Some(allowance) = outbox.space.allowances.get_mut(sender.index())
+            && state.get_chain(sender).stored_bytes() >= allowance.max_stored_bytes
+        {
             let mut heights = tally.get_claims(sender).acked.to_vec();
             allowance.quorum_height =
                 *heights.select_nth_unstable(committee.size() - committee.quorum()).1;

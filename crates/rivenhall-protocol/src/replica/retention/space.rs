@@ -18,7 +18,7 @@ use crate::types::batch::VerifiedBatch;
 use crate::types::committee::{Committee, Limits};
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{DiskUsage, MaintenanceReport};
-use crate::wire::tip_dictionary::count_shared_slots;
+use crate::wire::tip_dictionary::count_logged_slots;
 
 const UNITS_PER_CAPACITY: u64 = 32;
 
@@ -332,6 +332,6 @@ fn estimate_quorum_bytes(committee: &Committee) -> usize {
     const TIP_BYTES: usize = 40;
     let (node_count, quorum) = (committee.size(), committee.quorum());
     // The acks need half of their group, and its tips.
-    let tip_count = node_count * count_shared_slots(node_count).min(quorum);
+    let tip_count = node_count * count_logged_slots(node_count).min(quorum);
     (quorum + node_count) * (FIXED_ACK_BYTES + node_count) + tip_count * TIP_BYTES
 }
