@@ -12,6 +12,7 @@
 
 mod archive;
 mod backlog;
+mod catch_up;
 mod checks;
 mod clients;
 mod command;
@@ -33,6 +34,7 @@ pub mod synthetic;
 mod tcp;
 mod world;
 
+pub use catch_up::{CatchUpRun, CatchUpSample};
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
 pub use latency::{

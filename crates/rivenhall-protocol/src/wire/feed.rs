@@ -31,7 +31,7 @@ impl Lane {
         [Self::Acks, Self::SmallBatches].into_iter().chain((0..STRIPE_COUNT).map(Self::Stripe))
     }
 
-    pub(crate) fn from_header(header: &Header) -> Self {
+    pub fn from_header(header: &Header) -> Self {
         Self::from_batch(header.height, header.body_bytes)
     }
 
@@ -73,7 +73,7 @@ impl LaneSet {
         self.0 |= 1 << lane.index();
     }
 
-    pub(crate) const fn subtract(self, other: Self) -> Self {
+    pub const fn subtract(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }
 }
