@@ -23,9 +23,11 @@ const END_LAG: Duration = Duration::from_millis(500);
 const MAX_ACK_LAG: Duration = Duration::from_millis(3500);
 /// Per chain, on average: `START_LAG` at the longest sustained batch interval.
 const MIN_BACKLOG_COUNT: usize = 50;
+/// A node that lacks this many was away, and has no sample that is as old as its lag.
+const MIN_ABSENCE_COUNT: usize = 200;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// With a longer lag, ranges are in a close enough order.
-const MAX_SAMPLE_COUNT: usize = 256;
+/// A longer lag stretches the interval, so that the samples grow only with its logarithm.
+const SAMPLES_PER_LAG: u32 = 64;
 /// The least data per request and chain. A longer lag allows an eighth of itself.
 const MIN_STEP: Duration = Duration::from_millis(200);
 
@@ -98,16 +100,11 @@ impl Follower {
         self.known_position[chain.index()]
     }
 
-    /// The height up to which `chain` is proven to exist, and is to be fetched by now.
-    pub(super) fn get_target_height(&self, chain: NodeId) -> Height {
-        let known_height = self.get_known_height(chain);
-        self.get_step(chain).map_or(known_height, |step| step.last_height.min(known_height))
-    }
-
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         let now = view.now;
         self.update_samples(view);
-        let lag = self.get_lag(now);
+        let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len();
+        let lag = self.get_lag(now).max(START_LAG * u32::from(was_away));
         // Claims can wait in the same queues as batches, and then understate the lag.
         if lag < END_LAG {
             self.started_at = None;
@@ -123,6 +120,7 @@ impl Follower {
         else {
             return;
         };
+        let lag = self.get_lag(now);
         // At first, pushed batches are still queued for this node.
         let queue_delay = view.peers.input_delay() * u32::from(now < started_at + MAX_INPUT_DELAY);
         let [due, last] = [1, 2].map(|step_count| {
@@ -140,8 +138,8 @@ impl Follower {
     fn update_samples(&mut self, View { now, state, tally, .. }: View) {
         let chains = state.committee().node_ids();
         self.known_position = chains.map(|chain| tally.compute_known_height(chain)).collect();
-        if self.samples.back().is_none_or(|sample| now >= sample.time + SAMPLE_INTERVAL) {
-            self.samples.truncate(MAX_SAMPLE_COUNT - 1);
+        let interval = SAMPLE_INTERVAL.max(self.get_lag(now) / SAMPLES_PER_LAG);
+        if self.samples.back().is_none_or(|sample| now >= sample.time + interval) {
             self.samples.push_back(Sample { time: now, position: self.known_position.clone() });
         }
         // A claim ends with its node's disk.

@@ -102,7 +102,13 @@ impl Fetcher {
         let is_scan_due = self.get_scan_time(view.ack_interval).is_some_and(|it| view.now >= it);
         if is_scan_due {
             self.scanned_at = view.now;
+            let was_following = self.follower.is_following();
             self.follower.advance(view, outbox);
+            if !was_following && self.follower.is_following() {
+                for chain in view.state.committee().node_ids() {
+                    self.ranges.start_stream(chain, false, &self.follower, view);
+                }
+            }
         }
         // A backlogged node reads nothing from its peers, so its gaps mean nothing.
         let is_scan_due = is_scan_due && !outbox.is_backlogged();

@@ -13,6 +13,8 @@ use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
 /// With default ranges and 400 ms to gather their shards, one chain catches up at 80 MB/s.
 const MAX_DOWNLOADS: usize = 16;
+/// A stream starts only if it lacks this many batches for each that its first range repeats.
+const MIN_MISSING_PER_REPEATED: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
@@ -20,6 +22,8 @@ pub(super) struct Stream {
     /// Consecutive ranges, from the first that this node lacks a part of.
     pub(super) downloads: VecDeque<Download>,
     target_height: Height,
+    /// No range that starts above this is due yet.
+    max_first_height: Height,
     /// R3: whether `f + 1` peers have delivered the next batch.
     pub(super) is_proven: bool,
     /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
@@ -48,6 +52,7 @@ impl Stream {
             chain,
             downloads: VecDeque::new(),
             target_height: Height(0),
+            max_first_height: Height(0),
             is_proven: false,
             batches_per_range,
             rank_per_range: (batches_per_range * view.state.committee().size()) as u64,
@@ -80,15 +85,21 @@ impl Stream {
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
     pub(super) fn update(&mut self, follower: &Follower, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
+        let known_height = follower.get_known_height(self.chain);
+        let missing_count = known_height.count_above(chain.complete_height());
+        let repeated_count = RangePosition::new_child(chain.complete_header()).batch_index as usize;
         // A range would repeat batches that this node holds, or that are queued for it. A fetch can
         // leave those out.
         let has_overlap = (view.peers.is_congested() && !follower.is_following())
+            || (self.downloads.is_empty()
+                && missing_count < repeated_count * MIN_MISSING_PER_REPEATED)
             || view.intake.find_last_missing(self.chain, view.state).is_some()
             || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
         let is_useful = self.may_be_compacted || !has_overlap;
-        self.target_height =
-            if is_useful { follower.get_target_height(self.chain) } else { Height(0) };
-        self.is_proven = follower.get_known_height(self.chain) > chain.complete_height();
+        self.target_height = if is_useful { known_height } else { Height(0) };
+        self.max_first_height =
+            follower.get_step(self.chain).map_or(Height(u64::MAX), |step| step.last_height);
+        self.is_proven = missing_count > 0;
 
         let first_number = self.get_first_number(view);
         self.downloads.retain(|download| download.id.number >= first_number);
@@ -115,7 +126,9 @@ impl Stream {
                 <= committee.max_pending_batches()
             && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
-        (has_capacity && exists).then(|| {
+        let is_due =
+            chain.complete_height() + index * self.batches_per_range < self.max_first_height;
+        (has_capacity && exists && is_due).then(|| {
             chain.complete_header().map_or(0, compute_rank) + index as u64 * self.rank_per_range
         })
     }
