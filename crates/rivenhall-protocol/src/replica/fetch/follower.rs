@@ -28,8 +28,8 @@ const MIN_ABSENCE_COUNT: usize = 200;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer lag stretches the interval, so that the samples grow only with its logarithm.
 const SAMPLES_PER_LAG: u32 = 64;
-/// The least data per request and chain. A longer lag allows an eighth of itself.
-const MIN_STEP: Duration = Duration::from_millis(200);
+/// The least data per request and chain: above the longest round trip. A longer lag allows an eighth of itself.
+const MIN_STEP: Duration = Duration::from_millis(500);
 
 /// The position that `f + 1` peers had delivered at some time.
 #[derive(Clone, Debug)]

@@ -102,7 +102,7 @@ impl Attempt {
         outbox: &mut Outbox,
     ) -> bool {
         let candidates = view.peers.connected_ids().filter(|peer| !self.asked_peers.contains(peer));
-        let Some(peer) = scheduler.choose_peer(candidates, view) else { return false };
+        let Some(peer) = scheduler.choose_peer(candidates, 0, view) else { return false };
         self.asked_peers.push(peer);
         // A peer can inflate its round trip without limit.
         let round_trip = view.peers[peer].round_trip.unwrap_or_default().min(REQUEST_TIMEOUT);

@@ -23,6 +23,12 @@ pub(super) const LIAR_DELAY: Duration = Duration::from_secs(1 << 20);
 const BUSY_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Loading a response, so that load is spread even where round trips are negligible.
 const SERVICE_TIME: Duration = Duration::from_millis(5);
+/// What a peer can serve beside its live work: about 0.2 cores.
+const SERVICE_BYTES_PER_SECOND: u32 = 25 << 20;
+/// Per overload level. A peer that is short of CPU serves a backlog only if all others are busy.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// Load counts for less than this, so that no busy peer ranks below one with a penalty.
+const MAX_LOAD_DELAY: Duration = Duration::from_millis(700);
 /// At 200 ms per response, this allows 320 MB/s.
 const MAX_BUDGET_BYTES: usize = 64 << 20;
 
@@ -51,6 +57,17 @@ struct Source {
 impl Source {
     fn is_busy(&self) -> bool {
         self.requests.len() == MAX_REQUESTS_PER_PEER
+    }
+
+    /// How long the outstanding requests and one more of `size_bytes` would take the peer.
+    fn estimate_load(&self, size_bytes: usize, overload_level: u8) -> Duration {
+        let level = u32::from(overload_level.min(4));
+        let total_bytes =
+            size_bytes + self.requests.values().map(|it| it.size_bytes).sum::<usize>();
+        let duration = SERVICE_TIME * (self.requests.len() as u32 + 1)
+            + Duration::from_secs(total_bytes as u64) / SERVICE_BYTES_PER_SECOND
+            + OVERLOAD_DELAY * level * u32::from(size_bytes > 0);
+        duration * (1 << level)
     }
 
     fn get_delay(&self, now: Duration) -> Duration {
@@ -114,6 +131,7 @@ impl Scheduler {
     pub(super) fn choose_peer(
         &self,
         candidates: impl Iterator<Item = NodeId>,
+        size_bytes: usize,
         View { now, peers, .. }: View,
     ) -> Option<NodeId> {
         candidates.min_by_key(|&peer| {
@@ -121,12 +139,14 @@ impl Scheduler {
             let round_trip_count = 1
                 + u32::from(peers.topology.is_idle_connection(peer))
                 + u32::from(source.is_busy());
-            let service_time = SERVICE_TIME * (1 << peers[peer].overload_level.min(4));
+            let load = source.estimate_load(size_bytes, peers[peer].overload_level);
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
-                + service_time * (source.requests.len() as u32 + 1)
+                + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
                 + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
                 + source.get_delay(now);
-            let is_preferred = peers.topology.is_local(peer) && delay < REQUEST_TIMEOUT / 2;
+            let is_preferred = peers.topology.is_local(peer)
+                && delay < REQUEST_TIMEOUT / 2
+                && (size_bytes == 0 || load < MAX_LOAD_DELAY);
             (!is_preferred, delay)
         })
     }
@@ -153,7 +173,7 @@ impl Scheduler {
         let candidates = candidates.filter(|&peer| {
             !self.has_request(peer, subject) && (may_wait || !self.sources[peer.index()].is_busy())
         });
-        let peer = self.choose_peer(candidates, view)?;
+        let peer = self.choose_peer(candidates, size_bytes, view)?;
         let source = &mut self.sources[peer.index()];
         if source.is_busy() {
             self.wait_periods.entry(subject).or_insert(now..now).end = now;
