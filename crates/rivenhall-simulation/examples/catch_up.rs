@@ -15,7 +15,7 @@ const FAULT_START: Duration = Duration::from_secs(4);
 
 #[derive(Parser)]
 struct Arguments {
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(5..))]
     seconds: u64,
     /// How long the node does nothing, after 4 s
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..))]
@@ -57,6 +57,7 @@ fn main() {
         fault_period: FAULT_START..FAULT_START + Duration::from_millis(arguments.fault_ms),
         is_restarted: arguments.restart,
         is_region_down: arguments.region_down,
+        overloaded_peers: Vec::new(),
         compaction_age: arguments.compaction_seconds.map(Duration::from_secs),
         duration: Duration::from_secs(arguments.seconds),
     };
@@ -68,12 +69,13 @@ fn main() {
             sample.lag.as_millis(),
             sample.received_body_bytes / 1_000_000,
             sample.pending_bytes / 1_000_000,
-            sample.request_count,
+            sample.request_counts.values().sum::<usize>(),
             sample.signature_count
                 - std::mem::replace(&mut signature_count, sample.signature_count),
             sample.replica_time.as_secs_f64(),
         );
     }
+    let samples = samples.get(FAULT_START.as_secs() as usize..).unwrap_or_default();
     let received_bytes: usize = samples.iter().map(|sample| sample.received_body_bytes).sum();
     let copy_count = received_bytes as f64 / run.get_load_bytes() / samples.len() as f64;
     let following_count = samples.last().map_or(0, |sample| sample.following_count);

@@ -59,7 +59,6 @@ use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
-use crate::wire::feed::Lane;
 use crate::wire::number_check::NumberCheck;
 
 /// A node that signs nothing may have no work until its next input.
@@ -482,7 +481,7 @@ impl Replica {
 
     fn advance_dissemination(&mut self, now: Duration) {
         let outbox = &mut self.outbox;
-        if !self.fetcher.get_useful_lanes().contains(Lane::Acks) {
+        if self.fetcher.is_following() {
             self.peers.handle_local_pause(now);
         }
         let has_checked =
@@ -496,8 +495,8 @@ impl Replica {
         for (peer, fetch) in self.fetcher.advance(view, outbox) {
             self.router.handle_fetch(peer, fetch, view, outbox);
         }
-        self.router.advance(self.fetcher.get_useful_lanes(), view, outbox);
         self.forwarder.advance(self.pacer.flush_interval(), view, outbox);
+        self.router.advance(self.fetcher.is_following(), view, outbox);
     }
 
     /// Returns whether it signed an ack.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use super::broadcast::delivery::WorkList;
+use super::broadcast::recent::RecentDeliveries;
 use super::retention::space::DiskSpace;
 use crate::state::DurableState;
 use crate::state::record::Record;
@@ -41,6 +42,7 @@ pub(super) struct Outbox {
     pub(super) counters: Counters,
     pub(super) space: DiskSpace,
     pub(super) work_list: WorkList,
+    pub(super) recent_deliveries: RecentDeliveries,
 }
 
 impl Outbox {
@@ -56,6 +58,7 @@ impl Outbox {
             counters: Counters::default(),
             space: DiskSpace::new(),
             work_list: WorkList::new(state.committee()),
+            recent_deliveries: RecentDeliveries::new(state.committee().size()),
         }
     }
 
@@ -63,6 +66,7 @@ impl Outbox {
     pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
+        self.recent_deliveries.handle_record(&record, state);
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;

@@ -104,11 +104,13 @@ pub struct RelayRequest {
     pub overload_level: u8,
     /// From the requester to its nearest quorum, if it has one.
     pub quorum_round_trip_ms: Option<u16>,
+    /// R5: asks for a few of the peer's own acks per second, instead of feeds.
+    pub is_following: bool,
 }
 
 impl From<Vec<FeedSelection>> for RelayRequest {
     fn from(selections: Vec<FeedSelection>) -> Self {
-        Self { selections, overload_level: 0, quorum_round_trip_ms: None }
+        Self { selections, overload_level: 0, quorum_round_trip_ms: None, is_following: false }
     }
 }
 

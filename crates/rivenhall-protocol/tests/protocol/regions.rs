@@ -187,7 +187,11 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
         });
         is_request(link, message)
     });
-    assert_eq!(ack_count.get(), 3, "expected one direct ack per peer and second");
+    assert_eq!(
+        ack_count.get(),
+        15,
+        "expected one direct and four follower's acks per peer and second"
+    );
 
     load.cluster.run_for(20 * SECOND);
     let observations = load.publish_batches(4, |_, _| false);

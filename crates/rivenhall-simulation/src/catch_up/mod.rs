@@ -6,12 +6,13 @@
 mod peers;
 mod script;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
-    Answer, Counter, DiskUsage, DurableState, Encoded, MaintenanceReport, NodeId, Outgoing, Output,
-    PeerMessage, Query, RangeResponse, RebuildOutcome, Replica, Settings, encode_range,
+    Answer, Counter, DiskUsage, DurableState, MaintenanceReport, NodeId, Outgoing, Output,
+    PeerMessage, Query, RangeResponse, RelayRequest, Replica, Settings,
 };
 
 use self::peers::ScriptedPeers;
@@ -42,20 +43,23 @@ pub struct CatchUpRun {
     pub is_restarted: bool,
     /// Whether it cannot reach the peers of its region after a restart.
     pub is_region_down: bool,
+    /// These report that they are short of CPU.
+    pub overloaded_peers: Vec<NodeId>,
     /// Peers hold only shards of older ranges.
     pub compaction_age: Option<Duration>,
     pub duration: Duration,
 }
 
 /// The node's work in one second of a run.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct CatchUpSample {
     /// Of its slowest chain behind the peers' deliveries, at the end of the second.
     pub lag: Duration,
     /// The stored and undelivered batches at that time.
     pub pending_bytes: usize,
     pub received_body_bytes: usize,
-    pub request_count: usize,
+    /// By peer.
+    pub request_counts: BTreeMap<NodeId, usize>,
     /// These two are totals since the node started.
     pub signature_count: u64,
     pub following_count: u64,
@@ -125,6 +129,10 @@ impl CatchUpRun {
             replica.handle_connected(peer);
             replica.handle_round_trip(peer, self.get_round_trip(OWN_NODE, peer));
         }
+        for &peer in &self.overloaded_peers {
+            let request = RelayRequest { overload_level: 2, ..Vec::new().into() };
+            replica.handle_message(Duration::ZERO, peer, PeerMessage::RelayRequest(request));
+        }
         replica
     }
 }
@@ -143,7 +151,9 @@ impl Driver<'_> {
         while self.cpu.get_backlog(now) < MILLISECOND
             && let Some((peer, queue_delay, frame)) = self.peers.pop_frame()
         {
-            let message = self.decode_frame(now, frame).expect("the script is valid");
+            let frame = PeerMessage::decode(frame.to_frame(), &self.peers.script.committee);
+            self.charge_frame(now, &frame);
+            let message = frame.expect("the script is valid");
             self.replica.handle_queue_delay(peer, queue_delay);
             self.time_replica(|replica| replica.handle_message(now, peer, message));
             has_input = true;
@@ -166,11 +176,9 @@ impl Driver<'_> {
         self.sample.replica_time += start_time.elapsed();
     }
 
-    fn decode_frame(&mut self, now: Duration, frame: Encoded) -> Frame {
-        let frame = PeerMessage::decode(frame.to_frame(), &self.peers.script.committee);
-        self.cpu.charge_received_frame(now, &frame);
-        self.sample.received_body_bytes += count_body_bytes(&frame);
-        frame
+    fn charge_frame(&mut self, now: Duration, frame: &Frame) {
+        self.cpu.charge_received_frame(now, frame);
+        self.sample.received_body_bytes += count_body_bytes(frame);
     }
 
     fn handle_output(&mut self, now: Duration, output: Output) {
@@ -178,17 +186,16 @@ impl Driver<'_> {
             Output::Send(peer, Outgoing::Message(message)) => {
                 let is_request =
                     matches!(message, PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_));
-                self.sample.request_count += usize::from(is_request);
+                *self.sample.request_counts.entry(peer).or_default() += usize::from(is_request);
                 self.peers.push_request(peer, message);
             }
             Output::Query(Query::Rebuild(rebuild)) => {
-                let id = rebuild.run(&self.peers.script.committee).id;
-                let frame = encode_range(&self.peers.script.create_range(id));
-                let range = match self.decode_frame(now, frame) {
-                    Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))) => Some(range),
-                    frame => panic!("expected range {id:?}, got {frame:?}"),
-                };
-                let outcome = RebuildOutcome { id, range, liars: Vec::new() };
+                let outcome = rebuild.run(&self.peers.script.committee);
+                let range = outcome.range.clone().expect("the shards are right");
+                self.charge_frame(
+                    now,
+                    &Ok(PeerMessage::RangeResponse(RangeResponse::Whole(range))),
+                );
                 self.replica.handle_answer(now, Answer::Rebuild(outcome));
             }
             Output::Maintain(_) => {

@@ -16,12 +16,15 @@ const TCP_MODEL: TcpModel = TcpModel { packet_bytes: 60_000, loss_probability: 0
 const MAX_QUEUED_BYTES: usize = 20 << 20;
 /// A response waits for a commit, and is loaded.
 const SERVICE_TIME: Duration = Duration::from_millis(10);
+const RECENT_BATCH_COUNT: u64 = 64;
 const ROUNDS_PER_DIRECT_ACK: u64 = 33;
+const ROUNDS_PER_FOLLOWER_ACK: u64 = 8;
 
 #[derive(Default)]
 struct Connection {
     /// By signer: the subscribed lanes, and the last round that the peer has received.
     feeds: BTreeMap<NodeId, (LaneSet, u64)>,
+    is_following: bool,
     /// Each of these queues has the arrival times.
     requests: VecDeque<(Duration, PeerMessage)>,
     frames: VecDeque<(Duration, Encoded)>,
@@ -109,6 +112,8 @@ impl<'a> ScriptedPeers<'a> {
 
     fn forward_feeds(&self, peer: NodeId, connection: &mut Connection) -> Vec<Encoded> {
         let mut frames = Vec::new();
+        let period =
+            if connection.is_following { ROUNDS_PER_FOLLOWER_ACK } else { ROUNDS_PER_DIRECT_ACK };
         connection.feeds.entry(peer).or_insert((LaneSet::default(), get_round(self.now)));
         for (&signer, (lanes, round)) in &mut connection.feeds {
             while *round < self.get_received_round(signer, peer) {
@@ -116,8 +121,7 @@ impl<'a> ScriptedPeers<'a> {
                 if connection.queued_bytes < MAX_QUEUED_BYTES {
                     frames.extend(self.encode_pushed_batch(signer, *round, *lanes));
                 }
-                let is_direct_round =
-                    (*round + u64::from(peer.0)).is_multiple_of(ROUNDS_PER_DIRECT_ACK);
+                let is_direct_round = (*round + u64::from(peer.0)).is_multiple_of(period);
                 if lanes.contains(Lane::Acks) || (signer == peer && is_direct_round) {
                     frames.push(encode_ack(&self.script.create_ack(signer, *round)));
                 }
@@ -148,22 +152,30 @@ impl<'a> ScriptedPeers<'a> {
         get_round(self.now).saturating_sub(DELIVERY_ROUND_COUNT)
     }
 
-    /// Returns the undelivered batches of the new feeds.
+    /// Returns the batches with which the new feeds start.
     fn replace_feeds(
         &self,
         peer: NodeId,
         request: RelayRequest,
         connection: &mut Connection,
     ) -> Vec<Encoded> {
-        let (old_feeds, mut frames) = (std::mem::take(&mut connection.feeds), Vec::new());
+        let (old_feeds, mut batches) = (std::mem::take(&mut connection.feeds), Vec::new());
+        let was_following = std::mem::replace(&mut connection.is_following, request.is_following);
+        let floor_height = self
+            .get_delivered_height()
+            .saturating_sub(RECENT_BATCH_COUNT * u64::from(was_following));
         for FeedSelection { signer, lanes, stored_height, .. } in request.selections {
             let round = self.get_received_round(signer, peer);
             connection.feeds.insert(signer, (lanes, round));
             let lanes = old_feeds.get(&signer).map_or(lanes, |old| lanes.subtract(old.0));
-            let heights = stored_height.0.max(self.get_delivered_height()) + 1..=round;
-            frames.extend(heights.filter_map(|it| self.encode_pushed_batch(signer, it, lanes)));
+            let heights = stored_height.0.max(floor_height) + 1..=round;
+            batches.extend(heights.map(|height| (height, signer, lanes)));
         }
-        frames
+        batches.sort_by_key(|&(height, ..)| height);
+        batches
+            .into_iter()
+            .filter_map(|(height, signer, lanes)| self.encode_pushed_batch(signer, height, lanes))
+            .collect()
     }
 
     fn answer_fetch(&mut self, fetch: Fetch) -> Vec<Encoded> {
@@ -197,8 +209,6 @@ impl<'a> ScriptedPeers<'a> {
         ends.is_some_and(|((_, last), age)| INTERVAL * last as u32 + age <= self.now)
     }
 
-    /// A shard is a placeholder, for which the driver substitutes the range. Encoding would take most
-    /// of a run's time.
     fn answer_range_request(&mut self, peer: NodeId, request: RangeRequest) -> Encoded {
         let (id, is_compacted) = (request.id, self.is_compacted(request.id));
         if self.script.find_range(id).is_none_or(|(_, last)| last > self.get_delivered_height())
@@ -206,13 +216,23 @@ impl<'a> ScriptedPeers<'a> {
         {
             return PeerMessage::RangeResponse(RangeResponse::Absent(id)).encode();
         }
-        let range = (!request.is_shard_only).then(|| self.script.create_range(id));
-        match range {
-            Some(range) if !is_compacted => encode_range(&range),
-            _ => {
-                let shard = HashedShard::new(id, &[0], peer, &self.script.committee);
-                encode_shard(&shard, range.as_ref().map(|range| &range.proof))
+        let batches = self.script.create_batches(id);
+        let last = batches[batches.len() - 1].header.height.0;
+        let certificate =
+            (!request.is_shard_only).then(|| self.script.create_certificate(id.chain, last, last));
+        match certificate {
+            Some(certificate) if !is_compacted => {
+                encode_range(&Range::assemble(&batches, certificate))
             }
+            _ => encode_shard(
+                &Shard::from_batches(
+                    &batches,
+                    peer,
+                    Protection::Correction,
+                    &self.script.committee,
+                ),
+                certificate.map(|it| RangeProof::new(&batches, it)).as_ref(),
+            ),
         }
     }
 }

@@ -122,9 +122,8 @@ impl<'a> Script<'a> {
     }
 
     /// Panics unless the range is closed.
-    pub(super) fn create_range(&mut self, id: RangeId) -> Range {
+    pub(super) fn create_batches(&self, id: RangeId) -> Vec<Batch> {
         let (first, last) = self.find_range(id).expect("the range is closed");
-        let batches = Vec::from_iter((first..=last).map(|it| self.create_batch(id.chain, it)));
-        Range::assemble(&batches, self.create_certificate(id.chain, last, last))
+        (first..=last).map(|height| self.create_batch(id.chain, height)).collect()
     }
 }

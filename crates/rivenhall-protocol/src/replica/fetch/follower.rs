@@ -13,14 +13,13 @@ use crate::replica::view::View;
 use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
 use crate::types::position::{compute_intersection, is_within};
-use crate::wire::feed::LaneSet;
 
 /// At 100 MB/s, relays start to drop batches for a subscriber with this lag.
 const START_LAG: Duration = Duration::from_millis(1500);
-/// Above the longest round trip, so that following can get there.
-const END_LAG: Duration = Duration::from_millis(500);
-/// Beyond this lag, acks certify nothing that is stored, and the direct ones are enough as claims.
-const MAX_ACK_LAG: Duration = Duration::from_millis(3500);
+/// Above the longest round trip and the interval of a follower's acks, so that it can get there.
+const END_LAG: Duration = Duration::from_millis(750);
+/// Above the longest round trip.
+const TRANSITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Per chain, on average: `START_LAG` at the longest sustained batch interval.
 const MIN_BACKLOG_COUNT: usize = 50;
 /// A node that lacks this many was away, and has no sample that is as old as its lag.
@@ -39,11 +38,24 @@ struct Sample {
 }
 
 /// What a follower fetches of one chain next.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Step {
-    /// A request is due while the chain is below this.
+    /// Below this, the chain holds back the others.
+    pub(super) blocking_height: Height,
+    /// A request for batches is due while the chain is below this.
     pub(super) due_height: Height,
     pub(super) last_height: Height,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Mode {
+    #[default]
+    Live,
+    Following,
+    /// Awaits the last responses, which the feeds would repeat.
+    Draining,
+    /// Awaits the feeds, which restart at the stored heights.
+    Rejoining,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,9 +67,8 @@ pub(super) struct Follower {
     /// The batches of the oldest sample that are not complete, and when that last changed.
     missing_count: usize,
     progressed_at: Duration,
-    /// `None` while the node is live.
-    started_at: Option<Duration>,
-    is_skipping_acks: bool,
+    mode: Mode,
+    changed_at: Duration,
     /// Indexed by chain. Empty if each chain is on its own.
     steps: Vec<Step>,
 }
@@ -68,15 +79,7 @@ impl Follower {
     }
 
     pub(super) fn is_following(&self) -> bool {
-        self.started_at.is_some()
-    }
-
-    pub(super) fn get_useful_lanes(&self) -> LaneSet {
-        match (self.is_following(), self.is_skipping_acks) {
-            (false, _) => LaneSet::ALL,
-            (true, false) => LaneSet::ACKS,
-            (true, true) => LaneSet::default(),
-        }
+        matches!(self.mode, Mode::Following | Mode::Draining)
     }
 
     /// Whether responses queue at this node because it lacks so much.
@@ -100,39 +103,50 @@ impl Follower {
         self.known_position[chain.index()]
     }
 
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+    pub(super) fn advance(&mut self, is_fetching: bool, view: View, outbox: &mut Outbox) {
         let now = view.now;
         self.update_samples(view);
         let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len();
-        let lag = self.get_lag(now).max(START_LAG * u32::from(was_away));
+        let (lag, input_delay) = (self.get_lag(now), view.peers.input_delay());
         // Claims can wait in the same queues as batches, and then understate the lag.
-        if lag < END_LAG {
-            self.started_at = None;
-        } else if lag.max(view.peers.input_delay()) >= START_LAG && self.started_at.is_none() {
-            outbox.counters.increment(Counter::FollowingStarted);
-            self.started_at = Some(now);
-        }
-        self.steps.clear();
-        self.is_skipping_acks =
-            lag >= if self.is_skipping_acks { MAX_ACK_LAG - START_LAG } else { MAX_ACK_LAG };
-        // A chain that cannot be fetched must not stop the others.
-        let Some(started_at) = self.started_at.filter(|_| now < self.progressed_at + START_LAG)
-        else {
-            return;
+        let is_far = was_away || (lag >= END_LAG && lag.max(input_delay) >= START_LAG);
+        // So does the first sample after an absence.
+        let elapsed = now - self.changed_at;
+        let is_near = lag < END_LAG.min(elapsed) && input_delay < START_LAG;
+        let mode = match self.mode {
+            _ if is_far => Mode::Following,
+            Mode::Following if is_near => Mode::Draining,
+            Mode::Draining if !is_fetching || elapsed >= TRANSITION_TIMEOUT => Mode::Rejoining,
+            Mode::Rejoining if elapsed >= TRANSITION_TIMEOUT || !self.is_behind() => Mode::Live,
+            mode => mode,
         };
+        outbox.counters.check(self.is_following() || !is_far, Counter::FollowingStarted);
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            self.changed_at = now;
+        }
+        self.steps = match mode {
+            // A chain that cannot be fetched must not stop the others.
+            Mode::Following if now < self.progressed_at + START_LAG => self.plan_steps(view),
+            Mode::Following | Mode::Live => Vec::new(),
+            Mode::Draining | Mode::Rejoining => vec![Step::default(); self.known_position.len()],
+        };
+    }
+
+    fn plan_steps(&self, View { now, peers, .. }: View) -> Vec<Step> {
         let lag = self.get_lag(now);
         // At first, pushed batches are still queued for this node.
-        let queue_delay = view.peers.input_delay() * u32::from(now < started_at + MAX_INPUT_DELAY);
-        let [due, last] = [1, 2].map(|step_count| {
+        let queue_delay = peers.input_delay() * u32::from(now < self.changed_at + MAX_INPUT_DELAY);
+        let positions = [0, 1, 2].map(|step_count| {
             let age = lag.saturating_sub(MIN_STEP.max(lag / 8) * step_count).max(queue_delay);
             let count = self.samples.partition_point(|sample| sample.time + age <= now);
             count.checked_sub(1).map(|index| &self.samples[index].position)
         });
-        self.steps.extend((0..self.known_position.len()).map(|index| {
-            let [due_height, last_height] =
-                [due, last].map(|it| it.map_or(Height(0), |it| it[index]));
-            Step { due_height, last_height }
-        }));
+        let create_step = |index| {
+            let [blocking_height, due_height, last_height] =
+                positions.map(|it| it.map_or(Height(0), |it| it[index]));
+            Step { blocking_height, due_height, last_height }
+        };
+        (0..self.known_position.len()).map(create_step).collect()
     }
 
     fn update_samples(&mut self, View { now, state, tally, .. }: View) {

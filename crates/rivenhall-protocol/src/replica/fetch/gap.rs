@@ -106,6 +106,11 @@ impl GapFetcher {
         self.gap.is_some() || !self.has_checked_forks
     }
 
+    /// New feeds are not late for what was missing before them.
+    pub(super) fn reset_gap(&mut self) {
+        self.gap = None;
+    }
+
     /// Sends a request if one is due, unless a download of ranges covers the gap. Returns the
     /// request, up to the gap's target, if a feed is proven to be late.
     pub(super) fn advance(
@@ -120,7 +125,13 @@ impl GapFetcher {
         let (gap, is_proven) = self.update_gap(&offers, view)?;
         let step = follower.get_step(self.chain);
         let is_due = match step {
-            Some(step) => gap.height < step.due_height && !self.is_awaiting_batches(view),
+            Some(step) if self.kind == FetchKind::Batches => gap.height < step.due_height,
+            // A follower's acks certify a chain once the batches up to their tips have arrived.
+            Some(step) => {
+                gap.height < step.blocking_height
+                    && !self.is_awaiting_batches(view)
+                    && !scheduler.is_requested(Subject::Gap(self.chain, FetchKind::Batches))
+            }
             None => view.now >= self.compute_due_time(gap, is_proven, view),
         };
         if self.is_awaiting_response(gap, scheduler, view) || !is_due || is_covered {
@@ -150,7 +161,9 @@ impl GapFetcher {
         let mut offer = offers.into_iter().find(|offer| offer.peer == peer)?;
         // Later batches are not due yet, or are queued for this node.
         if self.kind == FetchKind::Batches && (step.is_some() || view.peers.is_congested()) {
-            offer.last = offer.last.min(target);
+            // A follower's newest ack of a peer is too old to limit the request.
+            let is_step = step.is_some() && offer.first > gap.height;
+            offer.last = if is_step { target } else { offer.last.min(target) };
         }
         let fetch = self.send_request(offer, age, view, outbox);
         let timeout = view.peers[peer].round_trip.unwrap_or_default()

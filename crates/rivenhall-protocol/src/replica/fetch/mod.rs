@@ -28,7 +28,6 @@ use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::range::{RangeResponse, RebuildOutcome};
-use crate::wire::feed::LaneSet;
 use crate::wire::{Fetch, FetchKind};
 
 #[derive(Clone, Debug)]
@@ -81,11 +80,6 @@ impl Fetcher {
         self.follower.is_following()
     }
 
-    /// The lanes whose pushed messages this node can use at its present lag.
-    pub(super) fn get_useful_lanes(&self) -> LaneSet {
-        self.follower.get_useful_lanes()
-    }
-
     pub(super) fn get_timeout(&self, ack_interval: Duration) -> Option<Duration> {
         self.get_scan_time(ack_interval).into_iter().chain(self.refetcher.get_timeout()).min()
     }
@@ -103,11 +97,13 @@ impl Fetcher {
         if is_scan_due {
             self.scanned_at = view.now;
             let was_following = self.follower.is_following();
-            self.follower.advance(view, outbox);
+            self.follower.advance(self.scheduler.has_bulk_requests(), view, outbox);
             if !was_following && self.follower.is_following() {
                 for chain in view.state.committee().node_ids() {
                     self.ranges.start_stream(chain, false, &self.follower, view);
                 }
+            } else if was_following && !self.follower.is_following() {
+                self.gaps.values_mut().for_each(GapFetcher::reset_gap);
             }
         }
         // A backlogged node reads nothing from its peers, so its gaps mean nothing.

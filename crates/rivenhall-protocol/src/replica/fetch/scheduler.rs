@@ -29,6 +29,8 @@ const SERVICE_BYTES_PER_SECOND: u32 = 25 << 20;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 /// Load counts for less than this, so that no busy peer ranks below one with a penalty.
 const MAX_LOAD_DELAY: Duration = Duration::from_millis(700);
+/// Beyond three round trips. A longer queue of responses only adds to the lag.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// At 200 ms per response, this allows 320 MB/s.
 const MAX_BUDGET_BYTES: usize = 64 << 20;
 
@@ -60,13 +62,13 @@ impl Source {
     }
 
     /// How long the outstanding requests and one more of `size_bytes` would take the peer.
-    fn estimate_load(&self, size_bytes: usize, overload_level: u8) -> Duration {
+    fn estimate_load(&self, size_bytes: usize, overload_level: u8, is_bulk: bool) -> Duration {
         let level = u32::from(overload_level.min(4));
         let total_bytes =
             size_bytes + self.requests.values().map(|it| it.size_bytes).sum::<usize>();
         let duration = SERVICE_TIME * (self.requests.len() as u32 + 1)
             + Duration::from_secs(total_bytes as u64) / SERVICE_BYTES_PER_SECOND
-            + OVERLOAD_DELAY * level * u32::from(size_bytes > 0);
+            + OVERLOAD_DELAY * level * u32::from(is_bulk);
         duration * (1 << level)
     }
 
@@ -106,8 +108,16 @@ impl Scheduler {
         self.sources.iter().any(|source| !source.requests.is_empty())
     }
 
+    pub(super) fn has_bulk_requests(&self) -> bool {
+        self.outstanding_bytes > 0
+    }
+
     pub(super) fn has_request(&self, peer: NodeId, subject: Subject) -> bool {
         self.sources[peer.index()].requests.contains_key(&subject)
+    }
+
+    pub(super) fn is_requested(&self, subject: Subject) -> bool {
+        self.sources.iter().any(|source| source.requests.contains_key(&subject))
     }
 
     pub(super) fn get_progress_time(&self, peer: NodeId, subject: Subject) -> Option<Duration> {
@@ -134,12 +144,13 @@ impl Scheduler {
         size_bytes: usize,
         View { now, peers, .. }: View,
     ) -> Option<NodeId> {
+        let is_bulk = size_bytes > 0 || self.has_bulk_requests();
         candidates.min_by_key(|&peer| {
             let source = &self.sources[peer.index()];
             let round_trip_count = 1
                 + u32::from(peers.topology.is_idle_connection(peer))
                 + u32::from(source.is_busy());
-            let load = source.estimate_load(size_bytes, peers[peer].overload_level);
+            let load = source.estimate_load(size_bytes, peers[peer].overload_level, is_bulk);
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
                 + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
                 + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
@@ -188,13 +199,14 @@ impl Scheduler {
     pub(super) fn finish_request(&mut self, peer: NodeId, subject: Subject, view: View) {
         let request = self.sources[peer.index()].requests.remove(&subject);
         let Some(Request { sent_at, size_bytes, .. }) = request else { return };
-        self.record_delay(
-            peer,
-            view.now.saturating_sub(sent_at + view.peers.get_bounded_round_trip(peer)),
-            view.now,
-        );
+        let round_trip = view.peers.get_bounded_round_trip(peer);
+        let delay = view.now.saturating_sub(sent_at + round_trip + view.peers.input_delay());
+        // A backlog queues at this end, and meets slow start. Neither is a reason to change the peer.
+        if size_bytes == 0 || delay > get_timeout(peer, view) / 3 {
+            self.record_delay(peer, delay, view.now);
+        }
         self.outstanding_bytes -= size_bytes;
-        self.budget_bytes = if view.now < sent_at + get_timeout(peer, view) / 4 {
+        self.budget_bytes = if view.now < sent_at + MAX_QUEUE_DELAY + 3 * round_trip {
             MAX_BUDGET_BYTES.min(self.budget_bytes + size_bytes / 2)
         } else {
             self.budget_bytes.saturating_sub(size_bytes / 2)

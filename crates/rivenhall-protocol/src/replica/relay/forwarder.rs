@@ -22,6 +22,8 @@ use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 /// An own ack goes to every peer this often, so that no relay can hide what exists. In a larger
 /// committee it goes to 64 of them in turn.
 const DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
+/// R5: acks are cumulative, so these certify what a follower fetches, at an eighth of the cost.
+const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.
@@ -51,6 +53,8 @@ pub(crate) struct Forwarder {
     feeds: Vec<Feeds>,
     /// Indexed by peer. Repeating a subscription replays no message twice.
     replayed_positions: Vec<BTreeMap<(NodeId, Lane), Position>>,
+    /// The same for delivered batches.
+    replayed_indexes: Vec<LogIndex>,
     /// Messages for this node's region that wait to share a write.
     coalesced: Vec<(NodeId, PeerMessage)>,
     /// `None` from a flush until the next [`Self::advance`].
@@ -59,6 +63,8 @@ pub(crate) struct Forwarder {
     own_index: Option<LogIndex>,
     next_direct_ack_at: Duration,
     direct_ack_round: usize,
+    /// The peers that follow, and when each gets its next ack.
+    followers: BTreeMap<NodeId, Duration>,
 }
 
 impl Forwarder {
@@ -66,12 +72,14 @@ impl Forwarder {
         Self {
             feeds: vec![Feeds::default(); topology.node_count()],
             replayed_positions: vec![BTreeMap::new(); topology.node_count()],
+            replayed_indexes: vec![LogIndex(0); topology.node_count()],
             topology,
             coalesced: Vec::new(),
             next_flush_at: None,
             own_index: None,
             next_direct_ack_at: Duration::ZERO,
             direct_ack_round: 0,
+            followers: BTreeMap::new(),
         }
     }
 
@@ -81,6 +89,7 @@ impl Forwarder {
 
     pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
         self.replayed_positions[peer.index()].clear();
+        self.followers.remove(&peer);
         for feeds in &mut self.feeds {
             feeds.subscribers.remove(&peer);
         }
@@ -95,6 +104,17 @@ impl Forwarder {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
+        if request.is_following {
+            self.followers.entry(peer).or_default();
+        } else if self.followers.remove(&peer).is_some() {
+            let replayed_index = &mut self.replayed_indexes[peer.index()];
+            for index in outbox.recent_deliveries.list_batches(&request.selections) {
+                if index > *replayed_index {
+                    *replayed_index = index;
+                    outbox.push_output(Output::Send(peer, Outgoing::Batch(index)));
+                }
+            }
+        }
         let mut selections = request.selections.into_iter().peekable();
         for signer in state.committee().node_ids() {
             let subscribers = &mut self.feeds[signer.index()].subscribers;
@@ -253,6 +273,12 @@ impl Forwarder {
         let mut receivers = BTreeSet::from_iter(feeds.list_subscribers(lane));
         if is_direct_ack {
             receivers.extend(view.peers.connected_ids().filter(is_in_round));
+        }
+        for (&peer, next_ack_at) in
+            self.followers.iter_mut().filter(|it| lane == Lane::Acks && view.now >= *it.1)
+        {
+            *next_ack_at = view.now + FOLLOWER_ACK_INTERVAL * round_count as u32;
+            receivers.insert(peer);
         }
         if receivers.iter().copied().eq(view.peers.connected_ids()) {
             return outbox.push_output(Output::Broadcast(outgoing));

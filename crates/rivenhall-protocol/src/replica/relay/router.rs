@@ -35,8 +35,8 @@ pub(crate) struct Router {
     routes: Vec<Vec<Route>>,
     /// Indexed by peer: the last request on the current connection.
     requests: Vec<Option<Selections>>,
-    /// R5: a follower subscribes to no batches.
-    lanes: LaneSet,
+    /// R5: a follower subscribes to no feed.
+    is_following: bool,
     reported_overload_level: u8,
     has_changed: bool,
     next_repeat_at: Duration,
@@ -57,7 +57,7 @@ impl Router {
         Self {
             routes: (0..).map(NodeId).take(topology.node_count()).map(create_routes).collect(),
             requests: vec![None; topology.node_count()],
-            lanes: LaneSet::ALL,
+            is_following: false,
             reported_overload_level: 0,
             has_changed: false,
             next_repeat_at: Duration::ZERO,
@@ -160,7 +160,7 @@ impl Router {
     /// Follows each check of the peer table.
     pub(crate) fn update_routes(&mut self, view: View, outbox: &mut Outbox) {
         let View { now, peers, .. } = view;
-        let is_behind = self.lanes != LaneSet::ALL || peers.is_congested();
+        let is_behind = self.is_following || peers.is_congested();
         if is_behind {
             self.grace_ends_at = now + GRACE_PERIOD;
         }
@@ -198,16 +198,16 @@ impl Router {
         }
     }
 
-    pub(crate) fn advance(&mut self, lanes: LaneSet, view: View, outbox: &mut Outbox) {
+    pub(crate) fn advance(&mut self, is_following: bool, view: View, outbox: &mut Outbox) {
         let overload_level = view.peers[view.state.node()].overload_level;
-        let is_repeat_due =
-            view.now >= self.next_repeat_at || overload_level != self.reported_overload_level;
+        let is_repeat_due = std::mem::replace(&mut self.is_following, is_following) != is_following
+            || view.now >= self.next_repeat_at
+            || overload_level != self.reported_overload_level;
         if is_repeat_due {
             self.reported_overload_level = overload_level;
             self.next_repeat_at =
                 view.now + REPEAT_INTERVAL * view.state.committee().period_factor();
         }
-        self.has_changed |= std::mem::replace(&mut self.lanes, lanes) != lanes;
         if std::mem::take(&mut self.has_changed) || is_repeat_due {
             self.send_requests(is_repeat_due, view, outbox);
         }
@@ -216,8 +216,7 @@ impl Router {
     fn send_requests(&mut self, is_repeat_due: bool, view: View, outbox: &mut Outbox) {
         let mut requests = vec![Selections::new(); self.routes.len()];
         for (signer, routes) in (0..).map(NodeId).zip(&self.routes) {
-            for (lane, route) in Lane::list_all().zip(routes).filter(|it| self.lanes.contains(it.0))
-            {
+            for (lane, route) in Lane::list_all().zip(routes).filter(|_| !self.is_following) {
                 for peer in route.list_peers() {
                     requests[peer.index()].entry(signer).or_default().insert(lane);
                 }
@@ -239,6 +238,7 @@ impl Router {
                     selections: selections.iter().map(select_feeds).collect(),
                     overload_level: self.reported_overload_level,
                     quorum_round_trip_ms: view.peers.remoteness.quorum_round_trip_ms,
+                    is_following: self.is_following,
                 };
                 outbox.send_immediately(peer, PeerMessage::RelayRequest(request));
                 self.requests[peer.index()] = Some(selections);
