@@ -60,6 +60,10 @@ pub struct NetworkConfig {
     /// The kernel's name of the TCP congestion control for peer connections. `None` selects BBR
     /// where the kernel allows it.
     pub congestion_control: Option<String>,
+    /// Sends parity to other regions for at least this packet loss, which spares the first seconds
+    /// of loss their retransmissions. It is 0 because parity costs bytes and CPU; raise it if loss
+    /// comes in short episodes (`journal/packet-loss.md`).
+    pub min_loss_per_mille: u8,
 }
 
 /// Behind a proxy or address translation, these differ from the addresses that others dial.
@@ -183,6 +187,10 @@ pub struct ProtocolConfig {
     /// other regions. That saves a third of the bytes across regions while there is loss. It is off
     /// because it raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
     pub disable_detours: bool,
+    /// Waits for TCP's retransmissions under packet loss, instead of sending datagrams with parity.
+    /// That saves a third of the bytes across regions while there is loss. It is off because it
+    /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
+    pub disable_parity: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
@@ -197,6 +205,7 @@ impl Default for ProtocolConfig {
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
             disable_detours: false,
+            disable_parity: false,
             is_rejoining: false,
         }
     }

@@ -65,6 +65,10 @@ impl Listener {
         self.socket.borrow().clone()
     }
 
+    pub(crate) fn watch_socket(&self) -> watch::Receiver<Option<Arc<TcpListener>>> {
+        self.socket.subscribe()
+    }
+
     /// `None` closes the port.
     pub(crate) fn set_socket(&self, socket: Option<TcpListener>) {
         self.socket.send_replace(socket.map(Arc::new));

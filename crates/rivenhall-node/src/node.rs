@@ -19,7 +19,7 @@ use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::Ports;
 use crate::monitor::{Monitor, NodeContext};
-use crate::peer::{PeerInterceptor, SocketOptions, TransportConfig, start_transport};
+use crate::peer::{Endpoint, PeerInterceptor, SocketOptions, TransportConfig, start_transport};
 use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
 use crate::trust::SharedTrust;
@@ -92,6 +92,7 @@ impl Node {
             committee: committee.clone(),
             node,
             socket_options: SocketOptions::new(&start_config.network, &peer_socket)?,
+            endpoint: Endpoint::new(&start_config, &regions).into(),
             trust: trust.clone(),
             interceptor,
         };

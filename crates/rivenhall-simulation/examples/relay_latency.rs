@@ -7,7 +7,7 @@ use clap::Parser;
 use rivenhall_protocol::{NodeId, Settings};
 use rivenhall_simulation::liar::{Behavior, Coalition};
 use rivenhall_simulation::{
-    CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99,
+    CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, TcpModel, Traffic, compute_p99,
 };
 use serde::Deserialize;
 
@@ -56,6 +56,9 @@ struct Arguments {
     /// Limit CPU instead of bandwidth: 100 percent are this many cores
     #[arg(long)]
     cores: Option<f64>,
+    /// Limit the disk instead of bandwidth
+    #[arg(long, conflicts_with = "cores")]
+    disk: bool,
     /// Cut these two regions off from each other after 1.5 s
     #[arg(long, num_args = 2, conflicts_with = "outage_seconds")]
     cut_regions: Vec<String>,
@@ -65,6 +68,9 @@ struct Arguments {
     /// Let the nodes choose their intervals, as in production. They adapt to the regions after 5 s
     #[arg(long)]
     adaptive_intervals: bool,
+    /// Send no datagrams with parity under packet loss
+    #[arg(long)]
+    no_parity: bool,
     /// Use no regional relays
     #[arg(long)]
     direct: bool,
@@ -91,7 +97,7 @@ fn main() {
         "second  p99 ms  max ms  backlog  writes/node  fetches  certificates  copies/node  \
          batch copies  ack copies across regions"
     );
-    for ((second, traffic), max_backlog) in (0..).zip(traffic).zip(max_backlogs) {
+    for ((second, traffic), max_backlog) in (0..).zip(&traffic).zip(max_backlogs) {
         let completions = completions.iter().filter(|it| it.published_at.as_secs() == second);
         println!(
             "{second:>6} {:>7} {:>7} {max_backlog:>8} {:>12} {:>8} {:>13} {:>12.2} {:>13.1} {:>11.1}",
@@ -106,7 +112,16 @@ fn main() {
         );
     }
     let second_half = completions.iter().filter(|it| it.published_at >= run.duration / 2);
-    println!("p99 of the second half: {} ms", compute_p99(second_half).as_millis());
+    let traffic = &traffic[traffic.len() / 2..];
+    let compute_rate = |get_count: fn(&Traffic) -> usize| {
+        traffic.iter().map(get_count).sum::<usize>() / (traffic.len() * node_count)
+    };
+    println!(
+        "second half: p99 {} ms; {} kB and {} packets across regions per node and second",
+        compute_p99(second_half).as_millis(),
+        compute_rate(|it| it.cross_region_bytes) / 1000,
+        compute_rate(|it| it.cross_region_packet_count),
+    );
 }
 
 fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Regions) -> LatencyRun {
@@ -140,6 +155,7 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         tcp_model: Some(TcpModel {
             packet_bytes: arguments.packet_bytes.into(),
             loss_probability: f64::from(arguments.loss_per_mille) / 1000.0,
+            uses_parity: !arguments.no_parity,
         }),
         duration: Duration::from_secs(arguments.seconds),
         ..LatencyRun::default()
@@ -182,7 +198,8 @@ fn limit_ingresses(run: &mut LatencyRun, arguments: &Arguments) {
             return run.cpu_limits.push(CpuLimit { node: NodeId(node), starts_at, core_count });
         }
         let bytes_per_second = (load_bytes_per_second * f64::from(percent) / 100.0).ceil() as u32;
-        run.ingress_limits.push(IngressLimit { node: NodeId(node), starts_at, bytes_per_second });
+        let limits = if arguments.disk { &mut run.disk_limits } else { &mut run.ingress_limits };
+        limits.push(IngressLimit { node: NodeId(node), starts_at, bytes_per_second });
     };
     if let Some(percent) = arguments.capacity_percent {
         (0..arguments.nodes).for_each(|node| add_limit(node, Duration::ZERO, percent));

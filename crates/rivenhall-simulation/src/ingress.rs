@@ -53,6 +53,11 @@ impl Connection {
 }
 
 impl Ingress {
+    /// Whether the one socket that receives all datagrams would be dropping them.
+    pub(crate) fn is_overflowing(&self) -> bool {
+        self.connections.values().map(|it| it.queued_bytes).sum::<usize>() >= SOCKET_BUFFER_BYTES
+    }
+
     fn pop_next(&mut self) -> Option<(Duration, Transmission)> {
         let waiting = self.connections.values_mut().filter(|it| !it.queue.is_empty());
         let connection = waiting.min_by_key(|it| it.served_bytes)?;

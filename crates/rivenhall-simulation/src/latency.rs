@@ -52,6 +52,7 @@ pub struct LatencyRun {
     pub tcp_model: Option<TcpModel>,
     pub ingress_limits: Vec<IngressLimit>,
     pub cpu_limits: Vec<CpuLimit>,
+    pub disk_limits: Vec<DiskLimit>,
     pub duration: Duration,
 }
 
@@ -71,6 +72,9 @@ pub struct IngressLimit {
     pub starts_at: Duration,
     pub bytes_per_second: u32,
 }
+
+/// The same for the rate at which a node writes its log.
+pub type DiskLimit = IngressLimit;
 
 /// The cores that a node's machine can use, until its next limit starts.
 #[derive(Clone, Copy)]
@@ -185,6 +189,11 @@ impl LatencyRun {
             world.schedule(LOAD_START + starts_at, move |world| {
                 let ingress = world.network.ingresses.entry(node.index()).or_default();
                 ingress.bytes_per_second = Some(bytes_per_second);
+            });
+        }
+        for &DiskLimit { node, starts_at, bytes_per_second } in &self.disk_limits {
+            world.schedule(LOAD_START + starts_at, move |world| {
+                world.machines[node.index()].disk_bytes_per_second = Some(bytes_per_second);
             });
         }
         for &CpuLimit { node, starts_at, core_count } in &self.cpu_limits {

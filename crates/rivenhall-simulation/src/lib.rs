@@ -19,6 +19,7 @@ mod command;
 mod config;
 mod coverage;
 mod cpu;
+mod datagram;
 mod describe;
 mod faults;
 mod ingress;
@@ -38,7 +39,7 @@ pub use catch_up::{CatchUpRun, CatchUpSample};
 pub use command::{SimulateArguments, SimulateError, run_simulate};
 pub use coverage::Coverage;
 pub use latency::{
-    Completion, CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, compute_p99,
+    Completion, CpuLimit, DiskLimit, IngressLimit, LatencyRun, Measurement, Outage, compute_p99,
 };
 pub use network::Traffic;
 pub use tcp::TcpModel;

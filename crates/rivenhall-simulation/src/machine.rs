@@ -53,6 +53,7 @@ pub(crate) struct Machine {
     /// Whether the next process runs with `--rejoin`.
     pub(crate) is_rejoin_requested: bool,
     pub(crate) disk_stalled_until: Duration,
+    pub(crate) disk_bytes_per_second: Option<u32>,
     /// How far its wall clock is ahead. `None` until the first step.
     pub(crate) wall_clock_error_ms: Option<i64>,
     /// When its replicas created the records up to each index.
@@ -84,6 +85,7 @@ impl Machine {
             is_rejoin_requested: false,
             lost_heights: None,
             disk_stalled_until: Duration::ZERO,
+            disk_bytes_per_second: None,
             wall_clock_error_ms: None,
             record_times: BTreeMap::new(),
             log: LogModel::new(DurableState::new(committee.clone(), node)),

@@ -11,6 +11,7 @@ use rivenhall_protocol::{
 
 use crate::checks;
 use crate::config::Config;
+use crate::datagram::{self, DatagramPath};
 use crate::describe::describe_message;
 use crate::faults::liars;
 use crate::ingress::{self, Ingress};
@@ -21,9 +22,10 @@ use crate::world::{World, trace};
 
 const MAX_DECODED_FRAMES: usize = 4096;
 /// About the size of a header or a compact ack at 64 nodes.
-const FRAME_OVERHEAD_BYTES: usize = 1000;
+pub(crate) const FRAME_OVERHEAD_BYTES: usize = 1000;
 /// For a quarter of the seeds, also after the fault phase.
-const LOSSY_TCP: TcpModel = TcpModel { packet_bytes: 1500, loss_probability: 0.05 };
+const LOSSY_TCP: TcpModel =
+    TcpModel { packet_bytes: 1500, loss_probability: 0.05, uses_parity: false };
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A frame as its receiver decodes it.
@@ -44,6 +46,8 @@ pub(crate) struct Network {
     pub(crate) tcp_model: Option<TcpModel>,
     /// Whether faulty nodes make their connections look congested, also after the fault phase.
     pub(crate) has_false_timestamps: bool,
+    /// Whether the frames that are being written answer a request, and so take TCP.
+    is_writing_response: bool,
     /// By hash, so that all receivers of a frame share its signature checks.
     decoded_frames: BTreeMap<[u8; 32], Frame>,
 }
@@ -76,12 +80,16 @@ pub(crate) struct Link {
     pub(crate) latency: Duration,
     written_at: Duration,
     stream: TcpStream,
+    pub(crate) datagrams: DatagramPath,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     /// The frames that one step sends over one link share a write.
     pub write_count: usize,
+    /// With a [`TcpModel`]. Both include parity, but not TCP's acknowledgments and retransmissions.
+    pub cross_region_bytes: usize,
+    pub cross_region_packet_count: usize,
     /// Bodies only.
     pub cross_region_batch_bytes: usize,
     /// The bodies of batches and whole ranges, on all links.
@@ -144,6 +152,7 @@ impl Network {
             ingresses: BTreeMap::new(),
             tcp_model: random.random_bool(0.25).then_some(LOSSY_TCP),
             has_false_timestamps: random.random(),
+            is_writing_response: false,
             decoded_frames: BTreeMap::new(),
         }
     }
@@ -170,6 +179,7 @@ pub(crate) fn write_outgoing(
     recipients: &[NodeId],
     outgoing: Outgoing,
 ) {
+    world.network.is_writing_response = outgoing.is_response();
     for message in load_messages(world, source, outgoing) {
         trace!(
             world,
@@ -183,6 +193,7 @@ pub(crate) fn write_outgoing(
             liars::filter_outgoing(world, source, node, message.clone());
         }
     }
+    world.network.is_writing_response = false;
 }
 
 fn load_messages(world: &mut World, id: ProcessId, outgoing: Outgoing) -> Vec<PeerMessage> {
@@ -230,11 +241,29 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     if let Some(ingress) = world.network.ingresses.get_mut(&source.machine) {
         ingress.cpu.charge_sent_frame(world.now, &frame);
     }
-    traffic.write_count +=
-        usize::from(std::mem::replace(&mut link.written_at, world.now) < world.now);
-    let sent_at = world.network.tcp_model.filter(|_| is_cross_region).map_or(world.now, |model| {
+    if std::mem::replace(&mut link.written_at, world.now) < world.now {
+        traffic.write_count += 1;
+        link.datagrams.count_write(world.now);
+    }
+    let model = world.network.tcp_model.filter(|_| is_cross_region);
+    if let Some(model) = model.filter(|it| it.uses_parity && it.loss_probability > 0.0)
+        && link.datagrams.admits_frame(&frame)
+        && !world.network.is_writing_response
+        && !world.network.ingresses.get(&destination.machine).is_some_and(Ingress::is_overflowing)
+    {
+        let transmission = Transmission { source, destination, frame, queue_delay: Duration::ZERO };
+        return datagram::push_frame(world, transmission, model);
+    }
+    let sent_at = model.map_or(world.now, |model| {
         let size_bytes = FRAME_OVERHEAD_BYTES + count_body_bytes(&frame);
-        link.stream.send_bytes(world.now, size_bytes, 2 * link.latency, model, &mut world.random)
+        link.stream.send_bytes(
+            world.now,
+            size_bytes,
+            2 * link.latency,
+            model,
+            &mut world.random,
+            traffic,
+        )
     });
     link.last_arrival_at = link.last_arrival_at.max(sent_at + link.latency);
     let (delay, latency) = (link.last_arrival_at - world.now, link.latency);
@@ -249,7 +278,7 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     }
 }
 
-fn schedule_arrival(world: &mut World, delay: Duration, mut transmission: Transmission) {
+pub(crate) fn schedule_arrival(world: &mut World, delay: Duration, mut transmission: Transmission) {
     world.schedule_task(transmission.destination, delay, move |world| {
         if world.get_process(transmission.destination).replica.is_backlogged() {
             transmission.queue_delay += BACKLOG_RETRY_DELAY;

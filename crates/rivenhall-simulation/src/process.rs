@@ -185,7 +185,14 @@ fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
     (process.is_committing, process.commit_started_at) = (true, now);
     let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
     let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
-    world.schedule_task(id, stall + sync_time, move |world| finish_commit(world, id, records));
+    let write_time =
+        world.machines[id.machine].disk_bytes_per_second.map_or(Duration::ZERO, |rate| {
+            let sizes = records.iter().map(|(_, record)| record.encode().size_bytes() as u64);
+            Duration::from_secs(sizes.sum()) / rate
+        });
+    world.schedule_task(id, stall + write_time + sync_time, move |world| {
+        finish_commit(world, id, records)
+    });
     None
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use crate::network::Traffic;
 use crate::random::Random;
 
 /// Linux's initial receive window, and its largest send buffer.
@@ -19,6 +20,8 @@ pub struct TcpModel {
     pub packet_bytes: usize,
     /// Per packet, and below 1.
     pub loss_probability: f64,
+    /// Whether live batches and acks take datagrams with parity instead, if there is loss.
+    pub uses_parity: bool,
 }
 
 /// One direction of a connection.
@@ -43,14 +46,17 @@ impl TcpStream {
         round_trip: Duration,
         model: TcpModel,
         random: &mut Random,
+        traffic: &mut Traffic,
     ) -> Duration {
         let mut completed_at = now;
+        traffic.cross_region_bytes += size_bytes;
         while size_bytes > 0 {
             let mut sent_at = self.wait_for_window(now.max(self.sent_at));
             if std::mem::replace(&mut self.sent_at, sent_at) < sent_at
                 || self.packet_remaining_bytes == 0
             {
                 self.packet_remaining_bytes = model.packet_bytes;
+                traffic.cross_region_packet_count += 1;
                 while random.random_bool(model.loss_probability) {
                     sent_at += round_trip + LOSS_DETECTION_DELAY;
                 }

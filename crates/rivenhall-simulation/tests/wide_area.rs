@@ -17,7 +17,7 @@ fn create_run(duration_seconds: u64, loss_probability: f64) -> LatencyRun {
     let regions = Vec::from_iter((0..NODE_COUNT).map(|node| usize::from(node % 4)));
     LatencyRun {
         payload_sizes: vec![20_000],
-        tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability }),
+        tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability, uses_parity: false }),
         duration: Duration::from_secs(duration_seconds),
         ..LatencyRun::with_regions(&regions, |source, it| ROUND_TRIPS_MS[source][it], INTERVAL)
     }

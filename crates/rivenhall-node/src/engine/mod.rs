@@ -173,6 +173,9 @@ impl Engine {
                 self.replica.handle_disconnected(peer);
             }
             PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
+            PeerEvent::Overhead { peer, size_bytes } => {
+                self.received_bytes[peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
+            }
             PeerEvent::Fault(peer, reason) => self.replica.handle_fault(peer, reason),
         }
     }

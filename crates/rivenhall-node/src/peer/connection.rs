@@ -1,6 +1,8 @@
 //! One established connection: its reader task, writer task and heartbeat timer.
 
 use std::convert::Infallible;
+use std::net::TcpStream;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -8,6 +10,7 @@ use rivenhall_protocol::{MAX_REQUESTS_PER_PEER, NodeId, Refetched};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use super::datagram::Path;
 use super::error::ConnectionError;
 use super::heartbeat::Heartbeat;
 use super::send_queue::{LiveQueue, PeerSender};
@@ -21,6 +24,10 @@ pub(super) struct Connection {
     pub(super) peer: NodeId,
     pub(super) live: Arc<LiveQueue>,
     pub(super) heartbeat: Mutex<Heartbeat>,
+    /// A duplicate, for the socket's options and statistics.
+    pub(super) socket: TcpStream,
+    /// `None` if the peer uses only TCP.
+    pub(super) datagram_path: Option<Path>,
 }
 
 /// Announces the connection to the engine, and serves it until it fails or this future is dropped.
@@ -37,14 +44,19 @@ pub(super) async fn run_connection(
     let sender = PeerSender::new(transport.config.node, live.clone(), response_sender);
     transport.send_event(PeerEvent::Connected(peer, sender)).await;
 
+    let socket = match stream.get_ref().0.get_ref().as_fd().try_clone_to_owned() {
+        Ok(socket) => socket.into(),
+        Err(error) => return error.into(),
+    };
     let connection = Arc::new(Connection {
         transport: transport.clone(),
         peer,
         live,
         heartbeat: Mutex::new(Heartbeat::new(&transport.config.committee)),
+        socket,
+        datagram_path: Path::new(&transport.config, peer, &stream),
     });
-    let socket = stream.get_ref().0.get_ref();
-    let bbr_restarts = transport.config.socket_options.restart_bbr_periodically(socket);
+    let bbr_restarts = transport.config.socket_options.restart_bbr_periodically(&connection.socket);
     // Two tasks, so that an outgoing ack does not wait while an incoming batch is hashed.
     let (read_half, write_half) = tokio::io::split(stream);
     let supervisor = &transport.supervisor;
@@ -52,7 +64,9 @@ pub(super) async fn run_connection(
         supervisor.spawn_child(reader::read_frames(connection.clone(), read_half, byte_share));
     let writer =
         supervisor.spawn_child(writer::write_frames(connection.clone(), write_half, responses));
+    let datagrams = supervisor.spawn_child(Path::run(connection.clone()));
     let joined = tokio::select! {
+        joined = datagrams => joined,
         joined = reader => joined,
         joined = writer => joined,
         result = send_heartbeats(&connection) => Ok(result),

@@ -1,10 +1,12 @@
-//! The peer transport: one TCP connection with mutual TLS 1.3 per pair of nodes.
+//! The peer transport: one TCP connection with mutual TLS 1.3 per pair of nodes, and datagrams
+//! beside it under packet loss.
 //!
 //! The engine sees only [`PeerInputs`] and [`PeerSender`], so another transport can replace this
 //! module. The transport may drop any message; the protocol's repair fetches it again (R4).
 
 mod arrival;
 mod connection;
+mod datagram;
 mod error;
 mod frame;
 mod handshake;
@@ -26,6 +28,7 @@ use rivenhall_storage::StoreReader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Duration, Instant};
 
+pub(crate) use self::datagram::Endpoint;
 pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::socket::SocketOptions;
@@ -57,6 +60,11 @@ pub(crate) enum PeerEvent {
     Connected(NodeId, PeerSender),
     Disconnected(NodeId),
     RoundTrip(NodeId, Duration),
+    /// What the peer's datagrams held besides messages, such as parity.
+    Overhead {
+        peer: NodeId,
+        size_bytes: u64,
+    },
     /// The peer sent a frame that no honest node produces.
     Fault(NodeId, &'static str),
 }
@@ -74,6 +82,7 @@ pub(crate) struct TransportConfig {
     pub(crate) committee: Arc<Committee>,
     pub(crate) node: NodeId,
     pub(crate) socket_options: SocketOptions,
+    pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) trust: SharedTrust,
     pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
 }
@@ -118,6 +127,8 @@ pub(crate) fn start_transport(
         messages,
         supervisor: supervisor.clone(),
     };
+    let endpoint = transport.config.endpoint.clone();
+    supervisor.spawn_service("peer datagrams", endpoint.run(listener.clone()));
     link::start_links(Arc::new(transport), listener);
     PeerInputs { events: event_receiver, messages: message_receiver }
 }

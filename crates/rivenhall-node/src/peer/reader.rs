@@ -24,7 +24,7 @@ use super::tls::PeerStream;
 use super::{PeerEvent, ReceivedMessage};
 
 /// A larger batch of signatures is hardly faster per signature.
-const MAX_BUNDLE_LENGTH: usize = 64;
+pub(super) const MAX_BUNDLE_LENGTH: usize = 64;
 
 enum Frame {
     Message(UnverifiedMessage, OwnedSemaphorePermit),
@@ -86,7 +86,7 @@ async fn handle_bundle(
     arrival: &mut ArrivalEstimator,
     bundle: Vec<Result<Frame, ConnectionError>>,
 ) -> Result<(), ConnectionError> {
-    let Connection { ref transport, peer, ref live, ref heartbeat } = *connection;
+    let Connection { ref transport, peer, ref live, ref heartbeat, .. } = *connection;
     let (mut frames, mut ping_nonce, mut result) = (Vec::new(), None, Ok(()));
     for frame in bundle {
         match frame {
@@ -115,7 +115,7 @@ async fn handle_bundle(
     result
 }
 
-async fn pass_messages(
+pub(super) async fn pass_messages(
     connection: &Connection,
     mut frames: Vec<(UnverifiedMessage, (OwnedSemaphorePermit, Instant))>,
 ) -> Result<(), ConnectionError> {

@@ -1,4 +1,4 @@
-//! The TCP congestion control and receive window of peer connections.
+//! The TCP congestion control, receive window and statistics of peer connections.
 //!
 //! Both are set before a connection is established. A socket that starts with BBR keeps pacing its
 //! packets on some kernels, whatever replaces it.
@@ -56,20 +56,15 @@ impl SocketOptions {
     /// Every 10 s, BBR cuts its window to 4 packets for over 200 ms to drain the path's queue. A
     /// stream below the path's capacity has built none, and only stalls. A restart resets that timer
     /// and keeps the window (`journal/congestion-control.md`).
-    pub(super) fn restart_bbr_periodically<'a>(
-        &'a self,
-        socket: &TcpStream,
-    ) -> impl Future<Output = Infallible> + use<'a> {
-        let has_bbr = self.congestion_control.as_deref() == Some(BBR);
-        let socket = has_bbr.then(|| self.log_failure(socket.as_fd().try_clone_to_owned()));
-        async move {
-            let Some(socket) = socket.flatten() else { return std::future::pending().await };
-            loop {
-                // Selecting the current algorithm has no effect, and every kernel allows Reno.
-                self.log_failure(set_tcp_congestion(&socket, "reno"));
-                self.log_failure(set_tcp_congestion(&socket, BBR));
-                tokio::time::sleep(BBR_RESTART_INTERVAL).await;
-            }
+    pub(super) async fn restart_bbr_periodically(&self, socket: impl AsFd) -> Infallible {
+        if self.congestion_control.as_deref() != Some(BBR) {
+            return std::future::pending().await;
+        }
+        loop {
+            // Selecting the current algorithm has no effect, and every kernel allows Reno.
+            self.log_failure(set_tcp_congestion(&socket, "reno"));
+            self.log_failure(set_tcp_congestion(&socket, BBR));
+            tokio::time::sleep(BBR_RESTART_INTERVAL).await;
         }
     }
 
@@ -125,6 +120,38 @@ fn open_receive_window(socket: &impl AsRawFd) {
     }
 }
 
+/// The counts wrap.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TcpStatistics {
+    pub(super) sent_count: u32,
+    /// Retransmissions, except for those that have proved spurious. It can therefore fall.
+    pub(super) lost_count: u32,
+    pub(super) segment_bytes: usize,
+    /// Whether a retransmission is unacknowledged, so that its cause is not known yet.
+    pub(super) is_recovering: bool,
+}
+
+#[expect(unsafe_code, reason = "neither rustix nor socket2 has TCP_INFO")]
+pub(super) fn read_statistics(socket: &impl AsRawFd) -> io::Result<TcpStatistics> {
+    // SAFETY: the struct has only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (pointer, mut length) =
+        ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes at `pointer`, which are those of `info`.
+    let status = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length)
+    };
+    if status != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(TcpStatistics {
+        sent_count: info.tcpi_data_segs_out,
+        lost_count: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
+        segment_bytes: info.tcpi_snd_mss as usize,
+        is_recovering: info.tcpi_retrans > 0,
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use rustix::net::sockopt::{socket_recv_buffer_size, tcp_congestion};
@@ -136,7 +163,13 @@ mod tests {
     async fn both_ends_get_the_options_and_an_unknown_algorithm_is_an_error() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let create_options = |name: &str| {
-            SocketOptions::new(&NetworkConfig { congestion_control: Some(name.into()) }, &listener)
+            SocketOptions::new(
+                &NetworkConfig {
+                    congestion_control: Some(name.into()),
+                    ..NetworkConfig::default()
+                },
+                &listener,
+            )
         };
         assert_eq!(create_options("none").err().unwrap().parameter, "network.congestion_control");
         // Every kernel allows Reno.

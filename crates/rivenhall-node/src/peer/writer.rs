@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use super::Transport;
 use super::connection::Connection;
+use super::datagram::Path;
 use super::error::ConnectionError;
 use super::frame::{FrameHeader, FrameWriter};
 use super::tls::PeerStream;
@@ -66,7 +67,12 @@ async fn write_live_frames(
     for header in pong.into_iter().chain(frames.heartbeat) {
         stream.push_frame(header, Encoded::default());
     }
+    let mut block = connection.datagram_path.as_ref().and_then(Path::start_block);
     for outgoing in frames.messages.into_messages() {
+        if block.as_mut().is_some_and(|it| it.push_message(&outgoing, &connection.transport.store))
+        {
+            continue;
+        }
         if let Outgoing::Message(PeerMessage::Ack(ack)) = &outgoing
             && connection.transport.config.interceptor.is_none()
         {
@@ -82,6 +88,9 @@ async fn write_live_frames(
                 send_message(connection, stream, message).await?;
             }
         }
+    }
+    if let Some((path, block)) = connection.datagram_path.as_ref().zip(block) {
+        path.send_block(block).await;
     }
     Ok(())
 }

@@ -55,6 +55,8 @@ pub enum PeerFault {
     Fetch,
     #[error("the signers of a relay request are not in ascending order")]
     RelayRequest,
+    #[error("malformed datagram")]
+    Datagram,
 }
 
 impl PeerFault {
@@ -75,6 +77,7 @@ impl PeerFault {
             Self::Evidence => "evidence",
             Self::Fetch => "fetch",
             Self::RelayRequest => "relay_request",
+            Self::Datagram => "datagram",
         }
     }
 }

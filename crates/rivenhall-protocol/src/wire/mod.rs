@@ -4,6 +4,7 @@
 pub(crate) mod codec;
 pub(crate) mod feed;
 pub(crate) mod number_check;
+pub(crate) mod parity;
 pub(crate) mod recovery_message;
 pub(crate) mod send_queue;
 pub(crate) mod snapshot_message;

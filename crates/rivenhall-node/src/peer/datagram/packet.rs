@@ -1,0 +1,174 @@
+//! The format and encryption of a datagram. Integers are big-endian.
+//!
+//! The sender's ID (`u32`) and a packet number (`u64`) are in the clear, and form the nonce. The
+//! rest is encrypted, with a key for each direction that is exported from the TLS connection.
+//!
+//! | First byte | Packet   | Followed by                                                            |
+//! |------------|----------|------------------------------------------------------------------------|
+//! | 0          | fragment | `u32` block size, `u16` data count, parity count and index, its bytes  |
+//! | 1          | probe    | padding to the largest size                                            |
+//! | 2          | report   | `u64` packet number of the probe, `u64` count of packets that preceded |
+
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::{Buf, BufMut, Bytes};
+use rivenhall_protocol::{BlockLayout, NodeId};
+use tokio_rustls::TlsStream;
+
+use crate::peer::tls::PeerStream;
+
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL rivenhall datagram";
+const TAG_BYTES: usize = 16;
+const FRAGMENT_HEADER_BYTES: usize = 11;
+/// What a datagram adds to its fragment.
+pub(super) const OVERHEAD_BYTES: usize = NONCE_LEN + FRAGMENT_HEADER_BYTES + TAG_BYTES;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Packet {
+    /// The fragments of a block have consecutive packet numbers.
+    Fragment {
+        layout: BlockLayout,
+        index: u16,
+        bytes: Bytes,
+    },
+    /// As large as a packet with a fragment of this size.
+    Probe {
+        fragment_bytes: usize,
+    },
+    Report {
+        probe_number: u64,
+        received_count: u64,
+    },
+}
+
+impl Packet {
+    pub(super) fn decode(mut bytes: Bytes) -> Option<Self> {
+        match (bytes.try_get_u8().ok()?, bytes.len() + 1) {
+            (0, FRAGMENT_HEADER_BYTES..) => {
+                let layout = BlockLayout {
+                    size_bytes: bytes.get_u32(),
+                    data_count: bytes.get_u16(),
+                    parity_count: bytes.get_u16(),
+                };
+                Some(Self::Fragment { layout, index: bytes.get_u16(), bytes })
+            }
+            (1, size_bytes @ FRAGMENT_HEADER_BYTES..) => {
+                Some(Self::Probe { fragment_bytes: size_bytes - FRAGMENT_HEADER_BYTES })
+            }
+            (2, 17) => Some(Self::Report {
+                probe_number: bytes.get_u64(),
+                received_count: bytes.get_u64(),
+            }),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_data(&self) -> bool {
+        matches!(self, Self::Fragment { layout, index, .. } if *index < layout.data_count)
+    }
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        match *self {
+            Self::Fragment { layout, index, ref bytes } => {
+                output.put_u8(0);
+                output.put_u32(layout.size_bytes);
+                for value in [layout.data_count, layout.parity_count, index] {
+                    output.put_u16(value);
+                }
+                output.put_slice(bytes);
+            }
+            Self::Probe { fragment_bytes } => {
+                output.put_bytes(1, FRAGMENT_HEADER_BYTES + fragment_bytes);
+            }
+            Self::Report { probe_number, received_count } => {
+                output.put_u8(2);
+                output.put_u64(probe_number);
+                output.put_u64(received_count);
+            }
+        }
+    }
+}
+
+/// The index of the node that `datagram` claims to come from.
+pub(super) fn read_sender_index(mut datagram: &[u8]) -> Option<usize> {
+    Some(datagram.try_get_u32().ok()? as usize)
+}
+
+/// One direction of one connection. Unlike AES-GCM, ChaCha20-Poly1305 needs no key update however
+/// long that lasts (RFC 9001, section 6.6).
+pub(super) struct PacketKey {
+    sender: NodeId,
+    key: LessSafeKey,
+}
+
+impl PacketKey {
+    pub(super) fn export(stream: &PeerStream, sender: NodeId) -> Self {
+        let context = Some(&sender.0.to_be_bytes()[..]);
+        let secret = match stream {
+            TlsStream::Client(stream) => {
+                stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, context)
+            }
+            TlsStream::Server(stream) => {
+                stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, context)
+            }
+        };
+        Self::new(sender, secret.expect("the handshake is complete"))
+    }
+
+    fn new(sender: NodeId, secret: [u8; 32]) -> Self {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &secret).expect("the key has 32 bytes");
+        Self { sender, key: LessSafeKey::new(key) }
+    }
+
+    /// Replaces the content of `datagram`. No two calls may have the same `number`.
+    pub(super) fn seal_packet(&self, number: u64, packet: &Packet, datagram: &mut Vec<u8>) {
+        datagram.clear();
+        datagram.put_u32(self.sender.0.into());
+        datagram.put_u64(number);
+        packet.encode(datagram);
+        let (header, content) = datagram.split_first_chunk_mut().expect("the header is written");
+        let nonce = Nonce::assume_unique_for_key(*header);
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), content);
+        datagram.put_slice(tag.expect("a datagram is below the cipher's size limit").as_ref());
+    }
+
+    /// Returns the packet number and the plaintext, if `datagram` is authentic.
+    pub(super) fn open_packet(&self, mut datagram: Vec<u8>) -> Option<(u64, Bytes)> {
+        let (&mut header, content) = datagram.split_first_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(header);
+        let size_bytes = self.key.open_in_place(nonce, Aad::empty(), content).ok()?.len();
+        let [_, _, _, _, number @ ..] = header;
+        let plaintext = Bytes::from(datagram).slice(NONCE_LEN..NONCE_LEN + size_bytes);
+        Some((u64::from_be_bytes(number), plaintext))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unchanged_datagram_opens_and_only_with_its_key() {
+        let [key, other_key] = [1, 2].map(|seed| PacketKey::new(NodeId(3), [seed; 32]));
+        let (layout, bytes) = (BlockLayout::new(8, 1400, 0.0), Bytes::from_static(b"transfer"));
+        for (packet, size_bytes) in [
+            (Packet::Fragment { layout, index: 1, bytes }, OVERHEAD_BYTES + 8),
+            (Packet::Probe { fragment_bytes: 8 }, OVERHEAD_BYTES + 8),
+            (Packet::Report { probe_number: 5, received_count: 4 }, 45),
+        ] {
+            let mut datagram = Vec::new();
+            key.seal_packet(7, &packet, &mut datagram);
+            assert_eq!((read_sender_index(&datagram), datagram.len()), (Some(3), size_bytes));
+            assert!(!datagram.windows(8).any(|window| window == b"transfer"));
+            assert_eq!(other_key.open_packet(datagram.clone()), None);
+            for index in 0..datagram.len() {
+                let mut changed = datagram.clone();
+                changed[index] ^= 1;
+                assert_eq!(key.open_packet(changed), None);
+                assert_eq!(key.open_packet(datagram[..index].to_vec()), None);
+            }
+            let (number, plaintext) = key.open_packet(datagram).unwrap();
+            assert_eq!(Packet::decode(plaintext.slice(..FRAGMENT_HEADER_BYTES - 1)), None);
+            assert_eq!((number, Packet::decode(plaintext)), (7, Some(packet)));
+        }
+    }
+}

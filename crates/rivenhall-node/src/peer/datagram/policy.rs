@@ -1,0 +1,179 @@
+//! When datagrams are used: while this node's links lose packets, and on each path only while its
+//! peer reports that they arrive. Time is an argument.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// At 0.1% and the reference load, a node loses a packet or two each second, over all of its links.
+const LOSS_HALF_LIFE: Duration = Duration::from_secs(8);
+/// Parity starts once the decayed count of lost packets exceeds the first, and ends below the second.
+const START_LOST_COUNT: f64 = 3.0;
+const STOP_LOST_COUNT: f64 = 1.0;
+/// More loss than one packet in this many is congestion or an outage, for which parity is no remedy.
+const CONGESTION_LOSS_DIVISOR: u64 = 16;
+/// Keeps chance from reaching that ratio in a small sample.
+const CONGESTION_MIN_LOST_COUNT: u64 = 4;
+/// A connection without a feed has one or two writes a second, which are not worth a probe.
+const MIN_WRITES_PER_TICK: u32 = 5;
+/// One probe or report can be lost.
+const REPORT_VALIDITY_TICKS: u32 = 3;
+const BACKOFF_FACTOR: u32 = 4;
+const MAX_BACKOFF_TICKS: u32 = 64;
+/// Datagrams have no window. This is about what TCP's allows on the longest path, and the excess
+/// takes TCP.
+const MAX_BYTES_PER_SECOND: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PacketCounts {
+    pub(super) sent_count: u64,
+    pub(super) lost_count: u64,
+}
+
+impl PacketCounts {
+    fn is_congested(self) -> bool {
+        self.lost_count > CONGESTION_MIN_LOST_COUNT + self.sent_count / CONGESTION_LOSS_DIVISOR
+    }
+}
+
+/// The loss on all links to other regions. One link alone has too few packets for an estimate.
+pub(super) struct LossMeter {
+    sent_count: f64,
+    lost_count: f64,
+    updated_at: Instant,
+    is_lossy: bool,
+}
+
+impl LossMeter {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { sent_count: 0.0, lost_count: 0.0, updated_at: now, is_lossy: false }
+    }
+
+    pub(super) fn add_sample(&mut self, now: Instant, counts: PacketCounts) {
+        if counts.is_congested() {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let decay = 0.5_f64.powf(elapsed.div_duration_f64(LOSS_HALF_LIFE));
+        self.sent_count = self.sent_count * decay + counts.sent_count as f64;
+        self.lost_count = self.lost_count * decay + counts.lost_count as f64;
+        self.is_lossy =
+            self.lost_count > if self.is_lossy { STOP_LOST_COUNT } else { START_LOST_COUNT };
+    }
+
+    /// Zero unless losses are frequent enough for parity.
+    pub(super) fn get_loss_probability(&self) -> f64 {
+        if self.is_lossy { self.lost_count / (self.sent_count + self.lost_count) } else { 0.0 }
+    }
+}
+
+/// A circuit breaker, in place of congestion control. It also keeps a path on TCP if a firewall
+/// drops its datagrams.
+#[derive(Default)]
+pub(super) struct CircuitBreaker {
+    /// Since the last tick, over TCP or as datagrams.
+    write_count: u32,
+    remaining_bytes: usize,
+    valid_ticks: u32,
+    suspended_ticks: u32,
+    backoff_ticks: u32,
+    /// Both of the last report.
+    probe_number: u64,
+    received_count: u64,
+}
+
+impl CircuitBreaker {
+    /// Counts a write, and returns whether it may use datagrams.
+    pub(super) fn admit_write(&mut self) -> bool {
+        self.write_count = self.write_count.saturating_add(1);
+        self.valid_ticks > 0 && self.remaining_bytes > 0
+    }
+
+    pub(super) fn count_bytes(&mut self, size_bytes: usize) {
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(size_bytes);
+    }
+
+    /// Returns whether the path is busy and not suspended, and so is worth a measurement.
+    pub(super) fn handle_tick(&mut self, tick_interval: Duration) -> bool {
+        self.remaining_bytes = MAX_BYTES_PER_SECOND * tick_interval.as_secs() as usize;
+        self.valid_ticks = self.valid_ticks.saturating_sub(1);
+        self.suspended_ticks = self.suspended_ticks.saturating_sub(1);
+        std::mem::take(&mut self.write_count) >= MIN_WRITES_PER_TICK && self.suspended_ticks == 0
+    }
+
+    /// Returns the packets since the previous report, unless this one is older.
+    pub(super) fn handle_report(
+        &mut self,
+        probe_number: u64,
+        received_count: u64,
+    ) -> Option<PacketCounts> {
+        let sent_count = probe_number.checked_sub(self.probe_number)?;
+        let lost_count =
+            sent_count.saturating_sub(received_count.checked_sub(self.received_count)?);
+        (self.probe_number, self.received_count) = (probe_number, received_count);
+        let counts = PacketCounts { sent_count, lost_count };
+        if counts.is_congested() {
+            self.backoff_ticks = (self.backoff_ticks * BACKOFF_FACTOR).clamp(2, MAX_BACKOFF_TICKS);
+            (self.valid_ticks, self.suspended_ticks) = (0, self.backoff_ticks);
+        } else if self.suspended_ticks == 0 {
+            // The first report after a suspension covers no load.
+            self.backoff_ticks = self.backoff_ticks.saturating_sub(self.valid_ticks.min(1));
+            self.valid_ticks = REPORT_VALIDITY_TICKS;
+        }
+        Some(counts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn recurring_loss_starts_parity_but_a_single_loss_or_congestion_does_not() {
+        let (mut now, mut meter) = (Instant::now(), LossMeter::new(Instant::now()));
+        let mut add_samples = |sample_count, lost_count| {
+            for _ in 0..sample_count {
+                now += SECOND;
+                meter.add_sample(now, PacketCounts { sent_count: 1000, lost_count });
+            }
+            (meter.get_loss_probability() * 1000.0).round()
+        };
+        assert_eq!([add_samples(1, 2), add_samples(9, 200), add_samples(30, 0)], [0.0; 3]);
+        assert_eq!([add_samples(30, 1), add_samples(60, 10), add_samples(60, 0)], [1.0, 10.0, 0.0]);
+        assert!(!meter.is_lossy);
+    }
+
+    /// One character per tick of a busy path, which delivers `+` all, `h` half or `-` none of its
+    /// datagrams. The result shows whether it then uses `D`atagrams or `t`cp.
+    fn list_transports(conditions: &str) -> String {
+        let (mut breaker, mut sent_count, mut received_count) = (CircuitBreaker::default(), 0, 0);
+        let run_tick = |condition| {
+            let datagram_count = (0..100).filter(|_| breaker.admit_write()).count() as u64;
+            sent_count += datagram_count;
+            received_count += datagram_count * "-h+".find(condition).unwrap() as u64 / 2;
+            if breaker.handle_tick(SECOND) && condition != '-' {
+                breaker.handle_report(sent_count, received_count);
+            }
+            if breaker.admit_write() { 'D' } else { 't' }
+        };
+        conditions.chars().map(run_tick).collect()
+    }
+
+    #[test]
+    fn path_uses_tcp_without_reports_and_backs_off_under_congestion() {
+        assert_eq!(list_transports("---++----"), "tttDDDDtt");
+        assert_eq!(list_transports("+hhhhhhhhhhhh+++"), "DttDttttttttDttt");
+    }
+
+    #[test]
+    fn bytes_above_the_rate_limit_take_tcp_and_an_idle_path_is_not_probed() {
+        let mut breaker = CircuitBreaker::default();
+        assert!(!breaker.handle_tick(SECOND));
+        breaker.handle_report(0, 0);
+        assert!(breaker.admit_write());
+        breaker.count_bytes(MAX_BYTES_PER_SECOND);
+        assert!(!breaker.admit_write());
+    }
+}
