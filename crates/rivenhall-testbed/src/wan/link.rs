@@ -32,13 +32,30 @@ pub(crate) struct LinkConditions {
 impl LinkConditions {
     /// Draws the time from the departure of a chunk until all of its packets have arrived.
     pub(super) fn sample_delay(&self, size_bytes: usize, rng: &mut impl Rng) -> Duration {
-        let jitter = self.jitter.mul_f64(rng.random());
-        self.round_trip / 2 + jitter + self.sample_retransmission_stall(size_bytes, rng)
+        self.sample_transit_time(rng) + self.sample_retransmission_stall(size_bytes, rng)
+    }
+
+    /// `None` if the datagram is lost. Above the MTU, that happens if any of its IP fragments is.
+    pub(super) fn sample_datagram_delay(
+        &self,
+        size_bytes: usize,
+        rng: &mut impl Rng,
+    ) -> Option<Duration> {
+        self.sample_delivery(size_bytes, rng).then(|| self.sample_transit_time(rng))
+    }
+
+    fn sample_transit_time(&self, rng: &mut impl Rng) -> Duration {
+        self.round_trip / 2 + self.jitter.mul_f64(rng.random())
+    }
+
+    /// Draws whether all packets of a chunk arrive.
+    fn sample_delivery(&self, size_bytes: usize, rng: &mut impl Rng) -> bool {
+        let packet_count = size_bytes.div_ceil(self.mtu_bytes - HEADER_BYTES);
+        rng.random_bool((1.0 - self.loss_probability).powi(packet_count as i32))
     }
 
     fn sample_retransmission_stall(&self, size_bytes: usize, rng: &mut impl Rng) -> Duration {
-        let packet_count = size_bytes.div_ceil(self.mtu_bytes - HEADER_BYTES);
-        if rng.random_bool((1.0 - self.loss_probability).powi(packet_count as i32)) {
+        if self.sample_delivery(size_bytes, rng) {
             return Duration::ZERO;
         }
         // With RACK, the sender retransmits one round trip plus a reordering window of a quarter

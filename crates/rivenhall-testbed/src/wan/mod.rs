@@ -1,26 +1,34 @@
-//! WAN emulation without kernel support: a TCP proxy between each pair of nodes.
+//! WAN emulation without kernel support: a TCP and UDP proxy between each pair of nodes.
 //!
 //! The proxy cannot read TLS, so the listening port identifies the dialer: there is one listener
 //! per ordered pair, and each node gets a committee file with its own proxy addresses.
 
+mod datagrams;
 mod link;
 mod proxy;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    io,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::SmallRng};
-use tokio::{net::TcpListener, sync::watch, task::JoinSet, time::Instant};
+use tokio::{
+    net::{TcpListener, UdpSocket},
+    sync::watch,
+    task::JoinSet,
+    time::Instant,
+};
 
 pub(crate) use self::link::LinkConditions;
 use self::{
+    datagrams::proxy_datagrams,
     link::Uplink,
-    proxy::{Link, proxy_connection},
+    proxy::{Link, WINDOW_BYTES, proxy_connection},
 };
 
 /// The proxies of one cluster. Dropping it closes their listeners and connections.
@@ -57,10 +65,9 @@ impl Wan {
         let mut listeners = JoinSet::new();
         for dialer in 0..node_count {
             for target in (0..node_count).filter(|&target| target != dialer) {
-                let listener =
-                    TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.with_context(|| {
-                        format!("cannot bind the proxy from node {dialer} to node {target}")
-                    })?;
+                let (listener, socket) = bind_port().await.with_context(|| {
+                    format!("cannot bind the proxy from node {dialer} to node {target}")
+                })?;
                 peer_addresses[dialer][target] = listener.local_addr()?;
                 listeners.spawn(accept_connections(
                     listener,
@@ -69,14 +76,19 @@ impl Wan {
                     links[target][dialer].clone(),
                     SmallRng::from_rng(&mut rng),
                 ));
+                let (address, link) = (node_addresses[target], links[dialer][target].clone());
+                let rng = SmallRng::from_rng(&mut rng);
+                listeners.spawn(async move {
+                    proxy_datagrams(socket, address, &link, rng).await.into()
+                });
             }
         }
         Ok(Self { links, peer_addresses, listeners })
     }
 
-    /// Two listeners per pair of nodes, and the two sockets of the pair's connection.
+    /// Per pair of nodes: two listeners, two UDP sockets, and the two sockets of its connection.
     pub(crate) fn count_file_descriptors(node_count: usize) -> usize {
-        2 * node_count * (node_count - 1)
+        3 * node_count * (node_count - 1)
     }
 
     /// The address at which `dialer` reaches each node.
@@ -103,6 +115,19 @@ impl Wan {
     pub(crate) async fn wait_for_failure(&mut self) -> anyhow::Error {
         let result = self.listeners.join_next().await.expect("a cluster has several nodes");
         result.unwrap_or_else(anyhow::Error::new)
+    }
+}
+
+/// Binds a port that is free for both protocols.
+async fn bind_port() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let socket = match UdpSocket::bind(listener.local_addr()?).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+            result => result?,
+        };
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, WINDOW_BYTES)?;
+        return Ok((listener, socket));
     }
 }
 

@@ -48,12 +48,23 @@ pub(super) struct Link {
 }
 
 impl Link {
+    pub(super) fn schedule_departure(&self, size_bytes: usize) -> Instant {
+        let now = Instant::now();
+        self.uplink.as_ref().map_or(now, |uplink| uplink.schedule_departure(now, size_bytes))
+    }
+
     async fn wait_until_open(&self) {
         if *self.is_blocked.borrow() {
             // `self` owns the sender, so the channel cannot close.
             let _ = self.is_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await;
         }
     }
+}
+
+/// Returns a copy of what `read` writes into the thread's buffer.
+pub(super) fn read_bytes(read: impl FnOnce(&mut [u8]) -> io::Result<usize>) -> io::Result<Bytes> {
+    READ_BUFFER
+        .with_borrow_mut(|buffer| read(buffer).map(|size| Bytes::copy_from_slice(&buffer[..size])))
 }
 
 /// Connects `dialer` to `target_address` and forwards both directions until they have closed.
@@ -159,18 +170,12 @@ impl<'a> DelayQueue<'a> {
     }
 
     fn read_chunk(&mut self, reader: &ReadHalf<'_>) {
-        let result = READ_BUFFER.with_borrow_mut(|buffer| {
-            reader.try_read(buffer).map(|size| Bytes::copy_from_slice(&buffer[..size]))
-        });
-        let data = match result {
+        let data = match read_bytes(|buffer| reader.try_read(buffer)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
             // A reset ends the stream like a close.
             result => result.unwrap_or_default(),
         };
-        let now = Instant::now();
-        let uplink = self.link.uplink.as_ref();
-        self.last_departure =
-            uplink.map_or(now, |uplink| uplink.schedule_departure(now, data.len()));
+        self.last_departure = self.link.schedule_departure(data.len());
         let delay = self.link.conditions.sample_delay(data.len(), &mut self.rng);
         self.is_source_closed = data.is_empty();
         self.queued_bytes += data.len();

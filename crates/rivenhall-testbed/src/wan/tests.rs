@@ -213,3 +213,21 @@ async fn blocked_link_applies_backpressure() {
     dialer.shutdown().await.unwrap();
     assert_eq!(read_until_closed(&mut target).await.len(), sent_bytes);
 }
+
+#[tokio::test]
+async fn datagrams_are_delayed_and_some_are_lost() {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let conditions = LinkConditions { loss_probability: 0.2, ..LONG_LINK };
+    let wan =
+        Wan::start(&[socket.local_addr().unwrap(); 2], |_, _| conditions, None, 1).await.unwrap();
+    let started_at = Instant::now();
+    for index in 0..100 {
+        socket.send_to(&[index], wan.get_peer_addresses(0)[1]).await.unwrap();
+    }
+    let mut indexes = [0; 50];
+    for buffer in indexes.chunks_mut(1) {
+        timeout(TEST_TIMEOUT, socket.recv(buffer)).await.unwrap().unwrap();
+        assert!(started_at.elapsed() >= LONG_LINK.round_trip / 2);
+    }
+    assert!(indexes.is_sorted() && indexes[49] > 49, "{indexes:?}");
+}

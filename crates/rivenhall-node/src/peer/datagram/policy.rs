@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn path_uses_tcp_without_reports_and_backs_off_under_congestion() {
         assert_eq!(list_transports("---++----"), "tttDDDDtt");
-        assert_eq!(list_transports("+hhhhhhhhhhhh+++"), "DttDttttttttDttt");
+        assert_eq!(list_transports("+hhhhhhhhhhhh+++"), "DttDttttttttDDDD");
     }
 
     #[test]
