@@ -1,8 +1,10 @@
 //! Reservation of consecutive loopback ports for clusters that run on one machine.
 
 use std::io;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use tokio::net::TcpSocket;
 
@@ -13,13 +15,13 @@ const CANDIDATE_PORTS: Range<usize> = 10_240..16_384;
 /// Ports are reserved in aligned blocks; each block costs one file descriptor.
 const BLOCK_PORT_COUNT: usize = 16;
 
-/// Consecutive TCP ports that no other caller of [`reserve_ports`] gets until this is dropped.
+/// Consecutive ports that no other caller of [`reserve_ports`] gets until this is dropped.
 #[derive(Debug)]
 pub struct PortReservation {
     first_port: u16,
-    /// A UDP socket on the first port of each block is the lock between processes: it leaves the
-    /// TCP port free, and the kernel releases it when the process dies.
-    _block_locks: Vec<UdpSocket>,
+    /// An abstract socket for each block is the lock between processes: it belongs to the same
+    /// network namespace as the ports, and the kernel releases it when the process dies.
+    _block_locks: Vec<UnixDatagram>,
 }
 
 impl PortReservation {
@@ -47,7 +49,11 @@ pub fn reserve_ports(port_count: usize) -> io::Result<PortReservation> {
 
 fn try_reserve_range(ports: Range<u16>) -> io::Result<PortReservation> {
     let block_locks = (ports.clone().step_by(BLOCK_PORT_COUNT))
-        .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)))
+        .map(|port| {
+            UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!(
+                "rivenhall-ports-{port}"
+            ))?)
+        })
         .collect::<io::Result<_>>()?;
     for port in ports.clone() {
         // The probe does not listen, so a copy in a concurrently forked child blocks no later bind.
