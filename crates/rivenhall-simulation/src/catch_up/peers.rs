@@ -11,7 +11,8 @@ use super::{CatchUpRun, DELIVERY_ROUND_COUNT, INTERVAL, OWN_NODE, get_round};
 use crate::random::Random;
 use crate::tcp::{TcpModel, TcpStream};
 
-const TCP_MODEL: TcpModel = TcpModel { packet_bytes: 60_000, loss_probability: 0.0 };
+const TCP_MODEL: TcpModel =
+    TcpModel { packet_bytes: 60_000, loss_probability: 0.0, uses_parity: false };
 /// The socket buffers, and what a send queue finds in the cache. Beyond this, pushed batches are dropped.
 const MAX_QUEUED_BYTES: usize = 20 << 20;
 /// A response waits for a commit, and is loaded.
@@ -94,8 +95,14 @@ impl<'a> ScriptedPeers<'a> {
         let (round_trip, size_bytes) =
             (self.run.get_round_trip(OWN_NODE, peer), frame.size_bytes());
         let random = &mut Random::seed_from_u64(0);
-        let sent_at =
-            connection.stream.send_bytes(self.now, size_bytes, round_trip, TCP_MODEL, random);
+        let sent_at = connection.stream.send_bytes(
+            self.now,
+            size_bytes,
+            round_trip,
+            TCP_MODEL,
+            random,
+            &mut Default::default(),
+        );
         connection.queued_bytes += size_bytes;
         connection.frames.push_back((sent_at + round_trip / 2, frame));
     }
