@@ -93,7 +93,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for is_member_absent in [false, true] {
         println!("store, {} member absent:", if is_member_absent { "one" } else { "no" });
         let path = path.join("store");
-        run_store(&arguments, &log, OsFileSystem::create(&path)?, is_member_absent)?;
+        let run = || run_store(&arguments, &log, OsFileSystem::create(&path)?, is_member_absent);
+        // `log` has fragmented this thread's heap, which makes allocations slower than a node's.
+        std::thread::scope(|scope| scope.spawn(run).join().expect("the store does not panic"))?;
         std::fs::remove_dir_all(path)?;
     }
     Ok(())

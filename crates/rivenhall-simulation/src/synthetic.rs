@@ -25,6 +25,9 @@ pub struct SyntheticLoad {
     /// Messages of 2,000 bytes per second, from all peers together
     #[arg(long, default_value_t = 50_000)]
     pub rate: u64,
+    /// Makes the rate of peer i proportional to 1/i, instead of equal
+    #[arg(long)]
+    pub skewed: bool,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=60))]
     pub seconds: u64,
     /// Makes the node lag: batches arrive this much later than acks
@@ -127,6 +130,8 @@ impl SyntheticLoad {
         let count_messages =
             |batch_count| batch_count * self.rate * self.interval_ms / 1000 / node_count as u64;
         let mut message_counts = (0..).map(|it| count_messages(it + 1) - count_messages(it));
+        let total_weight: f64 = (1..node_count).map(|node| 1.0 / node as f64).sum();
+        let first_count = count_messages(node_count as u64) as f64 / total_weight;
         let mut chains: Vec<Vec<Tip>> = vec![Vec::new(); node_count];
         let mut parents: Vec<Option<Header>> = vec![None; node_count];
         let mut peers: Vec<_> = committee.node_ids().skip(1).collect();
@@ -150,6 +155,8 @@ impl SyntheticLoad {
                 let ack = Ack::sign(peer, round + 1, knowledge, tips, progress, committee, key);
                 let fields =
                     HeaderFields::new_child(committee, peer, parents[node].as_ref(), delivered);
+                let skewed_count = (first_count / node as f64).round() as u64;
+                let message_count = if self.skewed { skewed_count } else { message_count };
                 let batch = sign_batch(fields, message_count as usize, committee, key);
                 chains[node].push(batch.header.tip());
                 parents[node] = Some(batch.header.content.clone());
