@@ -196,9 +196,7 @@ impl NamedFile {
     }
 
     pub(crate) fn read_at(&self, offset: u64, size_bytes: u64) -> Result<Bytes> {
-        let mut buffer = vec![0; size_bytes as usize];
-        self.add_context("read", self.file.read_exact_at(&mut buffer, offset))?;
-        Ok(buffer.into())
+        Ok(self.add_context("read", self.file.read_to_vec(size_bytes as usize, offset))?.into())
     }
 
     pub(crate) fn write_at<'a>(

@@ -183,6 +183,13 @@ impl Segment {
     }
 }
 
+/// How much of a record to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    Metadata,
+    Whole,
+}
+
 /// Reads and verifies records. A failed verification is `StorageError::Damaged`.
 pub(crate) struct SegmentReader {
     segment: Segment,
@@ -208,8 +215,12 @@ impl SegmentReader {
         Self { read_ahead_bytes: READ_AHEAD_BYTES, ..self }
     }
 
-    pub(crate) fn set_read_ahead_bytes(&mut self, size_bytes: u64) {
-        self.read_ahead_bytes = size_bytes;
+    /// Loads the first `size_bytes` of the record that is read next, whose parts then share one
+    /// system call and one buffer.
+    pub(crate) fn prefetch_record(&mut self, position: Position, size_bytes: u64) -> Result<()> {
+        self.buffer = self.segment.file.read_at(position.offset, size_bytes)?;
+        self.buffer_offset = position.offset;
+        Ok(())
     }
 
     pub(crate) fn size_bytes(&self) -> u64 {
@@ -249,6 +260,18 @@ impl SegmentReader {
         Ok((header, Encoded { metadata, payload }))
     }
 
+    pub(crate) fn read_extent(
+        &mut self,
+        position: Position,
+        extent: Extent,
+    ) -> Result<(RecordHeader, Encoded)> {
+        if extent == Extent::Whole {
+            return self.read_record(position);
+        }
+        let (header, metadata) = self.read_metadata(position)?;
+        Ok((header, Encoded { metadata, payload: Bytes::new() }))
+    }
+
     /// S1: whether a later header states that the record at `damaged` was synced. Lengths cannot
     /// be trusted after damage, so every byte offset is tried.
     pub(crate) fn has_sync_proof(&self, damaged: Position) -> Result<bool> {
@@ -276,12 +299,14 @@ impl SegmentReader {
 
     /// The range must be within the file.
     fn read_bytes(&mut self, offset: u64, size_bytes: u64) -> Result<Bytes> {
-        if size_bytes >= self.read_ahead_bytes {
+        let is_buffered = offset >= self.buffer_offset
+            && offset + size_bytes <= self.buffer_offset + self.buffer.len() as u64;
+        if is_buffered && self.read_ahead_bytes == 0 {
+            let start = (offset - self.buffer_offset) as usize;
+            return Ok(self.buffer.slice(start..start + size_bytes as usize));
+        } else if size_bytes >= self.read_ahead_bytes {
             return self.segment.file.read_at(offset, size_bytes);
-        }
-        if offset < self.buffer_offset
-            || offset + size_bytes > self.buffer_offset + self.buffer.len() as u64
-        {
+        } else if !is_buffered {
             self.buffer = self
                 .segment
                 .file

@@ -150,6 +150,10 @@ impl File for MeteredFile {
         self.inner.read_exact_at(buffer, offset)
     }
 
+    fn read_to_vec(&self, size_bytes: usize, offset: u64) -> io::Result<Vec<u8>> {
+        self.inner.read_to_vec(size_bytes, offset)
+    }
+
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()> {
         let end_offset = offset + slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
         let Some(size) = self.size.upgrade() else {

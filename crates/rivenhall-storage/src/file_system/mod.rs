@@ -48,6 +48,11 @@ pub trait File: Send + Sync {
         1
     }
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Like [`Self::read_exact_at`], into a new buffer, which need not be cleared first.
+    fn read_to_vec(&self, size_bytes: usize, offset: u64) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; size_bytes];
+        self.read_exact_at(&mut buffer, offset).map(|()| buffer)
+    }
     /// Writes the concatenation of `slices`. After an error, any prefix may have been written.
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
     fn truncate(&self, size_bytes: u64) -> io::Result<()>;

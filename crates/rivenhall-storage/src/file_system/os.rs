@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::buffer::spare_capacity;
 use rustix::fs::{Mode, OFlags};
 
 use super::direct::DirectFile;
@@ -124,6 +125,19 @@ impl File for OsFile {
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
+    }
+
+    fn read_to_vec(&self, size_bytes: usize, offset: u64) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::with_capacity(size_bytes);
+        while buffer.len() < size_bytes {
+            let start = offset + buffer.len() as u64;
+            let read = || rustix::io::pread(&self.0, spare_capacity(&mut buffer), start);
+            if rustix::io::retry_on_intr(read)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        }
+        buffer.truncate(size_bytes);
+        Ok(buffer)
     }
 
     fn write_all_at(&self, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {

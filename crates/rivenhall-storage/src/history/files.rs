@@ -38,7 +38,7 @@ impl FileSummary {
 }
 
 /// Both lists are sorted by chain and height.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OutlineFile {
     pub(super) set: OutlineSet,
     /// Only those above the base, at which a snapshot may end.
@@ -79,13 +79,13 @@ impl OutlineFile {
         FileSummary { ranges: self.set.ranges.clone(), chain_bytes }
     }
 
-    fn extend(&mut self, other: &Self) {
+    fn append(&mut self, other: Self) {
         other.set.ranges.iter().for_each(|(chain, heights)| self.set.ranges.insert(chain, heights));
-        self.set.outlines.extend_from_slice(&other.set.outlines);
+        self.set.outlines.extend(other.set.outlines);
         self.set.outlines.sort_by_key(|outline| (outline.chain, outline.height));
         self.set.outlines.dedup_by_key(|outline| (outline.chain, outline.height));
-        self.headers.extend_from_slice(&other.headers);
-        self.headers.sort_by_key(|header| (header.sender, header.height));
+        self.headers.extend(other.headers);
+        self.headers.sort_by_cached_key(|header| (header.sender, header.height));
     }
 }
 
@@ -199,22 +199,24 @@ impl Store {
     ) -> Result<()> {
         let last_number = self.history.catalog.read().last_file_number;
         let min_bytes = (self.get_segment_bytes() / MIN_SEGMENT_DIVISOR) as usize;
-        let may_be_small = (self.history.catalog.read().files.get(&last_number))
-            .is_some_and(|summary| summary.chain_bytes.values().sum::<u64>() < min_bytes as u64);
-        let last = if may_be_small && replaced != Some(last_number) {
+        let is_last_large = self.history.catalog.read().large_file_number == Some(last_number);
+        let is_listed = self.history.catalog.read().files.contains_key(&last_number);
+        let last = if is_listed && !is_last_large && replaced != Some(last_number) {
             self.load_outline_file(last_number)?
         } else {
             None
         };
         let merged = last.filter(|file| file.estimate_memory_bytes() < min_bytes);
-        let mut file = OutlineFile::default();
-        merged.as_deref().into_iter().chain([&addition]).for_each(|part| file.extend(part));
+        let mut file = merged.as_deref().cloned().unwrap_or_default();
+        file.append(addition);
 
         let summary = file.to_summary();
         let prefix = self.encode_value(RANGES_MAGIC, &summary);
         let content = self.encode_value(OUTLINES_MAGIC, &file);
         self.directory.replace_file(FileName::Outlines(last_number + 1), &[&prefix, &content])?;
         self.publish_outline_file(last_number + 1, summary);
+        let is_large = file.estimate_memory_bytes() >= min_bytes;
+        self.history.catalog.write().large_file_number = is_large.then_some(last_number + 1);
         let mut old_numbers = merged.map(|_| last_number).into_iter().chain(replaced);
         old_numbers.try_for_each(|number| self.remove_outline_file(number))
     }

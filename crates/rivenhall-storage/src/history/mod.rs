@@ -56,6 +56,8 @@ struct HistoryCatalog {
     /// By file number.
     files: BTreeMap<u64, FileSummary>,
     last_file_number: u64,
+    /// A file that is known to be too large to merge, without loading it.
+    large_file_number: Option<u64>,
     archive_task: ArchiveTask,
 }
 

@@ -12,7 +12,7 @@ use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::identity::Identity;
 use crate::manifest::{CarriedRecord, Manifest};
-use crate::segment::{Position, Segment, SegmentReader};
+use crate::segment::{Extent, Position, Segment};
 use crate::summary::SegmentSummary;
 
 type DeliveriesByChain = BTreeMap<NodeId, Vec<Arc<Delivery>>>;
@@ -117,7 +117,8 @@ impl Maintainer {
         step: &Step,
         kept: &DeliveriesByChain,
     ) -> Result<BTreeSet<LogIndex>> {
-        let (reader, retired_index) = (step.reader, self.store.catalog.read().retired.last_index);
+        let reader = step.reader.keep_segments_open();
+        let retired_index = self.store.catalog.read().retired.last_index;
         let mut live = BTreeSet::from_iter(step.request.pinned.iter().copied());
         // Most references are to batches, which refer to nothing and so need no read.
         let mut batches = BTreeSet::new();
@@ -140,8 +141,7 @@ impl Maintainer {
 
         let mut unread = &live - &batches;
         while let Some(index) = unread.pop_last() {
-            let metadata =
-                ignore_unreadable(reader.read_stored(index, SegmentReader::read_metadata))?;
+            let metadata = ignore_unreadable(reader.read_stored(index, Extent::Metadata))?;
             if metadata.is_some_and(|(header, _)| !header.has_payload())
                 && let Some(record) = ignore_unreadable(reader.load_record(index))?
             {
@@ -186,9 +186,9 @@ impl Maintainer {
         let (store, file_number) = (&self.store, manifest.generation);
         store.identity.create_file(&store.directory, FileName::Carry(file_number))?;
         let carry = Segment::open_carry_file(&store.directory, file_number, store.identity.salt)?;
-        let mut offset = Identity::ENCODED_BYTES;
+        let (reader, mut offset) = (step.reader.keep_segments_open(), Identity::ENCODED_BYTES);
         for (&index, &size_bytes) in records {
-            match ignore_unreadable(step.reader.read_stored(index, SegmentReader::read_record))? {
+            match ignore_unreadable(reader.read_stored(index, Extent::Whole))? {
                 Some((_, record)) => {
                     drop(carry.write_records(Position { index, offset }, &[record])?)
                 }

@@ -3,7 +3,6 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, Header, LogIndex, NodeId,
     Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
@@ -13,7 +12,7 @@ use super::{StoreReader, StoredBatch};
 use crate::archive::{Archive, Chunk};
 use crate::error::{Result, StorageError};
 use crate::scan::decode_record;
-use crate::segment::SegmentReader;
+use crate::segment::Extent;
 use crate::summary::ChainProgress;
 
 /// A read that meets damage without a patch fails, and has the batch fetched again.
@@ -24,13 +23,6 @@ pub(crate) struct StoredDelivery<'a> {
     chunk: Option<(&'a Archive, Arc<Chunk>)>,
     /// Maintenance must not wait for the archive.
     may_read_archive: bool,
-}
-
-/// How much of a record to read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Extent {
-    Metadata,
-    Whole,
 }
 
 impl StoreReader {
@@ -80,11 +72,7 @@ impl StoreReader {
 
     /// Reads from the disk, never from a cache.
     pub(crate) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
-        if extent == Extent::Whole {
-            return Ok(self.read_stored(index, SegmentReader::read_record)?.1);
-        }
-        let (_, metadata) = self.read_stored(index, SegmentReader::read_metadata)?;
-        Ok(Encoded { metadata, payload: Bytes::new() })
+        Ok(self.read_stored(index, extent)?.1)
     }
 }
 

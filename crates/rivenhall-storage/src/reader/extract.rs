@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use rivenhall_protocol::{Encoded, LogIndex, NodeId, Patch, Record};
 
-use super::delivery::{Extent, StoredDelivery};
+use super::delivery::StoredDelivery;
 use crate::error::Result;
 use crate::scan::decode_record;
+use crate::segment::Extent;
 
 #[derive(Default)]
 pub(crate) struct Extract {

@@ -13,11 +13,13 @@ mod subscription;
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Batch, Cursor, Delivery, LogIndex, NodeId, Record, VerifiedBatch};
+use rivenhall_protocol::{
+    Batch, Cursor, Delivery, Encoded, LogIndex, NodeId, Record, VerifiedBatch,
+};
 
 pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
 pub(crate) use self::delivery::StoredDelivery;
-use self::delivery::{Extent, decode_raw_batch};
+use self::delivery::decode_raw_batch;
 pub(crate) use self::extract::Extract;
 use self::open_segments::OpenSegments;
 pub use self::subscription::{BatchVisitor, Subscription};
@@ -26,7 +28,7 @@ use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::index::{IndexedDelivery, SegmentIndex};
 use crate::scan::{Scanner, decode_record};
-use crate::segment::{Position, Segment, SegmentReader};
+use crate::segment::{Extent, Position, RecordHeader, Segment, SegmentReader};
 use crate::store::Store;
 use crate::summary::{ChainProgress, LogProgress, SegmentSummary};
 
@@ -118,18 +120,18 @@ impl StoreReader {
     }
 
     pub fn load_record(&self, index: LogIndex) -> Result<Record> {
-        let (_, encoded) = self.read_stored(index, SegmentReader::read_record)?;
+        let (_, encoded) = self.read_stored(index, Extent::Whole)?;
         decode_record(index, encoded, &self.store.committee)
     }
 
     /// Maintenance may recycle a file during a read, which then fails its checksums. Such a read
     /// is repeated at the record's new location.
-    pub(crate) fn read_stored<T>(
+    pub(crate) fn read_stored(
         &self,
         index: LogIndex,
-        read: fn(&mut SegmentReader, Position) -> Result<T>,
-    ) -> Result<T> {
-        if let Some(value) = self.read_open_segment(index, read) {
+        extent: Extent,
+    ) -> Result<(RecordHeader, Encoded)> {
+        if let Some(value) = self.read_open_segment(index, extent) {
             return Ok(value);
         }
         let get_generation = || self.store.catalog.read().manifest.generation;
@@ -137,7 +139,7 @@ impl StoreReader {
             let generation = get_generation();
             let result = self
                 .open_record(index)
-                .and_then(|(mut reader, position)| read(&mut reader, position));
+                .and_then(|(mut reader, position)| reader.read_extent(position, extent));
             if result.is_ok() || generation == get_generation() {
                 return result;
             }

@@ -4,17 +4,16 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::LogIndex;
+use rivenhall_protocol::{Encoded, LogIndex};
 
 use super::StoreReader;
-use crate::error::Result;
 use crate::index::SegmentIndex;
-use crate::segment::{Position, SegmentReader};
+use crate::segment::{Extent, RecordHeader, SegmentReader};
 
 /// At 100 MB/s, the range of a slow chain spans eight segments.
 const MAX_SEGMENT_COUNT: usize = 12;
 /// The header and the metadata of a typical batch.
-const MAX_READ_AHEAD_BYTES: u64 = 2 << 10;
+const METADATA_BYTES: u64 = 2 << 10;
 
 #[derive(Default)]
 pub(super) struct OpenSegments(Mutex<Vec<(Arc<SegmentIndex>, SegmentReader)>>);
@@ -26,21 +25,23 @@ impl StoreReader {
     }
 
     /// `None` unless the record is intact in a finished segment. The general path handles the rest.
-    pub(super) fn read_open_segment<T>(
+    pub(super) fn read_open_segment(
         &self,
         index: LogIndex,
-        read: fn(&mut SegmentReader, Position) -> Result<T>,
-    ) -> Option<T> {
+        extent: Extent,
+    ) -> Option<(RecordHeader, Encoded)> {
         let mut segments = self.open_segments.as_ref()?.0.lock();
-        if segments.iter().all(|(records, _)| records.find_record(index).is_none()) {
-            segments.insert(0, self.open_finished_segment(index)?);
-            segments.truncate(MAX_SEGMENT_COUNT);
+        match segments.iter().position(|(records, _)| records.find_record(index).is_some()) {
+            Some(rank) => segments[..=rank].rotate_right(1),
+            None => segments.insert(0, self.open_finished_segment(index)?),
         }
-        segments.iter_mut().find_map(|(records, file)| {
-            let position = records.find_record(index)?;
-            file.set_read_ahead_bytes(records.get_record_bytes(index).min(MAX_READ_AHEAD_BYTES));
-            read(file, position).ok()
-        })
+        segments.truncate(MAX_SEGMENT_COUNT);
+        let (records, file) = &mut segments[0];
+        let (position, record_bytes) =
+            (records.find_record(index)?, records.get_record_bytes(index));
+        let max_bytes = if extent == Extent::Whole { record_bytes } else { METADATA_BYTES };
+        file.prefetch_record(position, record_bytes.min(max_bytes)).ok()?;
+        file.read_extent(position, extent).ok()
     }
 
     fn open_finished_segment(&self, index: LogIndex) -> Option<(Arc<SegmentIndex>, SegmentReader)> {
