@@ -93,6 +93,12 @@ pub(crate) fn encode_body(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard encodes every collection of known length")
 }
 
+/// Like [`encode_body`], in a buffer that never grows. That is faster for long byte strings.
+pub(crate) fn encode_exactly(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_io(value, Vec::with_capacity(count_body_bytes(value)))
+        .expect("postcard encodes every collection of known length")
+}
+
 pub(crate) fn count_body_bytes(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("postcard encodes every collection of known length")

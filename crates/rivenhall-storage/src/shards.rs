@@ -12,7 +12,7 @@ use rivenhall_protocol::{Batch, Committee, Height, Protection, RangeId, RangePro
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName, NamedFile};
-use crate::envelope::{Envelope, PREFIX_BYTES, encode_body};
+use crate::envelope::{Envelope, PREFIX_BYTES, encode_body, encode_exactly};
 use crate::error::Result;
 use crate::identity::Salt;
 use crate::store::Store;
@@ -49,7 +49,7 @@ impl EncodedShard {
             if is_correctable { Protection::Correction } else { Protection::MerklePath };
         let shard =
             Shard::from_batches(batches, store.identity.node(), protection, &store.committee);
-        let content = encode_body(&(shard, proof));
+        let content = encode_exactly(&(shard, proof));
         let entry = ShardEntry {
             id: last.range_id(),
             first_height: last.range.get_first_height(last.height),
@@ -78,6 +78,8 @@ struct Table {
     next_file_number: u64,
     /// Whether a shard has been found damaged since [`ShardFiles::take_damage_flag`].
     has_new_damage: bool,
+    /// No file was stable at these heights, and the table has not changed since.
+    searched_heights: Vec<Height>,
 }
 
 impl Table {
@@ -91,11 +93,13 @@ impl Table {
         }
         self.files.insert(file_number, entries.iter().map(|entry| entry.id).collect());
         self.next_file_number = file_number + 1;
+        self.searched_heights.clear();
     }
 
     fn remove_location(&mut self, id: RangeId) {
         if let Some(location) = self.locations.remove(&id) {
             self.chain_bytes[id.chain.index()] -= u64::from(location.entry.size_bytes);
+            self.searched_heights.clear();
         }
     }
 
@@ -227,13 +231,18 @@ impl ShardFiles {
 
     /// The first `max_count` files without an intact shard of an unstable range.
     pub(crate) fn list_stable_files(&self, stable: &[Height], max_count: usize) -> Vec<u64> {
-        let table = self.table.read();
+        let mut table = self.table.write();
+        if table.searched_heights == stable {
+            return Vec::new();
+        }
         let is_stable = |entry: ShardEntry| entry.last_height <= stable[entry.id.chain.index()];
-        let numbers = table.files.keys().copied();
+        let is_stable_file = |&number: &u64| table.list_entries(number).all(is_stable);
+        let numbers =
+            Vec::from_iter(table.files.keys().copied().filter(is_stable_file).take(max_count));
+        if numbers.is_empty() {
+            table.searched_heights = stable.to_vec();
+        }
         numbers
-            .filter(|&number| table.list_entries(number).all(is_stable))
-            .take(max_count)
-            .collect()
     }
 
     pub(crate) fn remove_file(&self, directory: &Directory, number: u64) -> Result<()> {

@@ -31,6 +31,11 @@ pub(super) struct FileSummary {
 }
 
 impl FileSummary {
+    fn get_first_height(&self, chain: NodeId) -> Height {
+        let ranges = self.ranges.iter().filter(|it| it.0 == chain);
+        ranges.map(|(_, heights)| *heights.start()).min().unwrap_or_default()
+    }
+
     fn is_well_formed(&self, committee: &Committee) -> bool {
         self.ranges.is_well_formed(committee)
             && self.chain_bytes.keys().all(|&chain| committee.contains(chain))
@@ -123,15 +128,9 @@ impl Store {
     /// D4: by chain, its space in the files that hold nothing of it up to `horizon`.
     pub(crate) fn measure_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
         let mut digest_bytes = vec![0; self.committee.size()];
-        for file in self.history.catalog.read().files.values() {
-            let mut is_needed = vec![true; digest_bytes.len()];
-            for (chain, heights) in file.ranges.iter() {
-                is_needed[chain.index()] &= Some(heights.start()) > horizon.get(chain.index());
-            }
-            for (chain, size_bytes) in file.chain_bytes.iter().filter(|it| is_needed[it.0.index()])
-            {
-                digest_bytes[chain.index()] += size_bytes;
-            }
+        for (chain, space) in &self.history.catalog.read().chain_spaces {
+            let height = horizon.get(chain.index()).copied().unwrap_or_default();
+            digest_bytes[chain.index()] = space.sum_bytes_above(height);
         }
         digest_bytes
     }
@@ -222,7 +221,13 @@ impl Store {
     }
 
     pub(super) fn remove_outline_file(&self, number: u64) -> Result<()> {
-        self.history.catalog.write().files.remove(&number);
+        let mut catalog = self.history.catalog.write();
+        if let Some(summary) = catalog.files.remove(&number) {
+            for (&chain, space) in &mut catalog.chain_spaces {
+                space.remove_file(summary.get_first_height(chain), number);
+            }
+        }
+        drop(catalog);
         self.directory.remove_file(FileName::Outlines(number))
     }
 
@@ -253,6 +258,10 @@ impl Store {
 
     fn publish_outline_file(&self, number: u64, summary: FileSummary) {
         let mut catalog = self.history.catalog.write();
+        for (&chain, &size_bytes) in &summary.chain_bytes {
+            let space = catalog.chain_spaces.entry(chain).or_default();
+            space.insert_file(summary.get_first_height(chain), number, size_bytes);
+        }
         catalog.files.insert(number, summary);
         catalog.last_file_number = number;
     }

@@ -8,13 +8,14 @@ mod archived;
 mod files;
 mod maintenance;
 mod reader;
+mod space;
 
 use std::collections::BTreeMap;
 use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, Height, OutlineSet, Record, Snapshot,
+    Attestation, ChunkId, Delivery, DurableState, Height, NodeId, OutlineSet, Record, Snapshot,
     SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::archived::ArchiveTask;
 use self::files::{FileSummary, OutlineFile};
 pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
+use self::space::ChainSpace;
 use crate::cache::Cache;
 use crate::directory::FileName;
 use crate::envelope::encode_body;
@@ -55,6 +57,7 @@ struct HistoryCatalog {
     horizon: Vec<Height>,
     /// By file number.
     files: BTreeMap<u64, FileSummary>,
+    chain_spaces: BTreeMap<NodeId, ChainSpace>,
     last_file_number: u64,
     /// A file that is known to be too large to merge, without loading it.
     large_file_number: Option<u64>,
