@@ -2,18 +2,18 @@
 //! acks share most tips. So they are written in groups, each with a new [`TipDictionary`], and a
 //! reader of one ack decodes its group up to that ack.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BinaryHeap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::Signed;
-use crate::state::record::Record;
+use crate::state::record::{Quorum, Record};
 use crate::types::ack::{AckProof, AckStatement, VerifiedAck};
 use crate::types::committee::Committee;
 use crate::types::error::PeerFault;
 use crate::types::header::Tip;
-use crate::types::ids::{LogIndex, NodeId};
+use crate::types::ids::LogIndex;
 use crate::wire::tip_dictionary::{CompactTips, TipDictionary};
 
 /// A longer group repeats fewer tips. But a certificate reads half a group more than its quorum, and
@@ -98,31 +98,44 @@ impl fmt::Debug for AckStream {
     }
 }
 
-/// The entries for `chain` of the acks at `indexes`, in the order of the log. Reads each record once.
+/// For each of `quorums`, its chain's entries of its acks, in the order of the log. Reads each record
+/// and hashes each ack's tips once, however many quorums share it.
 pub fn load_ack_proofs<E>(
-    chain: NodeId,
-    indexes: &[LogIndex],
+    quorums: &[Quorum],
     committee: &Committee,
     mut load_record: impl FnMut(LogIndex) -> Result<Record, E>,
     describe_fault: impl Fn(LogIndex, PeerFault) -> E,
-) -> Result<Vec<AckProof>, E> {
-    let requested = BTreeSet::from_iter(indexes.iter().copied());
-    let (mut unread, mut records) = (requested.clone(), BTreeMap::new());
-    while let Some(index) = unread.pop_last() {
-        let record = load_record(index)?;
-        unread.extend(record.list_references().filter(|&reference| reference < index));
-        records.insert(index, record);
+) -> Result<Vec<Vec<AckProof>>, E> {
+    let mut requests = Vec::new();
+    for (quorum_index, quorum) in quorums.iter().enumerate() {
+        requests.extend(quorum.acks.iter().map(|&index| (index, quorum_index)));
     }
-    let (mut stream, mut proofs) = (AckStream::default(), Vec::with_capacity(indexes.len()));
-    for (index, record) in records {
+    requests.sort_unstable();
+    requests.dedup();
+    let mut unread = BinaryHeap::from_iter(requests.iter().map(|&(index, _)| index));
+    let mut records = Vec::new();
+    while let Some(index) = unread.pop() {
+        if records.last().is_none_or(|&(last_index, _)| last_index != index) {
+            let record = load_record(index)?;
+            unread.extend(record.list_references().filter(|&reference| reference < index));
+            records.push((index, record));
+        }
+    }
+
+    let (mut stream, mut proofs) = (AckStream::default(), vec![Vec::new(); quorums.len()]);
+    let mut requests_by_ack = requests.chunk_by(|left, right| left.0 == right.0).peekable();
+    for (index, record) in records.into_iter().rev() {
         let (tips, statement) = match record {
             Record::Ack(ack) => (Ok(ack.tips.clone()), ack.statement.clone()),
             Record::PeerAck(ack) => (stream.expand_tips(index, &ack, committee), ack.statement),
             _ => return Err(describe_fault(index, PeerFault::Ack("the record is not an ack"))),
         };
         let tips = tips.map_err(|fault| describe_fault(index, fault))?;
-        if requested.contains(&index) {
-            proofs.push(AckProof::new(statement, &tips, chain));
+        if let Some(requests) = requests_by_ack.next_if(|requests| requests[0].0 == index) {
+            let prove_tip = AckProof::create_prover(&statement, &tips);
+            for &(_, quorum_index) in requests {
+                proofs[quorum_index].push(prove_tip(quorums[quorum_index].chain));
+            }
         }
     }
     Ok(proofs)

@@ -100,7 +100,7 @@ impl Ack {
 
     /// The entry for `chain` alone. Panics if the ack has none.
     pub fn prove_tip(&self, chain: NodeId) -> AckProof {
-        AckProof::new(self.statement.clone(), &self.tips, chain)
+        AckProof::create_prover(&self.statement, &self.tips)(chain)
     }
 
     /// Checks that every vector can be indexed by chain.
@@ -145,9 +145,17 @@ pub struct AckProof {
 }
 
 impl AckProof {
-    pub(crate) fn new(statement: Signed<AckStatement>, tips: &[Tip], chain: NodeId) -> Self {
-        let path = merkle::Tree::new(hash_leaves(tips)).get_path(chain.index());
-        Self { statement, tip: tips[chain.index()], path }
+    /// Returns the function from a chain to its entry. All calls share one Merkle tree.
+    pub(crate) fn create_prover(
+        statement: &Signed<AckStatement>,
+        tips: &[Tip],
+    ) -> impl Fn(NodeId) -> Self {
+        let tree = merkle::Tree::new(hash_leaves(tips));
+        move |chain| Self {
+            statement: statement.clone(),
+            tip: tips[chain.index()],
+            path: tree.get_path(chain.index()),
+        }
     }
 
     /// Checks everything but the signature.

@@ -80,11 +80,14 @@ fn logged_acks_give_the_same_proofs_and_depend_only_on_their_group() {
             index if index == damaged_index => Err(None),
             index => Record::decode(records[index].clone(), committee).map_err(Some),
         };
-        let indexes = Vec::from_iter(indexes.iter().map(|&index| LogIndex(index as u64)));
-        load_ack_proofs(chain, &indexes, committee, load_record, |_, fault| Some(fault))
+        let acks = Vec::from_iter(indexes.iter().map(|&index| LogIndex(index as u64)));
+        let first = Quorum { chain, height: Height(1), batches: Vec::new(), acks };
+        let second = Quorum { chain: NodeId(6), acks: first.acks[1..3].to_vec(), ..first.clone() };
+        load_ack_proofs(&[first, second], committee, load_record, |_, fault| Some(fault))
     };
     let indexes = [0, 7, GROUP_LENGTH, 200, 2 * GROUP_LENGTH - 1, 299];
     let expected = indexes.map(|index| acks[index].prove_tip(chain));
-    assert_eq!(load_proofs(&indexes, 8).unwrap(), expected);
+    let shared = [7, GROUP_LENGTH].map(|index| acks[index].prove_tip(NodeId(6)));
+    assert_eq!(load_proofs(&indexes, 8).unwrap(), [&expected[..], &shared]);
     assert_eq!(load_proofs(&indexes, 6), Err(None));
 }

@@ -45,6 +45,7 @@ struct Disk {
     capacity_bytes: Option<u64>,
     sync_count: u64,
     read_bytes: u64,
+    read_count: u64,
     peak_used_bytes: u64,
 }
 
@@ -163,6 +164,10 @@ impl MemoryFileSystem {
     /// The number of bytes read so far.
     pub fn get_read_bytes(&self) -> u64 {
         self.disk.lock().read_bytes
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.disk.lock().read_count
     }
 }
 
@@ -324,6 +329,7 @@ impl File for MemoryFile {
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.lock_disk()?.read_bytes += buffer.len() as u64;
+        self.lock_disk()?.read_count += 1;
         self.inode
             .lock()
             .cached

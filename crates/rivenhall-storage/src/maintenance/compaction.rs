@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{Delivery, DiskUsage, Height, NodeId, RangeId, covers_heights};
 
+use super::certificates::CertificateCache;
 use super::encoding::EncodingRound;
 use super::pace::Pace;
 use super::{Maintainer, Step};
@@ -38,6 +39,7 @@ pub(super) enum Progress {
 #[derive(Default)]
 pub(super) struct Compaction {
     pub(super) pace: Pace,
+    pub(super) certificates: CertificateCache,
     unwritten: Vec<EncodedShard>,
     write_due_at: Duration,
     /// The free space that the next report withholds, and that the last one did.
@@ -89,12 +91,18 @@ impl Maintainer {
 
     /// `Done` once the shards of the ranges with these last deliveries are durable.
     fn compact_ranges(&mut self, step: &Step, range_ends: &[Arc<Delivery>]) -> Result<Progress> {
-        let (remaining_bytes, pace) =
-            (self.get_buffer_remaining_bytes(), &mut self.compaction.pace);
+        let remaining_bytes = self.get_buffer_remaining_bytes();
+        let Compaction { pace, certificates, .. } = &mut self.compaction;
         let extra_count =
             if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
-        let EncodingRound { remaining, shards, failure, .. } =
-            EncodingRound::run(range_ends, step, pace, remaining_bytes, 1 + extra_count);
+        let EncodingRound { remaining, shards, failure, .. } = EncodingRound::run(
+            range_ends,
+            step,
+            certificates,
+            pace,
+            remaining_bytes,
+            1 + extra_count,
+        );
         let is_done = remaining.is_empty();
         shards.into_iter().for_each(|shard| self.add_shard(step, shard));
         match failure {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{Delivery, RangeId, RangeProof};
+use rivenhall_protocol::{Batch, Delivery, Height, RangeId, RangeProof};
 
 use super::Step;
+use super::certificates::CertificateCache;
 use super::pace::Pace;
 use crate::envelope::count_body_bytes;
-use crate::error::StorageError;
+use crate::error::{Result, StorageError, ignore_deleted};
+use crate::reader::StoreReader;
 use crate::shards::EncodedShard;
 
 /// A thread encodes about this much in a round, so that other maintenance is not delayed.
@@ -30,6 +32,7 @@ impl<'a> EncodingRound<'a> {
     pub(super) fn run(
         range_ends: &'a [Arc<Delivery>],
         step: &Step,
+        certificates: &CertificateCache,
         pace: &'a mut Pace,
         output_allowance_bytes: u64,
         thread_count: usize,
@@ -46,19 +49,19 @@ impl<'a> EncodingRound<'a> {
             for _ in 1..thread_count.min(range_ends.len()) {
                 let builder = std::thread::Builder::new().name("compaction".into());
                 // If a thread cannot start, the others take its ranges.
-                let _ = builder.spawn_scoped(scope, || Self::encode_ranges(&round, step));
+                let _ =
+                    builder.spawn_scoped(scope, || Self::encode_ranges(&round, step, certificates));
             }
-            Self::encode_ranges(&round, step);
+            Self::encode_ranges(&round, step, certificates);
         });
         round.into_inner()
     }
 
-    fn encode_ranges(round: &Mutex<Self>, step: &Step) {
+    fn encode_ranges(round: &Mutex<Self>, step: &Step, certificates: &CertificateCache) {
         let (store, reader) = (&step.reader.store, step.reader.keep_segments_open());
         for last in std::iter::from_fn(|| round.lock().take_range_end()) {
-            match reader.load_range(last) {
-                Ok(Some((batches, certificate))) => {
-                    let proof = RangeProof::new(&batches, certificate);
+            match ignore_deleted(load_range(last, certificates, &reader)) {
+                Ok(Some((batches, proof))) => {
                     let shard =
                         EncodedShard::new(&batches, &proof, &step.request.correctable, store);
                     let encoding_bytes = batches
@@ -92,4 +95,20 @@ impl<'a> EncodingRound<'a> {
             self.output_allowance_bytes.saturating_sub(shard.content.len() as u64);
         self.shards.push(shard);
     }
+}
+
+/// The range that `last` closes. Fails with [`StorageError::Deleted`] if the log lacks a part of it.
+fn load_range(
+    last: &Arc<Delivery>,
+    certificates: &CertificateCache,
+    reader: &StoreReader,
+) -> Result<(Vec<Batch>, RangeProof)> {
+    let load_batch = |height| {
+        let delivery = reader.find_height(last.chain, Height(height))?;
+        reader.open_delivery(delivery.ok_or(StorageError::Deleted)?).load_raw_batch()
+    };
+    let heights = last.range.get_first_height(last.height).0..=last.height.0;
+    let batches = heights.map(load_batch).collect::<Result<Vec<_>>>()?;
+    let proof = RangeProof::new(&batches, certificates.take_certificate(last, reader)?);
+    Ok((batches, proof))
 }

@@ -5,6 +5,7 @@
 //! *retired* once its deliveries are below the retention floor, and then *deleted* or recycled.
 
 mod budget;
+mod certificates;
 mod checkpoints;
 mod compaction;
 mod deletion;

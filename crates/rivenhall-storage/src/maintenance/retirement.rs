@@ -73,6 +73,7 @@ impl Maintainer {
             return Ok(false);
         }
         self.store.catalog.write().retired = segment.progress.clone();
+        self.compaction.certificates.remove_retired(segment.progress.last_index);
         Ok(true)
     }
 

@@ -4,8 +4,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, Header, LogIndex, NodeId,
-    Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
+    Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, LogIndex, NodeId, Patch,
+    Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -135,7 +135,7 @@ impl StoredDelivery<'_> {
     /// The certificate whose first header is that of the batch.
     pub(crate) fn load_proof(&self) -> Result<Certificate> {
         let result = self.load_record(self.proof).and_then(|record| match record {
-            Record::Quorum(quorum) => self.assemble_certificate(&quorum),
+            Record::Quorum(quorum) => Ok(self.assemble_certificates(&[quorum])?.remove(0)),
             Record::Certificate(certificate) => Ok(Certificate::clone(&certificate)),
             _ => Err(StorageError::from_record(self.proof, "expected a quorum or a certificate")),
         });
@@ -186,17 +186,17 @@ impl StoredDelivery<'_> {
         &self.reader.store.committee
     }
 
-    fn assemble_certificate(&self, quorum: &Quorum) -> Result<Certificate> {
-        let headers = (quorum.batches.iter())
-            .map(|&index| Ok(Header::clone(&self.read_batch(index, Extent::Metadata)?.header)));
-        let acks = load_ack_proofs(
-            quorum.chain,
-            &quorum.acks,
-            self.committee(),
-            |index| self.load_record(index),
-            StorageError::from_record,
-        );
-        Ok(Certificate { headers: headers.collect::<Result<_>>()?, acks: acks? })
+    /// `quorums` are in the same log or chunk as this delivery.
+    pub(crate) fn assemble_certificates(&self, quorums: &[Quorum]) -> Result<Vec<Certificate>> {
+        let load_record = |index| self.load_record(index);
+        let acks =
+            load_ack_proofs(quorums, self.committee(), load_record, StorageError::from_record)?;
+        let load_header = |&index: &_| Ok(self.read_batch(index, Extent::Metadata)?.header.content);
+        let assemble_certificate = |(quorum, acks): (&Quorum, _)| {
+            let headers = quorum.batches.iter().map(load_header).collect::<Result<_>>()?;
+            Ok(Certificate { headers, acks })
+        };
+        quorums.iter().zip(acks).map(assemble_certificate).collect()
     }
 
     fn read_batch(&self, index: LogIndex, extent: Extent) -> Result<Batch> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Batch, Certificate, Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId,
-    RangeRequest, RangeResponse, encode_range, encode_shard,
+    Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest, RangeResponse,
+    encode_range, encode_shard,
 };
 
 use super::{StoreReader, StoredDelivery};
@@ -15,9 +15,7 @@ impl StoreReader {
         // In this order, a range that is compacted meanwhile is found as a shard.
         if !request.is_shard_only {
             match self.keep_segments_open().locate_range(request.id) {
-                Ok(Some((batches, certificate))) => {
-                    return Ok(encode_range(&Range::assemble(&batches, certificate)));
-                }
+                Ok(Some(range)) => return Ok(encode_range(&range)),
                 Err(error) if self.store.shards.get_entry(request.id).is_none() => {
                     return Err(error);
                 }
@@ -48,15 +46,8 @@ impl StoreReader {
         Ok(ignore_deleted(delivery)?.flatten().filter(|delivery| !delivery.is_skip()))
     }
 
-    /// The range that `last` closed, unless a part of it is deleted.
-    pub(crate) fn load_range(&self, last: &Delivery) -> Result<Option<(Vec<Batch>, Certificate)>> {
-        assemble_range(last, |height| {
-            Ok(self.find_height(last.chain, height)?.map(|it| self.open_delivery(it)))
-        })
-    }
-
     /// The range if it is closed and whole. May wait for the archive.
-    fn locate_range(&self, id: RangeId) -> Result<Option<(Vec<Batch>, Certificate)>> {
+    fn locate_range(&self, id: RangeId) -> Result<Option<Range>> {
         let last = self.locate_delivery(id.chain, |chain| chain.closed_range_count > id.number);
         let Some(last) = ignore_deleted(last)?.flatten() else { return Ok(None) };
         assemble_range(&last, |height| {
@@ -68,10 +59,12 @@ impl StoreReader {
 fn assemble_range<'a>(
     last: &Delivery,
     find_height: impl Fn(Height) -> Result<Option<StoredDelivery<'a>>>,
-) -> Result<Option<(Vec<Batch>, Certificate)>> {
+) -> Result<Option<Range>> {
     let open_height = |height| find_height(Height(height))?.ok_or(StorageError::Deleted);
     let heights = last.range.get_first_height(last.height).0..=last.height.0;
     let batches =
         heights.map(|height| open_height(height)?.load_raw_batch()).collect::<Result<Vec<_>>>();
-    ignore_deleted(batches.and_then(|it| Ok((it, open_height(last.height.0)?.load_proof()?))))
+    ignore_deleted(
+        batches.and_then(|it| Ok(Range::assemble(&it, open_height(last.height.0)?.load_proof()?))),
+    )
 }

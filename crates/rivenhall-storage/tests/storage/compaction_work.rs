@@ -110,6 +110,18 @@ fn small_deficit_compacts_part_of_a_segment_per_step_and_reads_each_body_once() 
     assert!(total_bytes < 3 * SEGMENT_BYTES / 2, "{total_bytes}");
 }
 
+/// A range would take 18 reads if its certificate were assembled alone.
+#[test]
+fn certificates_of_neighboring_ranges_share_their_reads() {
+    let mut store = CompactingStore::open(75, 0);
+    let old_read_count = store.file_system.get_read_count();
+    while store.run_step().0.disk.is_maintenance_urgent() {}
+    let read_count = store.file_system.get_read_count() - old_read_count;
+    let range_count =
+        store.reader.get_floor_cursor().entries().map(|id| id.sequence.0).sum::<u64>() / 16;
+    assert!(range_count > 20 && read_count < 15 * range_count, "{read_count} for {range_count}");
+}
+
 #[test]
 fn large_deficit_compacts_a_whole_segment_in_one_step() {
     let (report, _) = CompactingStore::open(75, 0).run_step();

@@ -69,12 +69,17 @@ impl Log {
     pub(crate) fn load_proof(&self, delivery: &Delivery, committee: &Committee) -> Certificate {
         let certificate = match self.get_record(delivery.proof) {
             Record::Certificate(certificate) => Certificate::clone(certificate),
-            Record::Quorum(Quorum { batches, acks, .. }) => {
-                let headers = batches.iter().map(|&index| self.get_batch(index).header().clone());
+            Record::Quorum(quorum) => {
+                let headers =
+                    quorum.batches.iter().map(|&index| self.get_batch(index).header().clone());
                 let load_record = |index| Ok(self.get_record(index).clone());
-                let acks =
-                    load_ack_proofs(delivery.chain, acks, committee, load_record, |_, fault| fault);
-                Certificate { headers: headers.collect(), acks: acks.unwrap() }
+                let acks = load_ack_proofs(
+                    std::slice::from_ref(quorum),
+                    committee,
+                    load_record,
+                    |_, fault| fault,
+                );
+                Certificate { headers: headers.collect(), acks: acks.unwrap().remove(0) }
             }
             record => panic!("the proof of {delivery:?} is {record:?}"),
         };
