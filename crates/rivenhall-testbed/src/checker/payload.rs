@@ -29,11 +29,16 @@ pub struct CausalPast(Vec<Position>);
 impl CausalPast {
     pub(super) fn insert(&mut self, position: Position) {
         let entries = &mut self.0;
-        match entries.iter().position(|entry| entry.producer == position.producer) {
-            Some(index) => _ = entries.remove(index),
-            None => entries.truncate(MAX_PAST_ENTRIES - 1),
+        let mut displaced = position;
+        for entry in entries.iter_mut() {
+            std::mem::swap(entry, &mut displaced);
+            if displaced.producer == position.producer {
+                return;
+            }
         }
-        entries.insert(0, position);
+        if entries.len() < MAX_PAST_ENTRIES {
+            entries.push(displaced);
+        }
     }
 }
 
@@ -77,6 +82,28 @@ pub(super) struct Header {
     pub instruction: Instruction,
 }
 
+/// The entries of one causal past have equal sizes, so that decoding them takes no branch per byte.
+#[derive(Serialize, Deserialize)]
+struct PastLayout {
+    producer_bytes: u8,
+    sequence_bytes: u8,
+    /// Last, so that it can be set in the encoding.
+    entry_count: u8,
+}
+
+impl PastLayout {
+    fn new(past: &CausalPast) -> Self {
+        let count_bytes = |get_value: fn(&Position) -> u64| {
+            (past.0.iter().map(get_value).fold(1, u64::max).ilog2() / 8 + 1) as u8
+        };
+        Self {
+            producer_bytes: count_bytes(|position| position.producer.into()),
+            sequence_bytes: count_bytes(|position| position.producer_sequence),
+            entry_count: 0,
+        }
+    }
+}
+
 /// Returns a payload of `size_bytes` (at least [`MIN_PAYLOAD_BYTES`]) and its checksum.
 ///
 /// The oldest entries of `past` are left out if they do not fit.
@@ -88,12 +115,17 @@ pub(super) fn encode_payload(
 ) -> (Vec<u8>, u64) {
     let mut payload = vec![0; size_bytes.max(MIN_PAYLOAD_BYTES)];
     let (checksum_bytes, content) = payload.split_at_mut(CHECKSUM_BYTES);
-    let count_offset =
-        postcard::to_slice(header, content).expect("a header fits in MIN_PAYLOAD_BYTES").len();
-    let mut offset = count_offset + 1;
-    for position in &past.0 {
-        let Ok(encoded) = postcard::to_slice(position, &mut content[offset..]) else { break };
-        offset += encoded.len();
+    let layout = PastLayout::new(past);
+    let encoded = postcard::to_slice(&(header, &layout), content);
+    let mut offset = encoded.expect("a header fits in MIN_PAYLOAD_BYTES").len();
+    let (count_offset, entry_bytes) =
+        (offset - 1, usize::from(layout.producer_bytes + layout.sequence_bytes));
+    for &Position { producer, producer_sequence } in &past.0 {
+        let Some(entry) = content[offset..].get_mut(..entry_bytes) else { break };
+        let value =
+            u128::from(producer_sequence) << (8 * layout.producer_bytes) | u128::from(producer);
+        entry.copy_from_slice(&value.to_le_bytes()[..entry_bytes]);
+        offset += entry_bytes;
         content[count_offset] += 1;
     }
     let (fields, filler) = content.split_at_mut(offset);
@@ -115,13 +147,19 @@ pub(super) fn decode_payload(
     if checksum != envelope.compute_checksum(content) {
         return None;
     }
-    let ((header, past_count), mut remainder) =
-        postcard::take_from_bytes::<(Header, u8)>(content).ok()?;
+    let ((header, layout), remainder) =
+        postcard::take_from_bytes::<(Header, PastLayout)>(content).ok()?;
+    let mut offset = payload.len() - remainder.len();
+    // Loads the 8 bytes that end with the integer.
+    let mut take_integer = |size_bytes: u8| {
+        offset += usize::from(size_bytes);
+        let value = u64::from_le_bytes(*payload.get(..offset)?.last_chunk()?);
+        value.checked_shr(8 * u32::from(8_u8.wrapping_sub(size_bytes)))
+    };
     past.clear();
-    for _ in 0..past_count {
-        let (position, tail) = postcard::take_from_bytes(remainder).ok()?;
-        past.push(position);
-        remainder = tail;
+    for _ in 0..layout.entry_count {
+        let producer = take_integer(layout.producer_bytes)? as u32;
+        past.push(Position { producer, producer_sequence: take_integer(layout.sequence_bytes)? });
     }
     Some((header, checksum))
 }
