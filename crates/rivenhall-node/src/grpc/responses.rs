@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::{HeaderMap, Response, header};
 
-use super::quota::{ClientQuotas, Permit};
+use super::quota::{Charge, ClientQuotas, Permit};
 use super::requests::PREFIX_BYTES;
 use super::scheduler::Task;
 
@@ -27,6 +27,9 @@ pub(super) const MAX_UNSENT_RESPONSES: usize = 2;
 
 /// A response that is unsent for this long counts as stalled, and no longer delays other calls.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A response up to this size counts as stalled from the start, which saves a timer and two turns.
+const MAX_UNTRACKED_BYTES: usize = 8 << 10;
 
 /// How long a response may stay in the connection's write buffer after its call is reset.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -71,7 +74,10 @@ impl Responder {
             let status = create_handler(sender).await.err().unwrap_or_else(|| Status::ok(""));
             let mut trailers = HeaderMap::new();
             status.add_header(&mut trailers).map_err(|_| Reason::INTERNAL_ERROR)?;
-            stream.lock().send_trailers(trailers).map_err(|_| Reason::CANCEL)
+            stream.lock().send_trailers(trailers).map_err(|_| Reason::CANCEL)?;
+            // A graceful shutdown waits for the call, and thereby for its last receipts.
+            drop(slots.acquire_many(MAX_UNSENT_RESPONSES as u32).await);
+            Ok(())
         };
         let track_writes = UnboundedReceiverStream::new(write_receiver)
             .map(Ok)
@@ -168,9 +174,14 @@ impl ResponseSender {
         let Reservation { slot, mut active_bytes } = reservation;
         active_bytes.shrink_to(frame.len());
         self.task.add_credit(frame.len());
-        let (done_sender, done) = oneshot::channel();
-        let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
-        let buffer = WriteBuffer { frame, _slot: slot, _done: done_sender };
+        let is_small = frame.len() <= MAX_UNTRACKED_BYTES;
+        let _charge = is_small.then(|| self.client.stalled_bytes.try_charge(frame.len())).flatten();
+        let _done = _charge.is_none().then(|| {
+            let (done_sender, done) = oneshot::channel();
+            let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
+            done_sender
+        });
+        let buffer = WriteBuffer { frame, _slot: slot, _charge, _done };
         let _ = self.stream.lock().send_data(Bytes::from_owner(buffer), false);
     }
 }
@@ -187,7 +198,8 @@ pub(super) fn create_frame(size_bytes: usize) -> Vec<u8> {
 struct WriteBuffer {
     frame: Bytes,
     _slot: OwnedSemaphorePermit,
-    _done: oneshot::Sender<()>,
+    _charge: Option<Charge>,
+    _done: Option<oneshot::Sender<()>>,
 }
 
 impl AsRef<[u8]> for WriteBuffer {

@@ -203,9 +203,10 @@ impl Task {
         }
     }
 
-    /// A hand-over between a connection and its call continues the same turn.
+    /// A hand-over within a task, or between a connection and its call, continues the same turn.
     fn has_priority(&self) -> bool {
         self.is_prioritized.load(Relaxed)
+            || self.is_running.load(Relaxed)
             || self.has_running_child.load(Relaxed)
             || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
             || self.credit.lock().expiry > Instant::now() + MIN_CREDIT
