@@ -21,7 +21,9 @@ pub fn decode_digest(bytes: &[u8]) -> Result<Digest, InvalidInput> {
 }
 
 pub fn encode_cursor(cursor: &Cursor) -> Vec<proto::MessageId> {
-    cursor.entries().map(Into::into).collect()
+    let mut entries = Vec::with_capacity(cursor.entries().count());
+    entries.extend(cursor.entries().map(proto::MessageId::from));
+    entries
 }
 
 /// Decodes a cursor. An entry with sequence 0 covers nothing. Two entries for one sender are an

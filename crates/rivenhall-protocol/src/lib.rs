@@ -45,7 +45,9 @@ pub use types::maintenance::{
     ArchiveStatus, DiskUsage, HeldSpace, Holder, MaintenanceReport, MaintenanceRequest,
     PeerRelease, RetentionStatus, ShareUsage, covers_heights,
 };
-pub use types::message::{MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message};
+pub use types::message::{
+    MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message, RawMessage, RawRequirement,
+};
 pub use types::message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
 pub use types::names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};
 pub use types::opening::Opening;

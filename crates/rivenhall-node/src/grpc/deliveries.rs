@@ -7,7 +7,7 @@ use std::sync::Arc;
 use prost::Message as _;
 use rivenhall_api::proto::SubscribeResponse;
 use rivenhall_protocol::{
-    Committee, Digest, Message, MessageId, NodeId, Requirement, Sequence, SubjectPattern,
+    Committee, Digest, MessageId, NodeId, RawMessage, RawRequirement, Sequence, SubjectPattern,
 };
 use rivenhall_storage::DeliveredBatch;
 
@@ -25,9 +25,17 @@ pub(super) struct View {
 }
 
 impl View {
-    fn matches(&self, subject: &str) -> bool {
-        self.patterns.is_empty() || self.patterns.iter().any(|pattern| pattern.matches(subject))
+    fn matches(&self, message: &RawMessage) -> bool {
+        if self.patterns.is_empty() {
+            return true;
+        }
+        let subject = decode_subject(message);
+        self.patterns.iter().any(|pattern| pattern.matches(subject))
     }
+}
+
+pub(super) fn decode_subject<'a>(message: &RawMessage<'a>) -> &'a str {
+    str::from_utf8(message.subject).expect("the batch was verified")
 }
 
 pub(super) struct ResponseBuilder<'a> {
@@ -61,7 +69,7 @@ impl<'a> ResponseBuilder<'a> {
         // Only its size matters here.
         let fingerprint = view.has_fingerprints.then_some(Digest([0; _]));
         for (index, message) in delivered.visible_messages() {
-            if !view.matches(message.subject) {
+            if !view.matches(&message) {
                 continue;
             }
             let sequence = header.first_sequence.0 + index as u64;
@@ -162,7 +170,7 @@ impl Encode for SelectedBatch<'_> {
 
 struct ShownMessage<'a> {
     sequence: u64,
-    message: Message<'a>,
+    message: RawMessage<'a>,
     fingerprint: Option<Digest>,
 }
 
@@ -176,15 +184,15 @@ impl Encode for ShownMessage<'_> {
             output.put_bytes(4, fingerprint.0);
         }
         output.put_bytes(5, message.subject);
-        message.requires.iter().for_each(|requirement| output.put_message(6, requirement));
+        message.requirements().for_each(|requirement| output.put_message(6, &requirement));
         output.put_bytes(7, message.payload);
     }
 }
 
-impl Encode for Requirement {
+impl Encode for RawRequirement<'_> {
     fn encode_fields(&self, output: &mut impl Output) {
-        output.put_bytes(1, &self.firm);
-        output.put_bytes(2, self.producer.as_str());
+        output.put_bytes(1, self.firm);
+        output.put_bytes(2, self.producer);
         output.put_integer(3, self.producer_sequence);
     }
 }

@@ -11,7 +11,7 @@ use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId};
 use rivenhall_storage::{DeliveredBatch, Subscription};
 use tokio::sync::Notify;
 
-use super::deliveries::{ResponseBuilder, View};
+use super::deliveries::{ResponseBuilder, View, decode_subject};
 use super::pattern_index::PatternIndex;
 
 /// A subscription with more unread matches loses its entry, and reads the log by itself.
@@ -147,8 +147,8 @@ impl Matcher {
         end.index = delivered.index;
         let (mut batch, mut overflowed_ids) = (None, Vec::new());
         // D3: a copy that the scan hides is shown to a subscription that ends before the original.
-        for (index, message) in delivered.batch.messages().enumerate() {
-            for id in patterns.find_matches(message.subject) {
+        for (index, message) in delivered.batch.raw_messages().enumerate() {
+            for id in patterns.find_matches(decode_subject(&message)) {
                 let batch = batch.get_or_insert_with(|| {
                     let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
                     Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })

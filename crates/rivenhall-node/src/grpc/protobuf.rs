@@ -44,7 +44,8 @@ pub(super) trait Output: Sized {
 impl Output for Vec<u8> {
     #[inline]
     fn put_varint(&mut self, value: u64) {
-        encode_varint(value, self);
+        // Most are tags and short lengths, and prost's function is not inlined.
+        if value < 0x80 { self.push(value as u8) } else { encode_varint(value, self) }
     }
 
     #[inline]

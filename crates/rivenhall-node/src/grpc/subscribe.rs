@@ -23,6 +23,10 @@ use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
 
+/// A response from memory ends with the batch that reaches this size, so that its buffers stay in
+/// the CPU's cache.
+const LIVE_RESPONSE_BYTES: usize = 192 << 10;
+
 /// What a client needs in order to decide on a failover.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Availability {
@@ -155,13 +159,16 @@ impl SubscribeStream {
         responses: &mut ResponseSender,
     ) -> Result<(), Status> {
         let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
+        let has_filter = !self.view.patterns.is_empty();
         if self.subscription.is_none() {
             self.subscription =
                 self.service.store.subscribe_cached(self.cursor.clone(), self.until.as_ref());
         }
         if let Some(subscription) = &mut self.subscription {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
-            let mut builder = ResponseBuilder::new(&self.view, max_bytes, TARGET_RESPONSE_BYTES);
+            let max_body_bytes =
+                if has_filter { TARGET_RESPONSE_BYTES } else { LIVE_RESPONSE_BYTES };
+            let mut builder = ResponseBuilder::new(&self.view, max_bytes, max_body_bytes);
             match &self.registration {
                 Some(registration) => registration.append_matches(subscription, &mut builder),
                 None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
@@ -190,7 +197,6 @@ impl SubscribeStream {
             }
         };
         responses.wait_for_slot().await;
-        let has_filter = !self.view.patterns.is_empty();
         let turn = has_filter.then(|| responses.client.filtered_reads.acquire());
         let _turn = responses.task.prioritize(OptionFuture::from(turn)).await;
         let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;

@@ -13,7 +13,7 @@ use crate::crypto::{Digest, Domain, SigningKey};
 use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Header, HeaderFields, SignedHeader};
-use crate::types::message::{FingerprintBatch, Message};
+use crate::types::message::{FingerprintBatch, Message, RawMessage};
 use crate::types::opening::Opening;
 use crate::types::summary::{Summary, SummaryBuilder};
 use crate::wire::codec;
@@ -35,21 +35,13 @@ impl Batch {
 
     /// The messages in sequence order, as far as they decode. They borrow from the body.
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
-        self.select_messages(self.header.message_count as usize, |_| true).map(|it| it.1)
+        self.raw_messages().map_while(|message| message.decode())
     }
 
-    /// Decodes only the selected messages before `end_index`. Each comes with its index.
-    pub fn select_messages(
-        &self,
-        end_index: usize,
-        is_selected: impl Fn(usize) -> bool,
-    ) -> impl Iterator<Item = (usize, Message<'_>)> {
+    /// Like [`Self::messages`], without decoding them.
+    pub fn raw_messages(&self) -> impl Iterator<Item = RawMessage<'_>> {
         let mut input = split_body(&self.body).1;
-        let take_message = move |index| match is_selected(index) {
-            true => Message::decode(&mut input).map(|message| Some((index, message))),
-            false => Message::skip(&mut input).map(|()| None),
-        };
-        (0..end_index.min(self.header.message_count as usize)).map_while(take_message).flatten()
+        (0..self.header.message_count).map_while(move |_| RawMessage::split_off(&mut input))
     }
 
     /// Checks everything but the signature, which a batch from the node's own log has passed.

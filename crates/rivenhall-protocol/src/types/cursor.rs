@@ -40,10 +40,11 @@ impl Cursor {
 
     /// Covers `id` and the earlier messages of its sender. A cursor never moves back.
     pub fn advance(&mut self, id: MessageId) {
-        if !self.covers(id) {
-            let sender_count = self.sequences.len().max(id.sender.index() + 1);
-            self.sequences.resize(sender_count, Sequence(0));
-            self.sequences[id.sender.index()] = id.sequence;
+        if let Some(sequence) = self.sequences.get_mut(id.sender.index()) {
+            *sequence = id.sequence.max(*sequence);
+        } else if id.sequence.0 > 0 {
+            self.sequences.resize(id.sender.index(), Sequence(0));
+            self.sequences.push(id.sequence);
         }
     }
 
@@ -125,7 +126,9 @@ impl Extend<MessageId> for Cursor {
 
 impl FromIterator<MessageId> for Cursor {
     fn from_iter<I: IntoIterator<Item = MessageId>>(ids: I) -> Self {
-        let mut cursor = Self::default();
+        let ids = ids.into_iter();
+        let sender_count = ids.size_hint().1.unwrap_or(0).min(Committee::MAX_SIZE);
+        let mut cursor = Self { sequences: Vec::with_capacity(sender_count) };
         cursor.extend(ids);
         cursor
     }

@@ -86,34 +86,67 @@ impl<'a> Message<'a> {
 
     /// Decodes the first message of `input` and advances past it. It is not yet validated.
     pub(crate) fn decode(input: &mut &'a [u8]) -> Option<Self> {
-        let producer = take_text(input)?;
+        RawMessage::split_off(input)?.decode()
+    }
+}
+
+/// The fields of an encoded message. Finding them reads only lengths, and allocates nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct RawMessage<'a> {
+    pub producer: &'a [u8],
+    pub producer_sequence: u64,
+    pub subject: &'a [u8],
+    requires: &'a [u8],
+    pub payload: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RawRequirement<'a> {
+    pub firm: &'a [u8],
+    pub producer: &'a [u8],
+    pub producer_sequence: u64,
+}
+
+impl<'a> RawMessage<'a> {
+    /// Returns the first message of `input` and advances past it.
+    #[inline]
+    pub(crate) fn split_off(input: &mut &'a [u8]) -> Option<Self> {
+        let producer = take_name(input)?;
         let producer_sequence = input.try_get_u64_le().ok()?;
-        let subject = take_text(input)?;
-        let mut requires = Vec::new();
-        for _ in 0..input.try_get_u8().ok()? {
-            requires.push(Requirement {
-                firm: take_text(input)?.into(),
-                producer: take_text(input)?.parse().ok()?,
-                producer_sequence: input.try_get_u64_le().ok()?,
-            });
+        let subject = take_name(input)?;
+        let (requirement_count, remainder) = (input.try_get_u8().ok()?, *input);
+        for _ in 0..requirement_count {
+            take_requirement(input)?;
         }
+        let requires = &remainder[..remainder.len() - input.len()];
         let payload_bytes = input.try_get_u32_le().ok()? as usize;
         let payload = input.split_off(..payload_bytes)?;
-        Some(Self { producer, producer_sequence, subject, requires: requires.into(), payload })
+        Some(Self { producer, producer_sequence, subject, requires, payload })
     }
 
-    /// Advances like [`Self::decode`], but reads only lengths.
-    pub(crate) fn skip(input: &mut &[u8]) -> Option<()> {
-        take_name(input)?;
-        input.try_get_u64_le().ok()?;
-        take_name(input)?;
-        for _ in 0..input.try_get_u8().ok()? {
-            take_name(input)?;
-            take_name(input)?;
-            input.try_get_u64_le().ok()?;
+    pub fn requirements(&self) -> impl Iterator<Item = RawRequirement<'a>> {
+        let mut input = self.requires;
+        std::iter::from_fn(move || take_requirement(&mut input))
+    }
+
+    /// `None` if a name is invalid, which it is not in a verified batch.
+    #[inline]
+    pub fn decode(&self) -> Option<Message<'a>> {
+        let mut requires = Vec::new();
+        for RawRequirement { firm, producer, producer_sequence } in self.requirements() {
+            requires.push(Requirement {
+                firm: str::from_utf8(firm).ok()?.into(),
+                producer: str::from_utf8(producer).ok()?.parse().ok()?,
+                producer_sequence,
+            });
         }
-        let payload_bytes = input.try_get_u32_le().ok()? as usize;
-        input.split_off(..payload_bytes).map(drop)
+        Some(Message {
+            producer: str::from_utf8(self.producer).ok()?,
+            producer_sequence: self.producer_sequence,
+            subject: str::from_utf8(self.subject).ok()?,
+            requires: requires.into(),
+            payload: self.payload,
+        })
     }
 }
 
@@ -154,10 +187,13 @@ fn put_text(output: &mut Vec<u8>, text: &str) {
     output.put_slice(text.as_bytes());
 }
 
-fn take_text<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
-    str::from_utf8(take_name(input)?).ok()
+#[inline]
+fn take_requirement<'a>(input: &mut &'a [u8]) -> Option<RawRequirement<'a>> {
+    let (firm, producer) = (take_name(input)?, take_name(input)?);
+    Some(RawRequirement { firm, producer, producer_sequence: input.try_get_u64_le().ok()? })
 }
 
+#[inline]
 fn take_name<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let size_bytes = usize::from(input.try_get_u8().ok()?);
     input.split_off(..size_bytes)

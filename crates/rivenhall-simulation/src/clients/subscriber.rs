@@ -121,7 +121,7 @@ fn apply_batch(world: &mut World, index: usize, delivered: &DeliveredBatch) -> O
         body_bytes, header.body_bytes as usize,
         "P2: subscriber {index} reads a partial body"
     );
-    for (offset, message) in delivered.batch.messages().enumerate() {
+    for (offset, message) in delivered.batch.raw_messages().enumerate() {
         let fingerprint = delivered.batch.get_fingerprint(offset, &message, committee);
         let sequence = Sequence(header.first_sequence.0 + offset as u64);
         let id = MessageId { sender: header.sender, sequence };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rivenhall_protocol::{
-    Batch, Committee, Delivery, Digest, Header, LogIndex, Message, MessageId, Sequence,
+    Batch, Committee, Delivery, Digest, Header, LogIndex, Message, MessageId, RawMessage, Sequence,
     VerifiedBatch,
 };
 
@@ -38,9 +38,10 @@ impl DeliveredBatch {
     }
 
     /// Each with its index in the batch.
-    pub fn visible_messages(&self) -> impl Iterator<Item = (usize, Message<'_>)> {
+    pub fn visible_messages(&self) -> impl Iterator<Item = (usize, RawMessage<'_>)> {
         let end_index = self.visible.last().map_or(0, |range| range.end);
-        self.batch.as_batch().select_messages(end_index, |index| self.is_visible(index))
+        let messages = self.batch.raw_messages().take(end_index).enumerate();
+        messages.filter(|&(index, _)| self.is_visible(index))
     }
 
     /// The last message that the cursor passes, visible or not.
@@ -70,16 +71,21 @@ impl StoredBatch {
         self.as_batch().messages()
     }
 
+    pub fn raw_messages(&self) -> impl Iterator<Item = RawMessage<'_>> {
+        self.as_batch().raw_messages()
+    }
+
     /// `message` is the one at `index`. It is hashed only in a replayed batch.
     pub fn get_fingerprint(
         &self,
         index: usize,
-        message: &Message,
+        message: &RawMessage,
         committee: &Committee,
     ) -> Digest {
         match self {
             Self::Cached(batch) => batch.fingerprints()[index],
             Self::Replayed(batch) => {
+                let message = message.decode().expect("the batch was verified");
                 message.compute_fingerprint(committee.firm_name(batch.header.sender))
             }
         }
