@@ -91,7 +91,12 @@ impl Outbox {
 
     /// Does not wait for the log, so `message` must hold no statement of this node.
     pub(super) fn send_immediately(&mut self, peer: NodeId, message: PeerMessage) {
-        self.immediate_outputs.push_back(Output::Send(peer, Outgoing::Message(message)));
+        self.push_immediately(Output::Send(peer, Outgoing::Message(message)));
+    }
+
+    /// For an `output` that depends on no record.
+    pub(super) fn push_immediately(&mut self, output: Output) {
+        self.immediate_outputs.push_back(output);
     }
 
     pub(super) fn handle_durable(&mut self, index: LogIndex) {

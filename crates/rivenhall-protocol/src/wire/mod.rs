@@ -1,5 +1,5 @@
 //! Messages between peers. A frame is a postcard-encoded [`Frame`], followed by the body if it
-//! is a batch, and by the encoding if it is a range.
+//! is a batch, and by the data if it is a range or a shard.
 
 pub(crate) mod codec;
 pub(crate) mod feed;
@@ -21,6 +21,7 @@ use self::feed::RelayRequest;
 use self::number_check::NumberCheck;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
+use crate::crypto::Digest;
 use crate::crypto::verifier::SignatureBatch;
 use crate::types::ack::{Ack, VerifiedAck};
 use crate::types::batch::{Batch, VerifiedBatch};
@@ -117,7 +118,7 @@ enum Frame<'a> {
     RangeRequest(RangeRequest),
     RangeAbsent(RangeId),
     Range(Cow<'a, RangeProof>),
-    Shard(Cow<'a, Shard>, Option<Cow<'a, RangeProof>>),
+    Shard(RangeId, NodeId, Cow<'a, [Digest]>, Option<Cow<'a, RangeProof>>),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
@@ -150,7 +151,9 @@ pub fn encode_range(range: &Range) -> Encoded {
 }
 
 pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
-    Frame::Shard(Cow::Borrowed(shard), proof.map(Cow::Borrowed)).encode()
+    let frame =
+        Frame::Shard(shard.id, shard.holder, Cow::Borrowed(&shard.path), proof.map(Cow::Borrowed));
+    Encoded { payload: shard.data.clone(), ..frame.encode() }
 }
 
 impl PeerMessage {
@@ -218,7 +221,8 @@ impl PeerMessage {
         signatures: &mut SignatureBatch,
     ) -> Result<Self, PeerFault> {
         let (decoded, body) = postcard::take_from_bytes(&frame)?;
-        let is_consumed = body.is_empty() || matches!(decoded, Frame::Batch(_) | Frame::Range(_));
+        let is_consumed = body.is_empty()
+            || matches!(decoded, Frame::Batch(_) | Frame::Range(_) | Frame::Shard(..));
         ensure(is_consumed, postcard::Error::DeserializeBadEncoding)?;
         Ok(match decoded {
             Frame::Ack(ack) => Self::check_ack(ack.into_owned(), committee, signatures)?,
@@ -254,13 +258,22 @@ impl PeerMessage {
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {
-                let range =
-                    proof.into_owned().verify(committee)?.verify_encoding(body, committee)?;
+                let range = proof
+                    .into_owned()
+                    .verify(committee)?
+                    .verify_encoding(&frame, body, committee)?;
                 Self::RangeResponse(RangeResponse::Whole(Arc::new(range)))
             }
-            Frame::Shard(shard, proof) => {
+            Frame::Shard(id, holder, path, proof) => {
+                // A download keeps one proof, so its shards must not retain others.
+                let data = if proof.is_some() {
+                    Bytes::copy_from_slice(body)
+                } else {
+                    frame.slice_ref(body)
+                };
+                let shard = Shard { id, holder, path: path.into_owned(), data };
                 let proof = proof.map(Cow::into_owned);
-                Self::RangeResponse(shard.into_owned().verify(proof, committee)?)
+                Self::RangeResponse(shard.verify(proof, committee)?)
             }
         })
     }

@@ -85,6 +85,18 @@ fn g2_range_with_any_changed_byte_is_rejected() {
 }
 
 #[test]
+fn r4_batches_share_the_buffer_of_their_range_unless_it_is_padded() {
+    let fixture = create_fixture(4);
+    for (padding_bytes, is_shared) in [(0, true), (100_000, false)] {
+        let mut range = create_range(&fixture, &fixture.create_chain(1, 4, &"a".repeat(30_000)));
+        range.encoding = edit_bytes(&range.encoding, |bytes| bytes.extend(vec![0; padding_bytes]));
+        let frame = encode_range(&range).to_frame();
+        let _message = PeerMessage::decode(frame.clone(), &fixture.committee).unwrap();
+        assert_eq!(frame.is_unique(), !is_shared);
+    }
+}
+
+#[test]
 fn g2_shards_depend_on_neither_signatures_nor_the_quorum() {
     let fixture = create_fixture(10);
     let mut chain = fixture.create_chain(1, 4, "a");

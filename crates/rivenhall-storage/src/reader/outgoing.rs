@@ -19,10 +19,11 @@ impl StoreReader {
                 Ok(Vec::from_iter(ignore_deleted(self.load_batch_frame(index))?))
             }
             Outgoing::Response(response) => {
+                let reader = self.keep_segments_open();
                 let result = match response.request.kind {
-                    FetchKind::Batches => self.load_batch_range(&response),
+                    FetchKind::Batches => reader.load_batch_range(&response),
                     FetchKind::Certificate => {
-                        self.load_range_certificate(&response).map(Vec::from_iter)
+                        reader.load_range_certificate(&response).map(Vec::from_iter)
                     }
                 };
                 let mut frames = ignore_deleted(result)?.unwrap_or_default();

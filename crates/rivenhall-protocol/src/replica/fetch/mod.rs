@@ -162,6 +162,7 @@ impl Fetcher {
         outcome: RebuildOutcome,
         outbox: &mut Outbox,
     ) {
+        self.scheduler.rebuild_count -= 1;
         let is_rebuilt = outcome.range.is_some();
         outbox.counters.increment(if is_rebuilt {
             Counter::RangeRebuilt

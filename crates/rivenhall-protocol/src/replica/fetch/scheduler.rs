@@ -88,6 +88,8 @@ pub(super) struct Scheduler {
     /// Grows with each quick response and shrinks with each slow one, so that a slow link, CPU or
     /// disk causes no timeouts.
     budget_bytes: usize,
+    /// The rebuilds from shards that are running.
+    pub(super) rebuild_count: usize,
 }
 
 fn get_timeout(peer: NodeId, view: View) -> Duration {
@@ -101,6 +103,7 @@ impl Scheduler {
             wait_periods: BTreeMap::new(),
             outstanding_bytes: 0,
             budget_bytes: MAX_BUDGET_BYTES / 8,
+            rebuild_count: 0,
         }
     }
 

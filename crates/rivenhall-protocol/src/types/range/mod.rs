@@ -93,12 +93,17 @@ impl VerifiedProof {
     }
 
     /// The fault is [`PeerFault::Signature`] if and only if `encoding` is right and the proof's
-    /// signatures are not. Zeros may follow the last batch.
+    /// signatures are not. Zeros may follow the last batch. `encoding` is a part of `buffer`.
     pub(crate) fn verify_encoding(
         &self,
+        buffer: &Bytes,
         mut encoding: &[u8],
         committee: &Committee,
     ) -> Result<VerifiedRange, PeerFault> {
+        // A cached batch retains the whole buffer, of which the cache counts only the bodies.
+        let body_bytes =
+            self.last_header().range.offset_bytes as usize + self.last_header().body_bytes as usize;
+        let may_share_buffer = buffer.len() <= body_bytes + body_bytes / 8;
         let mut batches = Vec::<Arc<VerifiedBatch>>::with_capacity(self.signatures.len());
         for &signature in &self.signatures {
             let content: Header;
@@ -106,8 +111,12 @@ impl VerifiedProof {
             let is_linked = batches.last().is_none_or(|it| it.header().digest() == content.parent);
             check(is_linked, "a header names another parent")?;
             let body = encoding.split_off(..content.body_bytes as usize);
-            // A copy, so that one cached batch does not retain the whole range.
-            let body = Bytes::copy_from_slice(body.ok_or(PeerFault::Range("it is truncated"))?);
+            let body = body.ok_or(PeerFault::Range("it is truncated"))?;
+            let body = if may_share_buffer {
+                buffer.slice_ref(body)
+            } else {
+                Bytes::copy_from_slice(body)
+            };
             let batch = Batch { header: SignedHeader { content, signature }, body };
             let batch = batch
                 .verify_content(committee)

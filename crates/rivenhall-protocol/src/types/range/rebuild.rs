@@ -11,6 +11,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::erasure::{decode_shards, encode_shard, find_inconsistent_column};
 use super::list_decoding::{ListDecoder, count_constraints};
 use super::{RangeId, Shard, VerifiedProof, VerifiedRange};
@@ -126,8 +128,8 @@ impl Rebuild {
 
     /// `None` unless the first k shards of `group` decode to the certified range.
     fn decode_group(&self, group: &[&Shard], committee: &Committee) -> Option<RebuildOutcome> {
-        let encoding = decode_shards(&group[..committee.shard_threshold()]);
-        match self.proof.verify_encoding(&encoding, committee) {
+        let encoding = Bytes::from(decode_shards(&group[..committee.shard_threshold()]));
+        match self.proof.verify_encoding(&encoding, &encoding, committee) {
             Ok(range) => {
                 let liars = self.list_wrong_holders(&range, committee);
                 Some(self.create_outcome(Some(range), liars))

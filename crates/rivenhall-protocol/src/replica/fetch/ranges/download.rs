@@ -20,6 +20,9 @@ use crate::types::range::{
 };
 use crate::wire::PeerMessage;
 
+/// Each takes a thread. More would delay the engine and the subscribers, and overflow the CPU's cache.
+const MAX_REBUILD_COUNT: usize = 2;
+
 /// The state of the exchange with one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Attempt {
@@ -95,10 +98,13 @@ impl Download {
         let mut missing_count = 0;
         if let Some((proof_sender, proof)) = self.proof.clone() {
             missing_count = self.count_missing_shards(holders.clone(), committee.shard_threshold());
-            if missing_count == 0 {
+            if missing_count == 0 && scheduler.rebuild_count == MAX_REBUILD_COUNT {
+                return;
+            } else if missing_count == 0 {
+                scheduler.rebuild_count += 1;
                 let rebuild = Rebuild { proof, proof_sender, shards: self.shards.clone() };
                 (self.stage, self.attempted_count) = (Stage::Rebuilding, self.shards.len());
-                return outbox.push_output(Output::Query(Query::Rebuild(rebuild)));
+                return outbox.push_immediately(Output::Query(Query::Rebuild(rebuild)));
             }
         }
         let mut has_failed = true;
