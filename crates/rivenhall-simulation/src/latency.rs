@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{Cursor, Limits, Message, NodeId, SessionId, Settings, SubmissionBuilder};
+use rivenhall_storage::StoreOptions;
 
 use crate::config::Config;
 use crate::faults::liars;
@@ -166,7 +167,8 @@ impl LatencyRun {
             faulty_nodes: self.coalition.members.iter().copied().collect(),
             limits: Limits::default(),
             settings: self.settings.clone(),
-            store_options: Default::default(),
+            // Spares of the default size would take most of the time and memory of a run.
+            store_options: StoreOptions { segment_bytes: 64 << 20, ..StoreOptions::default() },
             max_sync_time: 2 * MILLISECOND,
             fault_duration: Duration::ZERO,
             ..Config::draw(&mut random, Some(self.round_trips.len()))

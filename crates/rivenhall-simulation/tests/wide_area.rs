@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rivenhall_protocol::NodeId;
+use rivenhall_simulation::liar::Behavior::*;
 use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
 
 /// Sao Paulo, Oregon, Singapore and Sydney. Node i is in region i modulo 4.
@@ -63,6 +64,21 @@ fn regions_that_are_cut_off_from_each_other_communicate_through_a_third() {
         period: Duration::from_secs(1)..2 * run.duration,
     };
     assert!(measure_end(&run).0 <= 500);
+}
+
+/// Batches have one message or two, so they change between the small and the striped feeds.
+#[test]
+fn selective_liars_cost_about_as_much_as_silent_nodes() {
+    let lies = [SelectiveBatches, SelectiveAcks, SelectiveRelay, WithholdAcks];
+    let [silent_ms, lying_ms] = [&[Silent][..], &lies].map(|behaviors| {
+        let mut run = create_run(5, 0.0);
+        run.payload_sizes = vec![10_000; NODE_COUNT.into()];
+        run.coalition.members = [3, 6, 9].map(NodeId).into();
+        run.coalition.behaviors =
+            behaviors.iter().map(|&it| (it, Duration::from_secs(1))).collect();
+        measure_end(&run).0
+    });
+    assert!(lying_ms <= silent_ms + 30);
 }
 
 #[test]

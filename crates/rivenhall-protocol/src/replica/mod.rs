@@ -28,6 +28,7 @@ use self::broadcast::acker::Acker;
 use self::broadcast::delivery::Pipeline;
 use self::broadcast::intake::{self, Intake};
 use self::broadcast::pacer::Pacer;
+use self::broadcast::postponement::Postponement;
 use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
 use self::fetch::Fetcher;
@@ -87,6 +88,7 @@ pub struct Replica {
     pacer: Pacer,
     intake: Intake,
     tally: Tally,
+    postponement: Postponement,
     batcher: Batcher,
     acker: Acker,
     fetcher: Fetcher,
@@ -118,6 +120,7 @@ impl Replica {
             intake: Intake::new(committee),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
             tally: Tally::new(committee),
+            postponement: Postponement::default(),
             router: Router::new(&topology, settings.uses_detours),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
@@ -438,6 +441,7 @@ impl Replica {
             self.fetcher.get_timeout(self.pacer.ack_interval()),
             acker,
             self.pacer.throttle.get_timeout(),
+            self.postponement.get_timeout(now),
             self.batcher.get_timeout(),
             self.router.get_timeout(),
             self.forwarder.get_timeout(),
@@ -453,8 +457,8 @@ impl Replica {
     fn deliver_batches(&mut self, now: Duration) {
         let mut has_input = !self.snapshots.is_installing;
         while has_input {
-            let Self { intake, tally, batcher, peers, state, outbox, .. } = self;
-            Pipeline { intake, tally, batcher, peers, state, outbox }
+            let Self { intake, tally, postponement, batcher, peers, state, outbox, .. } = self;
+            Pipeline { now, intake, tally, postponement, batcher, peers, state, outbox }
                 .deliver_batches(self.recovery.recent_announcers());
             has_input = self.store_ranges(now);
         }
@@ -492,8 +496,8 @@ impl Replica {
         if has_checked {
             self.router.update_routes(view, outbox);
         }
-        for (peer, fetch) in self.fetcher.advance(view, outbox) {
-            self.router.handle_fetch(peer, fetch, view, outbox);
+        if let Some(peer) = self.fetcher.advance(view, outbox) {
+            self.router.handle_certificate_fetch(peer, view, outbox);
         }
         self.forwarder.advance(self.pacer.flush_interval(), view, outbox);
         self.router.advance(self.fetcher.is_following(), view, outbox);

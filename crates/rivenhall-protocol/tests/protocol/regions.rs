@@ -45,6 +45,15 @@ impl Load {
         Self { cluster, payload: "x".repeat(payload_bytes), message_count: 0 }
     }
 
+    fn with_region_sizes([first, second]: [u16; 2]) -> Self {
+        let regions = (0..first + second).map(|node| (node < first).to_string()).collect();
+        let settings = Settings { regions, ..Settings::default() };
+        let mut cluster =
+            Cluster::with_settings(&Fixture::with_firms(first + second, 1), &settings);
+        cluster.run_for(7 * SECOND);
+        Self { cluster, payload: "x".into(), message_count: 0 }
+    }
+
     /// Node 0 sends `count` batches.
     fn publish_batches(
         &mut self,
@@ -115,25 +124,62 @@ fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
     }
 }
 
-#[test]
-fn r6_relay_that_fails_again_returns_later() {
-    let regions = (0..8).map(|node| node.min(3) / 3).map(|region| region.to_string()).collect();
-    let cluster = Cluster::with_settings(
-        &Fixture::with_firms(8, 1),
-        &Settings { regions, ..Settings::default() },
-    );
-    let mut load = Load { cluster, payload: "x".into(), message_count: 0 };
-    load.cluster.run_for(7 * SECOND);
+/// The first relay of the second region receives nothing for `outage_count` batches, twice.
+fn assert_second_backoff_is_longer(
+    mut load: Load,
+    relay: usize,
+    outage_count: u64,
+    return_count: u64,
+) {
     let is_relaying_after = |load: &mut Load, batch_count| {
         load.publish_batches(batch_count, |_, _| false);
-        load.publish_batches(1, |_, _| false).batch_links.contains(&(3, 4))
+        load.publish_batches(1, |_, _| false).batch_links.contains(&(relay, relay + 1))
     };
     for is_first_failure in [true, false] {
-        load.publish_batches(40, |link, _| link.1 == 3);
-        // The relay missed the end of its subscriptions, which are repeated after 100 batches.
-        assert_eq!(is_relaying_after(&mut load, 110), is_first_failure);
+        load.publish_batches(outage_count, |link, _| link.1 == relay);
+        assert_eq!(is_relaying_after(&mut load, return_count), is_first_failure);
     }
     assert!(is_relaying_after(&mut load, 160));
+}
+
+/// The acks of `f + 1` nodes reach the second region through other relays, and prove the gap.
+#[test]
+fn r6_relay_that_fails_again_returns_later() {
+    let mut load = Load::with_region_sizes([4, 5]);
+    for node in &mut load.cluster.nodes {
+        (0..9).for_each(|peer| node.replica.handle_round_trip(NodeId(peer), 20 * MILLISECOND));
+    }
+    assert_second_backoff_is_longer(load, 4, 20, 80);
+}
+
+/// R3: the claims of `f` nodes prove nothing, so only the sender's direct ack reveals the failure.
+/// The relay misses the end of its subscriptions, which are repeated after 100 batches.
+#[test]
+fn r6_relay_that_fails_again_returns_later_if_only_direct_acks_reveal_it() {
+    assert_second_backoff_is_longer(Load::with_region_sizes([3, 5]), 3, 40, 110);
+}
+
+/// Node 3 acks only its own batch, which node 2 does not get. Node 0 needs the acks of node 2.
+#[test]
+fn r6_batch_that_a_lagging_peer_certifies_is_postponed_for_a_bounded_time() {
+    let is_dropped = |(_, destination): Link, message: &PeerMessage| {
+        matches!(message, PeerMessage::Batch(batch)
+            if matches!((batch.header().sender.0, destination), (0, 3) | (3, 2)))
+    };
+    for is_repaired in [true, false] {
+        let mut load = Load::with_region_sizes([2, 2]);
+        load.publish_batches(16, is_dropped);
+        load.cluster.nodes[3].submit_numbers(1, 1..=1, "a");
+        load.publish_batches(4, is_dropped);
+        assert_eq!(load.cluster.list_sequences(0), [20, 20, 20, 0]);
+        assert_eq!(load.cluster.list_sequences(3), [0, 0, 0, 1]);
+
+        let batch_count = if is_repaired { 8 } else { 12 };
+        load.publish_batches(batch_count, |link, it| {
+            is_dropped(link, it) && !(is_repaired && link.1 == 2)
+        });
+        assert_eq!(load.cluster.list_sequences(3)[..3], [1, 1, is_repaired.into()]);
+    }
 }
 
 #[test]
@@ -200,11 +246,17 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
 
 #[test]
 fn r6_at_most_a_quarter_of_a_region_is_excluded_from_relaying() {
-    let regions = (0..8).map(|node| (node / 4).to_string()).collect();
-    let settings = Settings { regions, ..Settings::default() };
-    let mut cluster = Cluster::with_settings(&Fixture::with_firms(8, 1), &settings);
-    cluster.run_for(7 * SECOND);
-    let node = &mut cluster.nodes[0];
+    assert_one_relay_is_excluded(&mut Load::with_region_sizes([4, 4]).cluster.nodes[0]);
+}
+
+#[test]
+fn r6_failed_relays_do_not_prevent_the_exclusion_of_an_overloaded_one() {
+    let node = &mut Load::with_region_sizes([6, 6]).cluster.nodes[0];
+    (4..6).for_each(|peer| node.replica.handle_disconnected(NodeId(peer)));
+    assert_one_relay_is_excluded(node);
+}
+
+fn assert_one_relay_is_excluded(node: &mut Node) {
     for (peer, overload_level) in [(1, 2), (2, 4), (3, 2)] {
         let request = RelayRequest { overload_level, ..Vec::new().into() };
         node.handle_frame(peer, &PeerMessage::RelayRequest(request));

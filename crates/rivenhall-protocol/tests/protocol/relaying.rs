@@ -145,6 +145,15 @@ fn r6_lease_ends_when_this_node_is_congested() {
 }
 
 #[test]
+fn r6_lease_for_the_only_copy_outlasts_a_pause_in_the_feed() {
+    let cluster = &mut Cluster::new(&Fixture::new());
+    run_load(cluster, 1..=50, "a", delay_sender(None));
+    cluster.run_with_links(10 * SECOND, |source, destination| (source, destination) != (3, 0));
+    let resumed = run_load(cluster, 51..=100, "a", delay_sender(None));
+    assert!(resumed.max_lag <= 1 && resumed.fetch_count == 0, "{resumed:?}");
+}
+
+#[test]
 fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_subscription_ends() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);

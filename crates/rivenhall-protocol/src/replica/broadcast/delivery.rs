@@ -1,8 +1,10 @@
 //! Stores, certifies and delivers batches. A step visits only the chains that might move.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::intake::Intake;
+use super::postponement::Postponement;
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
@@ -51,8 +53,10 @@ impl WorkList {
 
 /// What a batch passes on its way from the reorder buffer to its delivery.
 pub(in crate::replica) struct Pipeline<'a> {
+    pub(crate) now: Duration,
     pub(crate) intake: &'a mut Intake,
     pub(crate) tally: &'a mut Tally,
+    pub(crate) postponement: &'a mut Postponement,
     pub(crate) batcher: &'a mut Batcher,
     pub(crate) peers: &'a mut Peers,
     pub(crate) state: &'a mut DurableState,
@@ -81,13 +85,17 @@ impl Pipeline<'_> {
     fn advance_chain(&mut self, sender: NodeId, announcers: &[NodeId]) {
         self.intake.store_batches(sender, self.peers, self.state, self.outbox);
         self.tally.certify_chain(sender, announcers, self.state, self.outbox);
-        while let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters) {
+        let claims = self.tally.get_claims(sender);
+        while !self.postponement.postpone_delivery(self.now, sender, claims, self.peers, self.state)
+            && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)
+        {
             self.batcher.handle_delivery(&delivery, self.state);
             self.outbox.append_record(self.state, Record::Delivery(delivery));
         }
     }
 
-    /// Whether a batch waits for something outside its chain: disk space, a delivery or a query.
+    /// Whether a batch waits for something outside its chain: disk space, a delivery, a query or
+    /// the end of a postponement.
     fn is_blocked(&self, sender: NodeId) -> bool {
         let chain = self.state.get_chain(sender);
         let is_proof_blocked = chain.stored_height() > chain.certified_height()

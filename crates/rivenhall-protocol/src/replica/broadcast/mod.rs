@@ -6,6 +6,7 @@ pub(super) mod delivery;
 pub(super) mod intake;
 pub(super) mod lineage;
 pub(super) mod pacer;
+pub(super) mod postponement;
 pub(super) mod recent;
 pub(super) mod tally;
 mod throttle;

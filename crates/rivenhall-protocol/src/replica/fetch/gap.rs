@@ -112,7 +112,7 @@ impl GapFetcher {
     }
 
     /// Sends a request if one is due, unless a download of ranges covers the gap. Returns the
-    /// request, up to the gap's target, if a feed is proven to be late.
+    /// peer if it is asked for the certificate of a stored batch, which shows that acks are late.
     pub(super) fn advance(
         &mut self,
         is_covered: bool,
@@ -120,7 +120,7 @@ impl GapFetcher {
         scheduler: &mut Scheduler,
         view: View,
         outbox: &mut Outbox,
-    ) -> Option<(NodeId, Fetch)> {
+    ) -> Option<NodeId> {
         let mut offers = self.list_offers(view);
         let (gap, is_proven) = self.update_gap(&offers, view)?;
         let step = follower.get_step(self.chain);
@@ -165,19 +165,13 @@ impl GapFetcher {
             let is_step = step.is_some() && offer.first > gap.height;
             offer.last = if is_step { target } else { offer.last.min(target) };
         }
-        let fetch = self.send_request(offer, age, view, outbox);
+        self.send_request(offer, view, outbox);
         let timeout = view.peers[peer].round_trip.unwrap_or_default()
             + compute_wait_time(size_bytes, view)
             + AGE_TIMEOUT * u32::from(is_bulk);
         self.last_request = Some(LastRequest { peer, sent_at: view.now, timeout });
-
-        // A batch delays others only once it is certified, and then f + 1 honest nodes have acked
-        // it. A certificate may have formed at a single one.
-        let is_late = match self.kind {
-            FetchKind::Batches => is_proven,
-            FetchKind::Certificate => gap.height < view.state.get_chain(self.chain).stored_height(),
-        };
-        (is_late && !is_bulk).then_some((peer, Fetch { last: fetch.last.min(target), ..fetch }))
+        let is_stored = gap.height < view.state.get_chain(self.chain).stored_height();
+        (is_stored && !is_bulk).then_some(peer)
     }
 
     fn subject(&self) -> Subject {
@@ -348,13 +342,7 @@ impl GapFetcher {
         age >= turn_duration * predecessors.count() as u32
     }
 
-    fn send_request(
-        &mut self,
-        offer: Offer,
-        age: Duration,
-        view: View,
-        outbox: &mut Outbox,
-    ) -> Fetch {
+    fn send_request(&mut self, offer: Offer, view: View, outbox: &mut Outbox) {
         let Offer { peer, first: first_needed, last } = offer;
         let chain = view.state.get_chain(self.chain);
         let failure_count = self.attempts.get(&peer).map_or(0, |attempt| attempt.failure_count);
@@ -372,7 +360,7 @@ impl GapFetcher {
                 outbox.counters.increment(Counter::ForkProbed);
                 fetch.first = first_needed.min(chain.stored_height());
             }
-            self.exclude_batches(&mut fetch, peer, age, view);
+            self.exclude_batches(&mut fetch, view);
         }
         let (sent_at, height, stored_bytes) =
             (view.now, self.get_height(view), chain.stored_bytes());
@@ -386,21 +374,14 @@ impl GapFetcher {
             FetchKind::Certificate => Counter::CertificateFetched,
         });
         outbox.send_immediately(peer, PeerMessage::Fetch(fetch));
-        fetch
     }
 
-    /// Leaves out the batches that this node holds, and those for which it is not its turn.
-    fn exclude_batches(&self, fetch: &mut Fetch, peer: NodeId, age: Duration, view: View) {
+    /// Leaves out the batches that this node holds.
+    fn exclude_batches(&self, fetch: &mut Fetch, view: View) {
         fetch.last = self.find_last_missing(view).map_or(fetch.last, |it| it.min(fetch.last));
         fetch.excluded = view.intake.build_mask(self.chain, fetch.first);
-        let last_masked = fetch.last.min(fetch.first + (HeightMask::LENGTH - 1));
-        for (offset, height) in (fetch.first.0..=last_masked.0).map(Height).enumerate() {
-            if !self.is_turn_due(peer, height, age, view) {
-                fetch.excluded.insert(offset);
-            }
-        }
         if fetch.excluded != HeightMask::default() {
-            fetch.last = last_masked;
+            fetch.last = fetch.last.min(fetch.first + (HeightMask::LENGTH - 1));
         }
     }
 

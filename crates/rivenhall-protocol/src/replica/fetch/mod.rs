@@ -89,8 +89,8 @@ impl Fetcher {
         self.is_active.then(|| self.scanned_at + ack_interval.max(self.min_scan_interval))
     }
 
-    /// Returns the new requests for what a feed should have brought, each with its peer.
-    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) -> Vec<(NodeId, Fetch)> {
+    /// Returns a peer that it has just asked for a certificate because acks are late.
+    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) -> Option<NodeId> {
         self.refetcher.advance(&self.scheduler, view, outbox);
         self.is_active |= self.ranges.has_input;
         let is_scan_due = self.get_scan_time(view.ack_interval).is_some_and(|it| view.now >= it);
@@ -109,7 +109,7 @@ impl Fetcher {
         // A backlogged node reads nothing from its peers, so its gaps mean nothing.
         let is_scan_due = is_scan_due && !outbox.is_backlogged();
         let Self { scheduler, follower, ranges, .. } = self;
-        let mut late_fetches = Vec::new();
+        let mut asked_peer = None;
         if is_scan_due {
             for (peer, subject) in scheduler.expire_requests(view, outbox) {
                 if let Subject::Range(id) = subject {
@@ -119,14 +119,15 @@ impl Fetcher {
             self.is_active = follower.is_behind() || ranges.is_active() || scheduler.has_requests();
             for (&(chain, _), gap) in &mut self.gaps {
                 let is_covered = ranges.is_covering_gap(chain, view);
-                late_fetches.extend(gap.advance(is_covered, follower, scheduler, view, outbox));
+                asked_peer =
+                    asked_peer.or(gap.advance(is_covered, follower, scheduler, view, outbox));
                 self.is_active |= gap.is_active();
             }
         }
         if is_scan_due || ranges.has_input {
             ranges.advance(follower, scheduler, view, outbox);
         }
-        late_fetches
+        asked_peer
     }
 
     /// Takes the end of a response, and continues with the chain at once.

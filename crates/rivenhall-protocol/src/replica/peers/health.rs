@@ -21,6 +21,8 @@ pub(super) struct Health {
     /// When a message last came from the peer, or a new ack of it from anyone.
     pub(super) last_received_at: Duration,
     pub(super) is_silent: bool,
+    /// The verdict of the last check, without the backoff.
+    pub(super) is_lagging: bool,
     pub(super) is_healthy: bool,
     /// The last check that it failed.
     failed_at: Duration,
@@ -67,7 +69,8 @@ impl Peers {
         let (health, deadline) = (&mut peer.health, now.saturating_sub(timeout));
         health.is_silent = health.last_received_at < deadline
             && own_acks.has_unacked_batch(ack, deadline + self.stall_timeout);
-        if health.is_silent || own_acks.is_lagging(ack, deadline) {
+        health.is_lagging = health.is_silent || own_acks.is_lagging(ack, deadline);
+        if health.is_lagging {
             health.record_failure(now);
         }
         if !has_spare_relays {
@@ -76,16 +79,16 @@ impl Peers {
         health.is_healthy = peer.is_connected && now >= health.failed_at + health.backoff;
     }
 
-    /// Three quarters of the region remain. Moving feeds to almost equally overloaded relays would
-    /// only make those the bottleneck.
+    /// Three quarters of the healthy relays remain. Moving feeds to almost equally overloaded ones
+    /// would only make those the bottleneck.
     fn exclude_overloaded_relays(&mut self, mut region: Vec<NodeId>) {
-        let region_size = region.len();
         region.retain(|&node| node == self.topology.own_node || self[node].health.is_healthy);
+        let healthy_count = region.len();
         region.sort_by_key(|&node| self[node].overload_level);
         let median_level = region.get(region.len() / 2).map_or(0, |&it| self[it].overload_level);
         for (index, node) in region.into_iter().enumerate() {
             self[node].is_excluded = self[node].overload_level > median_level.saturating_add(1)
-                && 4 * index >= 3 * region_size;
+                && 4 * index >= 3 * healthy_count;
         }
     }
 }

@@ -134,6 +134,11 @@ impl Peers {
         self[peer].health.is_healthy && !self[peer].is_excluded
     }
 
+    /// Whether the acks of `peer` have stopped or fallen behind.
+    pub(super) fn is_lagging(&self, peer: NodeId) -> bool {
+        self[peer].health.is_lagging
+    }
+
     /// Whether `peer` has stopped sending. The transport takes seconds to notice that.
     pub(super) fn is_silent(&self, peer: NodeId) -> bool {
         self[peer].health.is_silent

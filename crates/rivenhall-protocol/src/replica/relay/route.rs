@@ -1,7 +1,7 @@
 //! Where one feed comes from: its source, and the peers that send a second copy during a lease.
 //!
-//! A message that comes from one of those first is a sample. How long the source takes to follow
-//! decides whether the other peer's lease is renewed.
+//! A message that comes from another peer first, fetched or pushed, is a sample. If the source does
+//! not follow in time, that peer gets a lease or keeps it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +30,9 @@ pub(super) struct Route {
     lease_ends: BTreeMap<NodeId, Duration>,
     /// One at a time, so of several leases only the fastest is renewed.
     sample: Option<Sample>,
+    /// The peer of the last lease, until the source sends again. Its copy is the only one, so its
+    /// lease outlasts congestion and pauses in the feed.
+    substitute: Option<NodeId>,
 }
 
 impl Route {
@@ -40,6 +43,7 @@ impl Route {
             first_position: None,
             lease_ends: BTreeMap::new(),
             sample: None,
+            substitute: None,
         }
     }
 
@@ -49,6 +53,7 @@ impl Route {
 
     /// If `is_cumulative`, the message makes up for earlier ones that the source has omitted.
     pub(super) fn handle_source_message(&mut self, position: Position, is_cumulative: bool) {
+        self.substitute = None;
         let is_first = self.first_position.is_none();
         self.first_position.get_or_insert(position);
         self.sample.take_if(|sample| {
@@ -58,7 +63,7 @@ impl Route {
     }
 
     pub(super) fn record_sample(&mut self, now: Duration, peer: NodeId, position: Position) {
-        if self.lease_ends.contains_key(&peer) && self.first_position < Some(position) {
+        if self.first_position < Some(position) {
             self.sample.get_or_insert(Sample { peer, position, received_at: now });
         }
     }
@@ -70,8 +75,8 @@ impl Route {
     /// The old source keeps sending until the new one can be judged.
     pub(super) fn replace_source(&mut self, source: NodeId, signer: NodeId, view: View) {
         let start_delay = view.peers.get_bounded_round_trip(signer);
-        self.probe_peer(self.source, start_delay, view);
         self.established_at = view.now + start_delay + view.peers.stall_timeout();
+        self.probe_peer(self.source, start_delay, view);
         (self.source, self.first_position, self.sample) = (source, None, None);
         self.lease_ends.remove(&source);
     }
@@ -89,16 +94,26 @@ impl Route {
         std::mem::replace(lease_end, ends_at.max(*lease_end)).is_zero()
     }
 
-    /// Renews the lease of a peer that is well ahead of the source, and returns whether one is.
-    pub(super) fn renew_lease(&mut self, View { now, peers, .. }: View) -> bool {
+    /// Starts or renews the lease of a peer that is well ahead of the source, if there is one.
+    /// Returns whether that lease is new.
+    pub(super) fn renew_lease(&mut self, view: View) -> Option<bool> {
+        let View { now, peers, .. } = view;
         let sample = self.sample.take_if(|it| {
             now >= it.received_at.max(self.established_at) + peers.get_lateness_timeout()
-        });
-        sample.map(|it| self.extend_lease(it.peer, now + LEASE_DURATION)).is_some()
+        })?;
+        let was_substitute = self.substitute.replace(sample.peer) == Some(sample.peer);
+        let is_new = !self.lease_ends.contains_key(&sample.peer);
+        if is_new || was_substitute {
+            self.probe_peer(sample.peer, Duration::ZERO, view);
+        } else {
+            self.extend_lease(sample.peer, now + LEASE_DURATION);
+        }
+        Some(is_new)
     }
 
     /// Removes the leases that end by `deadline`, and returns whether there was one.
     pub(super) fn expire_leases(&mut self, deadline: Duration) -> bool {
-        self.lease_ends.extract_if(.., |_, lease_end| *lease_end <= deadline).count() > 0
+        let is_expired = |&peer: &_, end: &mut _| *end <= deadline && self.substitute != Some(peer);
+        self.lease_ends.extract_if(.., is_expired).count() > 0
     }
 }

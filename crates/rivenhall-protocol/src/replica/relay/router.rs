@@ -3,7 +3,7 @@
 //! The source is the first relay of the [`Topology`] that can relay, or else the signer. If it
 //! omits messages or sends them late, a lease on another peer makes up for that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use crate::types::ack::Ack;
 use crate::types::counters::Counter;
 use crate::types::header::Header;
 use crate::types::ids::NodeId;
+use crate::wire::PeerMessage;
 use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
-use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// Requests are repeated, because a transport may drop any frame.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -41,8 +41,8 @@ pub(crate) struct Router {
     has_changed: bool,
     next_repeat_at: Duration,
     grace_ends_at: Duration,
-    /// From the first to the last of each chain's recent fetches.
-    fetch_periods: BTreeMap<(NodeId, FetchKind), Range<Duration>>,
+    /// From the first to the last of the recent fetches of late certificates.
+    fetch_period: Option<Range<Duration>>,
     next_ack_lease_at: Duration,
     /// `None` if they are switched off.
     detours: Option<Detours>,
@@ -62,7 +62,7 @@ impl Router {
             has_changed: false,
             next_repeat_at: Duration::ZERO,
             grace_ends_at: Duration::ZERO,
-            fetch_periods: BTreeMap::new(),
+            fetch_period: None,
             next_ack_lease_at: Duration::ZERO,
             detours: uses_detours.then(|| Detours::new(topology)),
         }
@@ -111,45 +111,35 @@ impl Router {
         Some(route.source)
     }
 
-    /// The lease rule. A chain that keeps needing fetches costs a round trip each time, and delays
-    /// every batch that depends on it. So the peer that is asked also gets a lease for the late feeds.
-    pub(crate) fn handle_fetch(
+    /// Certificates that keep needing fetches show that acks are late, but not whose. So the peer that
+    /// is asked gets a short lease for all acks.
+    pub(crate) fn handle_certificate_fetch(
         &mut self,
         peer: NodeId,
-        fetch: Fetch,
         view: View,
         outbox: &mut Outbox,
     ) {
-        if view.now < self.grace_ends_at || !self.record_fetch(fetch, view) {
+        if view.now < self.grace_ends_at
+            || !self.record_fetch(view)
+            || view.now < self.next_ack_lease_at
+        {
             return;
         }
         let round_trip = view.peers.get_bounded_round_trip(peer);
-        if fetch.kind == FetchKind::Batches {
-            let routes = &mut self.routes[fetch.chain.index()];
-            let late_lanes =
-                fetch.list_heights().map(|height| view.guess_lane(fetch.chain, height));
-            let late_sources: BTreeSet<_> =
-                late_lanes.filter_map(|lane| Some(routes.get(lane.index())?.source)).collect();
-            for route in routes.iter_mut().filter(|route| late_sources.contains(&route.source)) {
-                route.probe_peer(peer, round_trip, view);
-            }
-        } else if view.now >= self.next_ack_lease_at {
-            // Any signer's acks may be the late ones, for all chains at once. Only their leases will
-            // be renewed.
-            self.next_ack_lease_at = view.now + round_trip + view.peers.get_failure_timeout();
-            let routes = self.routes.iter_mut().filter_map(|it| it.get_mut(Lane::Acks.index()));
-            routes.for_each(|route| route.probe_peer(peer, round_trip, view));
-        }
+        self.next_ack_lease_at = view.now + round_trip + view.peers.get_failure_timeout();
+        let routes = self.routes.iter_mut().filter_map(|it| it.get_mut(Lane::Acks.index()));
+        routes.for_each(|route| route.probe_peer(peer, round_trip, view));
         outbox.counters.increment(Counter::RelayProbed);
         self.has_changed = true;
     }
 
-    /// Returns whether the chain's fetches have recurred for longer than a retransmission explains.
-    fn record_fetch(&mut self, fetch: Fetch, View { now, peers, .. }: View) -> bool {
-        let period = self.fetch_periods.entry((fetch.chain, fetch.kind)).or_insert(now..now);
+    /// Returns whether such fetches have recurred for longer than a retransmission explains.
+    fn record_fetch(&mut self, View { now, peers, .. }: View) -> bool {
         let retransmission_time = peers.get_lateness_timeout() - peers.stall_timeout();
         let max_interval = if peers.is_lossy() { retransmission_time } else { LEASE_DURATION };
-        *period = if now < period.end + max_interval { period.start..now } else { now..now };
+        self.fetch_period.take_if(|period| now >= period.end + max_interval);
+        let period = self.fetch_period.get_or_insert(now..now);
+        period.end = now;
         now > period.start + 2 * retransmission_time
     }
 
@@ -170,8 +160,9 @@ impl Router {
                 if is_behind {
                     route.discard_sample();
                 }
-                if route.renew_lease(view) {
+                if let Some(is_new) = route.renew_lease(view) {
                     outbox.counters.increment(Counter::LeaseRenewed);
+                    self.has_changed |= is_new;
                 }
                 // A source whose frames wait at this end has not failed.
                 let is_usable = |&relay: &NodeId| {
