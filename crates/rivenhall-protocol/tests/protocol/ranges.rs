@@ -448,7 +448,7 @@ fn r4_unanswered_first_range_bounds_the_requests_for_later_ones() {
             node.handle_frame(peer.unwrap().0, &response);
         }
     }
-    assert_eq!(numbers, (1..16).collect());
+    assert_eq!(numbers, (1..8).collect());
 }
 
 #[test]

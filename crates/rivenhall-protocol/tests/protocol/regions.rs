@@ -211,37 +211,55 @@ fn r6_only_the_relay_fetches_a_gap_of_its_region_from_another_region() {
     assert_eq!(load.cluster.list_sequences(0), [9; 6]);
 }
 
-#[test]
-fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
-    let fixture = Fixture::with_window(2);
+fn is_request(_: Link, message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_))
+}
+
+/// Node 3 misses `missed_count` batches, and cannot fetch them until `check_follower` has run.
+fn assert_no_batches_while_behind(
+    window_batches: usize,
+    missed_count: u64,
+    check_follower: impl Fn(&mut Load),
+) {
+    let fixture = Fixture::with_window(window_batches);
     let mut load = Load { cluster: Cluster::new(&fixture), payload: "a".into(), message_count: 0 };
-    let is_request = |_, message: &PeerMessage| {
-        matches!(message, PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_))
-    };
-    // These take 2 s, which is more than the lag at which a node starts to follow.
-    load.publish_batches(40, |link, message| {
+    load.publish_batches(missed_count, |link, message| {
         is_request(link, message) || (link.1 == 3 && matches!(message, PeerMessage::Batch(_)))
     });
     assert_eq!(load.publish_batches(4, is_request).list_cross_region_links(), [].into());
-    load.publish_batches(50, is_request);
-    let ack_count = std::cell::Cell::new(0);
-    load.publish_batches(20, |link, message| {
-        ack_count.update(|it| {
-            it + usize::from(
-                link.1 == 3 && matches!(message, PeerMessage::Ack(it) if it.signer() != NodeId(3)),
-            )
-        });
-        is_request(link, message)
-    });
-    assert_eq!(
-        ack_count.get(),
-        15,
-        "expected one direct and four follower's acks per peer and second"
-    );
+    check_follower(&mut load);
 
     load.cluster.run_for(20 * SECOND);
     let observations = load.publish_batches(4, |_, _| false);
     load.assert_delivered_without_fetches(&observations, &[3]);
+}
+
+#[test]
+fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
+    assert_no_batches_while_behind(2, 10, |_| ());
+}
+
+/// The reorder buffer has space for the 40 batches, so their 2 s of lag make node 3 a follower.
+#[test]
+fn r6_follower_gets_acks_at_a_low_rate() {
+    assert_no_batches_while_behind(32, 40, |load| {
+        load.publish_batches(50, is_request);
+        let ack_count = std::cell::Cell::new(0);
+        load.publish_batches(20, |link, message| {
+            ack_count.update(|it| {
+                it + usize::from(
+                    link.1 == 3
+                        && matches!(message, PeerMessage::Ack(it) if it.signer() != NodeId(3)),
+                )
+            });
+            is_request(link, message)
+        });
+        assert_eq!(
+            ack_count.get(),
+            15,
+            "expected one direct and four follower's acks per peer and second"
+        );
+    });
 }
 
 #[test]

@@ -107,9 +107,15 @@ impl Follower {
         let now = view.now;
         self.update_samples(view);
         let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len();
+        // The intake drops pushed batches that are this far ahead.
+        let is_beyond_buffer =
+            self.known_position.iter().zip(view.state.chains()).any(|(&height, chain)| {
+                height > chain.stored_height() + view.state.committee().max_pending_batches()
+            });
         let (lag, input_delay) = (self.get_lag(now), view.peers.input_delay());
         // Claims can wait in the same queues as batches, and then understate the lag.
-        let is_far = was_away || (lag >= END_LAG && lag.max(input_delay) >= START_LAG);
+        let is_far =
+            was_away || is_beyond_buffer || (lag >= END_LAG && lag.max(input_delay) >= START_LAG);
         // So does the first sample after an absence.
         let elapsed = now - self.changed_at;
         let is_near = lag < END_LAG.min(elapsed) && input_delay < START_LAG;

@@ -25,10 +25,16 @@ use crate::wire::PeerMessage;
 /// R4: the ranges that may be in flight or in memory.
 const MAX_WINDOW_BYTES: usize = 96 << 20;
 const MAX_WINDOW_COUNT: usize = 48;
+/// With default ranges and 400 ms to gather their shards, one chain catches up at 80 MB/s.
+const MAX_CHAIN_DOWNLOADS: usize = 16;
+/// R4: until a range has arrived that can be stored. Later ones only occupy memory.
+const INITIAL_CHAIN_DOWNLOADS: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RangeFetcher {
     streams: BTreeMap<NodeId, Stream>,
+    /// Whether a stream has received its first range, since there was last no stream.
+    has_progressed: bool,
     pub(crate) restoration: Restoration,
     /// Whether an input has arrived that should not wait for the next scan.
     pub(super) has_input: bool,
@@ -96,6 +102,7 @@ impl RangeFetcher {
     ) {
         self.has_input = false;
         self.streams.retain(|_, stream| stream.update(follower, view));
+        self.has_progressed &= !self.streams.is_empty();
         for stream in self.streams.values_mut() {
             stream.advance(scheduler, view, outbox);
         }
@@ -118,7 +125,10 @@ impl RangeFetcher {
         // Ranges that wait for their dependencies must not keep those from being requested.
         let is_exempt =
             |it: &Stream| it.downloads.is_empty() && (it.is_exhausted(view) || !it.is_proven);
+        let max_count =
+            if self.has_progressed { MAX_CHAIN_DOWNLOADS } else { INITIAL_CHAIN_DOWNLOADS };
         (self.streams.values_mut())
+            .filter(|it| it.downloads.len() < max_count)
             .filter(|it| has_capacity || is_exempt(it))
             .filter_map(|stream| Some((stream.find_next_rank(view)?, stream)))
             .min_by_key(|(rank, stream)| (*rank, stream.downloads.len()))
@@ -167,6 +177,7 @@ impl RangeFetcher {
         let Some(download) = stream.downloads.iter_mut().find(is_target) else { return };
         update(download);
         if let Some(range) = download.get_range().cloned() {
+            self.has_progressed |= stream.downloads[0].id == id;
             stream.update_estimates(&range);
             stream.may_be_compacted = is_from_shards;
         }

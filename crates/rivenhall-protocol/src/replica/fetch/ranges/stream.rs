@@ -11,8 +11,6 @@ use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
-/// With default ranges and 400 ms to gather their shards, one chain catches up at 80 MB/s.
-const MAX_DOWNLOADS: usize = 16;
 /// A stream starts only if it lacks this many batches for each that its first range repeats.
 const MIN_MISSING_PER_REPEATED: usize = 8;
 
@@ -121,9 +119,8 @@ impl Stream {
         let (chain, committee) = (view.state.get_chain(self.chain), view.state.committee());
         let index = self.downloads.len();
         let waiting_count = chain.complete_height().count_above(chain.delivered_height());
-        let has_capacity = index < MAX_DOWNLOADS
-            && waiting_count + (index + 1) * self.batches_per_range
-                <= committee.max_pending_batches()
+        let has_capacity = waiting_count + (index + 1) * self.batches_per_range
+            <= committee.max_pending_batches()
             && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
         let is_due =
