@@ -301,6 +301,24 @@ fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
 }
 
 #[test]
+fn r5_feeds_restart_with_delivered_batches_once_and_only_for_a_follower() {
+    let fixture = Fixture::new();
+    let node = &mut Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
+    let (signer, lanes) = (NodeId(1), LaneSet::BATCHES);
+    let selection =
+        FeedSelection { signer, lanes, stored_height: Height(1), buffered: HeightMask::default() };
+    let missing = [(Height(2), 1), (Height(3), 1)];
+    for (is_following, expected) in [(false, &[][..]), (true, &missing), (true, &[])] {
+        for request in [RelayRequest { is_following, ..Vec::new().into() }, vec![selection].into()]
+        {
+            node.handle_frame(2, &PeerMessage::RelayRequest(request));
+        }
+        assert_eq!(take_sent_batches(node), expected);
+    }
+}
+
+#[test]
 fn r6_relay_replays_and_forwards_each_batch_once_without_waiting_for_parent_or_disk() {
     let fixture = Fixture::new();
     let (node, batches) = (&mut Node::new(&fixture, 0), fixture.create_chain(1, 5, "a"));

@@ -27,7 +27,8 @@ const MIN_ABSENCE_COUNT: usize = 200;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer lag stretches the interval, so that the samples grow only with its logarithm.
 const SAMPLES_PER_LAG: u32 = 64;
-/// The least data per request and chain: above the longest round trip. A longer lag allows an eighth of itself.
+/// The least data per request and chain: above the longest round trip. A longer lag allows an
+/// eighth of itself.
 const MIN_STEP: Duration = Duration::from_millis(500);
 
 /// The position that `f + 1` peers had delivered at some time.
@@ -87,8 +88,8 @@ impl Follower {
         self.is_following() || self.missing_count >= MIN_BACKLOG_COUNT * self.known_position.len()
     }
 
-    pub(super) fn is_behind(&self) -> bool {
-        !self.samples.is_empty()
+    pub(super) fn is_active(&self) -> bool {
+        !self.samples.is_empty() || self.mode != Mode::Live
     }
 
     pub(super) fn get_lag(&self, now: Duration) -> Duration {
@@ -123,7 +124,9 @@ impl Follower {
             _ if is_far => Mode::Following,
             Mode::Following if is_near => Mode::Draining,
             Mode::Draining if !is_fetching || elapsed >= TRANSITION_TIMEOUT => Mode::Rejoining,
-            Mode::Rejoining if elapsed >= TRANSITION_TIMEOUT || !self.is_behind() => Mode::Live,
+            Mode::Rejoining if elapsed >= TRANSITION_TIMEOUT || self.samples.is_empty() => {
+                Mode::Live
+            }
             mode => mode,
         };
         outbox.counters.check(self.is_following() || !is_far, Counter::FollowingStarted);

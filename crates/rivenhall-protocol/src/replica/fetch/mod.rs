@@ -116,7 +116,7 @@ impl Fetcher {
                     ranges.handle_timeout(peer, id);
                 }
             }
-            self.is_active = follower.is_behind() || ranges.is_active() || scheduler.has_requests();
+            self.is_active = follower.is_active() || ranges.is_active() || scheduler.has_requests();
             for (&(chain, _), gap) in &mut self.gaps {
                 let is_covered = ranges.is_covering_gap(chain, view);
                 asked_peer =
