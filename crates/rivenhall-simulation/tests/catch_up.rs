@@ -39,11 +39,15 @@ fn measure_catch_up(run: &CatchUpRun) -> Vec<CatchUpSample> {
     samples
 }
 
-/// Batches take 80% of a live node's CPU, so the backlog takes at least 14 s.
+/// The CPU needs about 20 s. A range of a slow chain spans more time than a step.
 #[test]
 fn r5_lag_keeps_falling_while_peers_compact_what_was_published_after_the_return() {
-    let compaction_age = Some(Duration::from_secs(3));
-    measure_catch_up(&CatchUpRun { compaction_age, ..create_run(20, 19, 2.0) });
+    measure_catch_up(&CatchUpRun {
+        max_payload_bytes: 20_000,
+        range_bytes: 512 << 10,
+        compaction_age: Some(Duration::from_secs(8)),
+        ..create_run(30, 24, 0.8)
+    });
 }
 
 #[test]
