@@ -65,9 +65,29 @@ fn measure_duration<T>(operation: impl Fn() -> T) -> Duration {
     (0..REPETITION_COUNT).map(measure_run).min().unwrap_or_default()
 }
 
+/// The first `liar_count` of `holders` each change another column, which is the slowest case.
+fn measure_rebuild(
+    range: &Range,
+    holders: impl Iterator<Item = NodeId>,
+    liar_count: usize,
+    committee: &Committee,
+) -> Duration {
+    let mut shards = Vec::from_iter(
+        holders.map(|it| range.compute_shard(it, Protection::Correction, committee)),
+    );
+    for (index, shard) in shards[..liar_count].iter_mut().enumerate() {
+        let mut data = shard.data.to_vec();
+        data[64 * index] ^= 1;
+        shard.data = data.into();
+    }
+    let proof = range.proof.clone().verify(committee).expect("the proof is valid");
+    let rebuild = Rebuild::new(proof.into(), shards);
+    measure_duration(|| rebuild.clone().run(committee).range.expect("enough shards are right"))
+}
+
 fn main() {
     println!(
-        "| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | With a path | Verify | Rebuild |"
+        "| Nodes | k | Messages per batch | Range | Range / stored shard | Encode | With a path | Verify | Rebuild | Beside f liars |"
     );
     for node_count in [16, 64, 256] {
         let create_member = |node| Member {
@@ -88,22 +108,16 @@ fn main() {
                 || PeerMessage::decode(frame.clone(), &committee).expect("the range is valid");
             let holders =
                 committee.node_ids().step_by(committee.size() / committee.shard_threshold());
-            let shards = holders
-                .map(|it| range.compute_shard(it, Protection::Correction, &committee))
-                .collect();
-            let proof = range.proof.clone().verify(&committee).expect("the proof is valid");
-            let rebuild = Rebuild::new(proof.into(), shards);
-            let rebuild_range =
-                || rebuild.clone().run(&committee).range.expect("the shards are valid");
             println!(
-                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} | {:.1?} | {:.1?} |",
+                "| {node_count} | {} | {messages_per_batch} | {} KiB | {:.1} | {:.1?} | {:.1?} | {:.1?} | {:.1?} | {:.1?} |",
                 committee.shard_threshold(),
                 range.encoding.len() >> 10,
                 range.encoding.len() as f64 / stored_bytes as f64,
                 measure_duration(|| compute_shard(Protection::Correction)),
                 measure_duration(|| compute_shard(Protection::MerklePath)),
                 measure_duration(verify_range),
-                measure_duration(rebuild_range),
+                measure_rebuild(&range, holders, 0, &committee),
+                measure_rebuild(&range, committee.node_ids(), committee.max_faulty(), &committee),
             );
         }
     }
