@@ -38,7 +38,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [recovery](recovery.md) | Acks as replies, and truncation on an opening |
 | [shards](shards.md) | One Merkle root per range, and proofs outside the codeword |
-| [compaction-cost](compaction-cost.md) | A pace set by the missing space, and why all shards are still computed |
+| [compaction-cost](compaction-cost.md) | A pace set by the missing space, and what reading, certificates and outlines cost |
+| [shard-correction](shard-correction.md) | List decoding instead of a Merkle root, so that a node computes only its own shard |
 | [full-after-return](full-after-return.md) | A disk is full only once maintenance has stalled |
 | [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |
 | [liar-placement](liar-placement.md) | A filter around an honest replica |

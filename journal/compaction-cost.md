@@ -11,7 +11,9 @@ cargo run --release -p rivenhall-simulation --example replica_cost -- \
 cargo run --release -p rivenhall-protocol --example shard_cost
 ```
 
-## Why a node still computes all shards
+## Why a node at first still computed all shards
+
+[List decoding](shard-correction.md) has since removed that from the usual case.
 
 The plan was to compute only the node's own shard. But 21 liars outnumber `k = 16`, and the 16 honest shards of 37 can be found without a
 subset search only if honest holders vouch for each other. The common Merkle root does that, and needs the digests of all `n` shards.
