@@ -70,11 +70,13 @@ impl NodeProcess {
                 .open(log_path)
                 .map_err(|source| ProcessError::OpenLog { path: log_path.to_owned(), source })
         };
-        // Without a second core for the node, more workers only wake each other.
-        let has_one_core = std::thread::available_parallelism()
-            .is_ok_and(|count| count.get() < 2 * local_node_count);
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores_per_node = core_count as f64 / local_node_count as f64;
         let mut child = Command::new(binary_path)
-            .envs(has_one_core.then_some((WORKER_THREADS_VARIABLE, "1")))
+            // Without a second core, more workers only wake each other.
+            .envs((cores_per_node < 2.0).then_some((WORKER_THREADS_VARIABLE, "1")))
+            // Huge pages double the memory that a lightly loaded node faults in.
+            .envs((cores_per_node <= 0.25).then_some(("MIMALLOC_ALLOW_THP", "0")))
             .args(["node", "run", "--stop-on-stdin-close", "--config"])
             .arg(config_path)
             .stdin(Stdio::piped())

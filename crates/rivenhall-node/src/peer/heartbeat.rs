@@ -24,6 +24,9 @@ const KEEPALIVE_TICKS: u32 = 2;
 
 /// The time between pings doubles up to this while the round trip is steady.
 const MAX_PING_TICKS: u32 = 16;
+/// No round trip is steady on a busy machine. At this rate, the pings and pongs of both ends are as
+/// many packets as the keepalives that they replace.
+const MAX_UNSTEADY_PING_TICKS: u32 = 2 * KEEPALIVE_TICKS;
 
 /// A change of the round trip by this much says nothing about the link.
 const SCHEDULING_JITTER: Duration = Duration::from_millis(3);
@@ -84,8 +87,8 @@ impl Heartbeat {
         let (_, sent_at) = self.unanswered_ping.take_if(|(expected, _)| *expected == nonce)?;
         let previous = std::mem::replace(&mut self.round_trip, now - sent_at);
         let is_steady = self.round_trip.abs_diff(previous) <= previous / 8 + SCHEDULING_JITTER;
-        self.ping_ticks =
-            if is_steady { (2 * self.ping_ticks).clamp(1, MAX_PING_TICKS) } else { 1 };
+        let max_ticks = if is_steady { MAX_PING_TICKS } else { MAX_UNSTEADY_PING_TICKS };
+        self.ping_ticks = (2 * self.ping_ticks).clamp(1, max_ticks);
         Some(self.round_trip)
     }
 }
@@ -134,7 +137,9 @@ mod tests {
     fn pings_are_frequent_only_while_the_round_trip_changes() {
         assert_eq!(record_frames(|_| 100), "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.P.k.k.k.k.k.k.k.P.k");
         let frames = record_frames(|tick| if tick < 20 { 100 } else { 200 });
-        assert_eq!(frames, "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.PP.P.k.P.k.k.k.P.k.");
+        assert_eq!(frames, "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.P.k.P.k.k.k.P.k.k.k");
+        let frames = record_frames(|tick| 100 << (tick % 3));
+        assert_eq!(frames, "PP.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k");
     }
 
     #[test]

@@ -199,8 +199,9 @@ impl Peers {
         outbox.counters.check(!self.is_congested(), Counter::Congested);
         if self.topology.has_relays() {
             let own_node = self.topology.own_node;
-            self[own_node].overload_level =
-                self.overload.add_sample(now, lateness, self.input_delay);
+            let [lateness, input_delay] = [lateness, self.input_delay]
+                .map(|delay| overload::scale_delay(delay, ack_interval));
+            self[own_node].overload_level = self.overload.add_sample(now, lateness, input_delay);
             self.check_health(now, tally);
             self.remoteness.advance(now, &self.entries);
         }

@@ -12,6 +12,13 @@ const AVERAGED_SAMPLE_COUNT: u32 = 32;
 /// Per level. An excluded node is no longer overloaded, but would be again as a relay.
 const HOLD_DURATION: Duration = Duration::from_secs(40);
 
+/// The thresholds hold for ack intervals up to 40 ms. With longer ones, work comes in larger steps,
+/// and replacing a relay costs more than the same delay does.
+pub(super) fn scale_delay(delay: Duration, ack_interval: Duration) -> Duration {
+    const MAX_UNSCALED_INTERVAL: Duration = Duration::from_millis(40);
+    delay.div_f64(ack_interval.div_duration_f64(MAX_UNSCALED_INTERVAL).max(1.0))
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct OverloadMeter {
     mean_delay: Duration,

@@ -21,9 +21,13 @@ use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 
 /// An own ack goes to every peer this often, so that no relay can hide what exists. In a larger
 /// committee it goes to 64 of them in turn.
-const DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// R5: acks are cumulative, so these certify what a follower fetches, at an eighth of the cost.
 const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
+const MIN_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
+/// Intervals stretch for lack of CPU time, and direct acks would then be a quarter of all packets.
+const ACKS_PER_DIRECT_ACK: u32 = 32;
+/// Below the interval at which an idle node repeats its ack.
+const MAX_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(4);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.
@@ -264,7 +268,9 @@ impl Forwarder {
         let round_count = view.state.committee().period_factor() as usize;
         if is_direct_ack {
             self.direct_ack_round = (self.direct_ack_round + 1) % round_count;
-            self.next_direct_ack_at = view.now + DIRECT_ACK_INTERVAL;
+            let interval = view.ack_interval * ACKS_PER_DIRECT_ACK / round_count as u32;
+            self.next_direct_ack_at =
+                view.now + interval.clamp(MIN_DIRECT_ACK_INTERVAL, MAX_DIRECT_ACK_INTERVAL);
         }
         let feeds = &self.feeds[self.topology.own_node.index()];
         let is_in_round = |peer: &NodeId| {
