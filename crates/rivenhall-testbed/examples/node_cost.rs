@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// The kinds of frames in the peer stream.
@@ -100,7 +100,11 @@ impl MockPeer {
         stream.write_all(&hello).await?;
         let (reader, mut writer) = tokio::io::split(stream);
         let write_frames = async {
-            while let Some(bytes) = writes.recv().await {
+            let interval = Duration::from_secs(2) * self.committee.period_factor().div_ceil(2);
+            let create_keepalive = |_| Some(encode_header(KEEPALIVE, 0));
+            while let Some(bytes) =
+                timeout(interval, writes.recv()).await.unwrap_or_else(create_keepalive)
+            {
                 writer.write_all(&bytes).await?;
                 writer.flush().await?;
             }
@@ -114,7 +118,6 @@ impl MockPeer {
             let (kind, value) = (reader.read_u8().await?, reader.read_u32().await?);
             match kind {
                 PING => self.writes.send(encode_header(PONG, value))?,
-                KEEPALIVE => self.writes.send(encode_header(KEEPALIVE, 0))?,
                 MESSAGE | COMPACT_ACK => {
                     let mut body = vec![0; value as usize];
                     reader.read_exact(&mut body).await?;
