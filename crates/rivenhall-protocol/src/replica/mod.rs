@@ -150,7 +150,7 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
-        self.fetcher.activate();
+        self.fetcher.handle_message(now, &message, &self.tally);
         self.snapshots.activate(now);
         self.freshness.handle_message(peer, &message, &self.tally);
         self.fetcher.refetcher.handle_message(&message);

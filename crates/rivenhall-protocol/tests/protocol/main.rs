@@ -3,6 +3,7 @@
 mod acking;
 mod certificates;
 mod clearance;
+mod committee_size;
 mod compact_acks;
 mod consumers;
 mod decoding;

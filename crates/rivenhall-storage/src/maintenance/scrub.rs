@@ -17,8 +17,9 @@ const STEP_BYTES: usize = 4 << 20;
 /// Each record costs a few system calls, however small it is.
 const STEP_RECORDS: usize = 1024;
 /// Small uncached reads take a tenth of a core at the full rate, which a busy node cannot spare.
-const BUSY_DIVISOR: usize = 16;
-const BUSY_STEP_BYTES: u64 = 8 << 20;
+/// So a step shrinks with the log's growth since the previous one.
+const GROWTH_BYTES_PER_DIVISOR: u64 = 512 << 10;
+const MAX_DIVISOR: u64 = 16;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a short log from being read continuously.
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -126,7 +127,7 @@ impl Scrubber {
         let growth_bytes = catalog.logged_bytes - self.logged_bytes;
         self.logged_bytes = catalog.logged_bytes;
         drop(catalog);
-        let divisor = if growth_bytes > BUSY_STEP_BYTES { BUSY_DIVISOR } else { 1 };
+        let divisor = (growth_bytes / GROWTH_BYTES_PER_DIVISOR).clamp(1, MAX_DIVISOR) as usize;
         let (mut extract, mut delivery_count) = (Extract::default(), 0);
         while self.next_index <= last_index {
             let (entries, end_index) =

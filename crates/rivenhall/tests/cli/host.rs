@@ -28,6 +28,20 @@ fn create_node_command(workspace: &Workspace, setup: &str) -> Command {
 }
 
 #[tokio::test]
+async fn invalid_worker_thread_count_is_an_error() {
+    let workspace = Workspace::generate().await;
+    let output = create_node_command(&workspace, "export RIVENHALL_WORKER_THREADS=0")
+        .output()
+        .await
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && stderr.contains("RIVENHALL_WORKER_THREADS is \"0\""),
+        "{stderr}"
+    );
+}
+
+#[tokio::test]
 async fn peer_connections_continue_when_the_congestion_control_cannot_be_restarted() {
     let workspace = Workspace::generate().await;
     let _peers = [1, 2].map(|node| workspace.spawn_node(node));

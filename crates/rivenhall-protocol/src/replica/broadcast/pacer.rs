@@ -236,6 +236,23 @@ mod tests {
     }
 
     #[test]
+    fn intervals_of_1000_nodes_can_stretch_and_do_not_delay_commits() {
+        let mut pacer = Pacer::new(Settings::default(), 1000);
+        (0..9).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
+        assert_eq!(
+            [pacer.ack_interval(), pacer.commit_interval()].map(|it| it.as_millis()),
+            [600, 50]
+        );
+        for now_ms in (0..20_000).step_by(250) {
+            let now = Duration::from_millis(now_ms);
+            pacer.measure_peer_interval(now, (0..1000).map(|node| (now_ms + node) / 490));
+            pacer.handle_timeout(now, Duration::from_millis(200));
+        }
+        assert!(pacer.peer_interval >= Some(Duration::from_millis(490)));
+        assert!(pacer.ack_interval() > Duration::from_millis(600));
+    }
+
+    #[test]
     fn occasional_late_timeouts_do_not_stretch_the_intervals() {
         let (mut pacer, mut now) = (Pacer::new(Settings::default(), 64), Duration::ZERO);
         let base_interval = pacer.ack_interval();

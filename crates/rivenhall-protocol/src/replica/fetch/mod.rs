@@ -20,6 +20,7 @@ use self::ranges::RangeFetcher;
 use self::refetch::Refetcher;
 pub(super) use self::response::build_response;
 use self::scheduler::{Scheduler, Subject};
+use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
 use super::peers::MIN_STALL_TIMEOUT;
 use super::view::View;
@@ -28,7 +29,9 @@ use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::range::{RangeResponse, RebuildOutcome};
-use crate::wire::{Fetch, FetchKind};
+use crate::wire::{Fetch, FetchKind, PeerMessage};
+
+const IDLE_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(super) struct Fetcher {
@@ -62,6 +65,17 @@ impl Fetcher {
     /// Notes that claims or connections have changed.
     pub(super) fn activate(&mut self) {
         self.is_active = true;
+    }
+
+    /// An idle committee repeats its acks and relay requests, which change no claim.
+    pub(super) fn handle_message(&mut self, now: Duration, message: &PeerMessage, tally: &Tally) {
+        let is_repetition = match message {
+            PeerMessage::Ack(ack) => {
+                tally.get_newest_ack(ack.signer()).is_some_and(|it| it.statement == ack.statement)
+            }
+            _ => matches!(message, PeerMessage::RelayRequest(_)),
+        };
+        self.is_active |= !is_repetition || now >= self.scanned_at + IDLE_SCAN_INTERVAL;
     }
 
     /// Takes what storage has found missing (G2) or damaged (S1).

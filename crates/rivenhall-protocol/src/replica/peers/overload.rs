@@ -51,6 +51,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn delay_counts_for_less_with_intervals_above_40_ms() {
+        let scale_ms = |interval_ms| {
+            scale_delay(Duration::from_millis(30), Duration::from_millis(interval_ms)).as_millis()
+        };
+        assert_eq!([10, 40, 600].map(scale_ms), [30, 30, 2]);
+    }
+
+    #[test]
     fn level_follows_sustained_lateness_or_input_delay_and_falls_slowly() {
         let (mut meter, mut now) = (OverloadMeter::default(), Duration::ZERO);
         let mut add_samples = |count, lateness_ms, input_delay_ms| {

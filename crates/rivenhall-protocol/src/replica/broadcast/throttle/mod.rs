@@ -122,7 +122,10 @@ impl Throttle {
         outbox: &mut Outbox,
     ) {
         let elapsed = now - self.ticked_at;
-        if elapsed < TICK_INTERVAL {
+        // Without a limit, a tick only measures the rate of every chain.
+        let tick_count =
+            if self.has_limit { 1 } else { state.committee().period_factor().div_ceil(2) };
+        if elapsed < TICK_INTERVAL * tick_count {
             return;
         }
         self.ticked_at = now;

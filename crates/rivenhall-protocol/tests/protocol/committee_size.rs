@@ -1,0 +1,107 @@
+//! The periodic work and traffic of a node, which must not grow with the square of the committee.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+const NODE_COUNT: u16 = 256;
+
+/// Reports `height` of chain 1 as delivered.
+fn sign_progress(fixture: &Fixture, signer: u16, height: u64) -> Ack {
+    let (committee, key) = (&fixture.committee, create_key(signer));
+    let released = vec![Height(0); committee.size()];
+    let mut progress = Progress { delivered: released.clone(), released };
+    progress.delivered[1] = Height(height);
+    let tips = vec![Tip::default(); committee.size()];
+    Ack::sign(NodeId(signer), 1, Knowledge::default(), tips, progress, committee, &key)
+}
+
+fn receive_progress(node: &mut Node, fixture: &Fixture, signer_count: usize) {
+    for signer in (1..).take(signer_count) {
+        node.handle_frame(signer, &sign_progress(fixture, signer, 1));
+    }
+    node.advance_replica();
+}
+
+#[test]
+fn maintenance_reads_the_peers_progress_once_per_scan_interval() {
+    let fixture = Fixture::with_firms(64, 1);
+    let mut node = Node::new(&fixture, 0);
+    receive_progress(&mut node, &fixture, fixture.committee.quorum());
+    let results = [Duration::ZERO, fixture.committee.scan_interval()].map(|delay| {
+        node.run_for(delay);
+        let report = MaintenanceReport { has_more_work: true, ..MaintenanceReport::default() };
+        node.replica.handle_maintenance(node.now, report);
+        node.advance_replica();
+        let request = node.maintenance_request.take().unwrap();
+        (request.peer_releases.len(), request.quorum_delivered[1])
+    });
+    assert_eq!(results, [(0, Height(0)), (64, Height(1))]);
+}
+
+#[test]
+fn lagging_node_polls_256_peers_every_two_seconds() {
+    let fixture = Fixture::with_firms(NODE_COUNT, 1);
+    let mut node = Node::new(&fixture, 0);
+    receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
+    node.run_for(Duration::from_secs(7));
+    let is_poll = |message: &PeerMessage| matches!(message, PeerMessage::Snapshot(it) if matches!(**it, SnapshotMessage::Poll));
+    assert_eq!(node.sent.iter().filter(|(_, message)| is_poll(message)).count(), 2);
+}
+
+#[test]
+fn d6_unanswered_check_goes_to_256_peers_half_as_often_as_to_64() {
+    let request_counts = [64, NODE_COUNT].map(|node_count| {
+        let mut node = Node::new(&Fixture::with_firms(node_count, 2), 0);
+        node.has_scripted_checks = false;
+        node.submit_messages(0, &[create_message("producer", 1, "payload")], Cursor::default());
+        node.run_for(Duration::from_millis(1900));
+        let requests = node.sent.iter().filter(|(peer, message)| {
+            *peer == Some(NodeId(9)) && matches!(message, PeerMessage::NumberCheck(_))
+        });
+        requests.count()
+    });
+    assert_eq!(request_counts, [6, 3]);
+}
+
+#[test]
+fn repeated_acks_do_not_keep_an_idle_node_scanning() {
+    let fixture = Fixture::new();
+    let timeout_counts = [false, true].map(|is_repeated| {
+        let (mut node, ack) = (Node::new(&fixture, 0), sign_progress(&fixture, 1, 0));
+        node.receive_frame(1, &ack);
+        node.run_for(Duration::from_secs(4));
+        let (deadline, mut timeout_count) = (node.now + Duration::from_secs(4), 0);
+        while node.now < deadline {
+            if is_repeated {
+                node.receive_frame(1, &ack);
+            }
+            node.run_until(node.replica.poll_timeout());
+            timeout_count += 1;
+        }
+        timeout_count
+    });
+    assert!(timeout_counts[1] < 2 * timeout_counts[0], "{timeout_counts:?}");
+}
+
+#[test]
+fn log_keeps_four_tips_per_chain_of_1000_and_a_connection_two() {
+    let fixture = Fixture::with_firms(1000, 1);
+    let committee = &fixture.committee;
+    let (mut dictionary, mut stream) = (TipDictionary::new(committee), AckStream::default());
+    let sizes = [(1, 1), (2, 2), (3, 3), (4, 2), (5, 1)].map(|(signer, height)| {
+        let tips = vec![Tip { height: Height(height), ..Tip::default() }; 1000];
+        let progress = (*sign_progress(&fixture, signer, 0).progress).clone();
+        let key = create_key(signer);
+        let ack =
+            Ack::sign(NodeId(signer), 1, Knowledge::default(), tips, progress, committee, &key);
+        let Ok(PeerMessage::Ack(ack)) = PeerMessage::decode(encode_ack(&ack).to_frame(), committee)
+        else {
+            panic!("the ack is invalid")
+        };
+        let record = Record::PeerAck(stream.compress_ack(LogIndex(signer.into()), &ack, committee));
+        [record.encode(), dictionary.encode_ack(&ack)].map(|it| it.size_bytes())
+    });
+    let is_compact = sizes.map(|sizes| sizes.map(|size_bytes| size_bytes < 4000));
+    assert_eq!(is_compact[2..], [[false, false], [true, true], [true, false]]);
+}
