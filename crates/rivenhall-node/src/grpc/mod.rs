@@ -6,6 +6,7 @@
 //! thread and the order of all this.
 
 mod authorization;
+mod balancer;
 mod certificates;
 mod connection;
 mod consumers;
@@ -55,13 +56,13 @@ use crate::supervisor::Supervisor;
 const TARGET_RESPONSE_BYTES: usize = 2 << 20;
 
 /// One thread sends about 600 MB/s to subscribers.
-const MAX_BULK_THREADS: usize = 4;
+const MAX_BULK_THREADS: usize = 3;
 
-/// Bulk transfers get at most half of the cores, so that they cannot starve the peers' tasks.
+/// The threads to which `balancer` can move connections. They leave cores to the peers' tasks.
 pub(crate) fn spawn_bulk_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = (core_count / 2).clamp(1, MAX_BULK_THREADS);
-    (0..thread_count).map(|_| supervisor.spawn_runtime("grpc-bulk")).collect()
+    (0..thread_count).map(|_| supervisor.spawn_runtime("grpc")).collect()
 }
 
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end

@@ -4,8 +4,8 @@
 //! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if it has
 //! recently transferred much. The others wait in order, and enter a few at a time.
 //!
-//! All tasks start on one thread. A connection with full credit moves to a **bulk thread** together
-//! with its calls, and returns when the credit has expired.
+//! All tasks start on one thread. `balancer` can move a connection with full credit to another,
+//! together with its calls. It returns when the credit has expired.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -25,6 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Duration, Instant};
 
+use super::balancer::Balancer;
 use crate::supervisor::Supervisor;
 
 /// Credit is time, so it grows for a task that transfers more than 1 MB/s.
@@ -42,9 +43,7 @@ pub(super) const GROUP_LENGTH: usize = 16;
 pub(super) struct Scheduler {
     /// Holds each task at most once.
     queue: mpsc::UnboundedSender<Arc<Task>>,
-    runtime: Handle,
-    /// Each connection on one of them holds a reference.
-    bulk_runtimes: Vec<Arc<Handle>>,
+    balancer: Balancer,
     supervisor: Supervisor,
 }
 
@@ -69,8 +68,7 @@ impl Scheduler {
         supervisor.spawn_service("gRPC scheduler", release_tasks);
         Arc::new(Self {
             queue,
-            runtime: Handle::current(),
-            bulk_runtimes: bulk_runtimes.into_iter().map(Arc::new).collect(),
+            balancer: Balancer::new(bulk_runtimes),
             supervisor: supervisor.clone(),
         })
     }
@@ -101,8 +99,8 @@ pub(super) struct Task {
 
 struct Credit {
     expiry: Instant,
-    /// Only a connection has one.
-    bulk_runtime: Option<Arc<Handle>>,
+    /// A call uses that of its connection.
+    thread_index: usize,
 }
 
 impl Task {
@@ -110,7 +108,7 @@ impl Task {
         Arc::new(Self {
             scheduler,
             parent,
-            credit: Credit { expiry: Instant::now(), bulk_runtime: None }.into(),
+            credit: Credit { expiry: Instant::now(), thread_index: 0 }.into(),
             is_queued: false.into(),
             is_prioritized: false.into(),
             is_running: false.into(),
@@ -130,9 +128,8 @@ impl Task {
         credit.expiry = now + duration.min(MAX_CREDIT);
         if let Some(parent) = &self.parent {
             parent.add_credit(size_bytes);
-        } else if duration >= MAX_CREDIT && credit.bulk_runtime.is_none() {
-            let runtimes = self.scheduler.bulk_runtimes.iter();
-            credit.bulk_runtime = runtimes.min_by_key(|it| Arc::strong_count(it)).cloned();
+        } else if duration >= MAX_CREDIT {
+            credit.thread_index = self.scheduler.balancer.select_thread(credit.thread_index);
         }
     }
 
@@ -167,11 +164,12 @@ impl Task {
         output.map_or(ControlFlow::Continue(future), ControlFlow::Break)
     }
 
-    fn select_runtime(&self) -> Handle {
-        let Credit { expiry, bulk_runtime } =
-            &mut *self.parent.as_deref().unwrap_or(self).credit.lock();
-        bulk_runtime.take_if(|_| *expiry <= Instant::now());
-        bulk_runtime.as_deref().unwrap_or(&self.scheduler.runtime).clone()
+    fn select_runtime(&self) -> &Handle {
+        let mut credit = self.parent.as_deref().unwrap_or(self).credit.lock();
+        if credit.thread_index > 0 && credit.expiry <= Instant::now() {
+            credit.thread_index = 0;
+        }
+        self.scheduler.balancer.get_runtime(credit.thread_index)
     }
 
     /// Runs `future`, whose wake-ups pass through the scheduler.
@@ -333,30 +331,22 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn bulk_connections_spread_over_the_threads_until_their_credit_expires() {
+    async fn bulk_call_leaves_a_saturated_thread_until_its_credit_expires() {
         let supervisor = Supervisor::default();
-        let runtimes = ["first", "second"].map(|name| supervisor.spawn_runtime(name).unwrap());
-        let scheduler = Scheduler::start(GROUP_LENGTH, runtimes.to_vec(), &supervisor);
-        let calls = [(); 2].map(|()| scheduler.create_task().create_child());
-        let find_runtime_after = async |index: usize, change: fn(&Task)| {
-            let call = calls[index].clone();
-            let find_runtime = async move {
-                change(&call);
+        let runtimes = vec![supervisor.spawn_runtime("extra").unwrap()];
+        let connection = Scheduler::start(GROUP_LENGTH, runtimes, &supervisor).create_task();
+        let (call, first_id) = (connection.create_child(), Handle::current().id());
+        let transfer = call.clone().run_on_assigned_thread(Box::pin(async move {
+            while Handle::current().id() == first_id {
+                std::thread::sleep(Duration::from_millis(20));
+                call.add_credit(2 << 20);
                 yield_now().await;
-                Handle::current().id()
-            };
-            calls[index].clone().run_on_assigned_thread(find_runtime.boxed()).await
-        };
-        let main_id = Handle::current().id();
-        for (index, runtime) in runtimes.iter().enumerate() {
-            assert_eq!(find_runtime_after(index, |call| call.add_credit(1 << 20)).await, main_id);
-            assert_eq!(
-                find_runtime_after(index, |call| call.add_credit(2 << 20)).await,
-                runtime.id()
-            );
-        }
-        let expire = |call: &Task| call.parent.as_ref().unwrap().credit.lock().expiry -= MAX_CREDIT;
-        assert_eq!(find_runtime_after(0, expire).await, main_id);
+            }
+            connection.credit.lock().expiry -= MAX_CREDIT;
+            yield_now().await;
+            Handle::current().id()
+        }));
+        assert_eq!(tokio::time::timeout(Duration::from_secs(120), transfer).await, Ok(first_id));
         supervisor.shutdown().await.unwrap();
     }
 }

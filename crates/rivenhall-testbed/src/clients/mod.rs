@@ -45,6 +45,10 @@ use crate::{
 
 /// The resolution of a run's duration: 0.1% of a 10 s run.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each further thread adds wake-ups.
+const CORES_PER_PUBLISHER_THREAD: usize = 4;
+/// Publishers with few messages each take a request per message, which saturates a thread early.
+const MAX_PUBLISHERS_PER_THREAD: usize = 400;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClientRecord {
@@ -204,7 +208,9 @@ impl Clients {
                 layout.node_profile_path(NodeId(spec.home_node as u16))
             }
         });
-        let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
+        let thread_count = (std::thread::available_parallelism()?.get()
+            / CORES_PER_PUBLISHER_THREAD)
+            .max(specs.clone().count().div_ceil(MAX_PUBLISHERS_PER_THREAD));
         let clients =
             self.threads.connect_clients("publishers", thread_count, profile_paths.collect());
         for ((index, spec), (runtime, client)) in specs.zip(clients.await?) {

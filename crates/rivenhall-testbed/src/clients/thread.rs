@@ -10,6 +10,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::connect_client;
+use crate::scenario::split_evenly;
 
 /// Well below the handshakes that a node lets run at once.
 const CONCURRENT_CONNECT_COUNT: usize = 64;
@@ -29,15 +30,19 @@ impl ClientThreads {
         max_thread_count: usize,
         profile_paths: Vec<PathBuf>,
     ) -> Result<Vec<(Handle, Client)>> {
-        let runtimes = iter::repeat_with(|| self.spawn_runtime(thread_name));
-        let runtimes: Vec<_> =
-            runtimes.take(max_thread_count.min(profile_paths.len())).collect::<Result<_>>()?;
+        let mut runtimes = Vec::new();
+        for thread_index in 0..max_thread_count {
+            let client_count =
+                split_evenly(profile_paths.len(), max_thread_count, thread_index).len();
+            if client_count > 0 {
+                runtimes.extend(iter::repeat_n(self.spawn_runtime(thread_name)?, client_count));
+            }
+        }
         let connect = async |(runtime, profile_path): (Handle, PathBuf)| {
             let client = runtime.spawn(connect_client(profile_path)).await??;
             Ok((runtime, client))
         };
-        let connections =
-            Vec::from_iter(runtimes.into_iter().cycle().zip(profile_paths).map(connect));
+        let connections = Vec::from_iter(runtimes.into_iter().zip(profile_paths).map(connect));
         stream::iter(connections).buffered(CONCURRENT_CONNECT_COUNT).try_collect().await
     }
 
