@@ -25,7 +25,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The time at the reference load before the overload
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..))]
     warmup_seconds: u64,
     /// The duration of the overload
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
@@ -37,7 +37,7 @@ struct Arguments {
     #[arg(long, requires = "flooding_node")]
     liar: bool,
     /// The cores of a slow machine. The others have 4
-    #[arg(long, default_value_t = 1.5)]
+    #[arg(long, default_value_t = 1.45)]
     slow_cores: f64,
 }
 

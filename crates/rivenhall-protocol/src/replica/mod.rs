@@ -422,7 +422,8 @@ impl Replica {
         let tables = (&self.peers, &self.tally, &self.intake);
         self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox);
         let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
-        self.pacer.throttle.advance(now, lag, &self.state, &mut self.outbox);
+        let is_following = self.fetcher.is_following();
+        self.pacer.throttle.advance(now, lag, is_following, &self.state, &mut self.outbox);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
             self.pacer.handle_own_ack(now);

@@ -17,6 +17,8 @@ struct Load {
     cluster: Cluster,
     /// Indexed by node.
     submitted_counts: [u64; 3],
+    /// It receives no batches.
+    starved_node: Option<usize>,
 }
 
 impl Load {
@@ -34,7 +36,7 @@ impl Load {
             let settings = Settings { guaranteed_bytes_per_second: u64::MAX, ..settings.clone() };
             cluster.nodes[usize::from(id)] = Node::with_settings(&fixture, id, settings);
         }
-        Self { cluster, submitted_counts: [0; 3] }
+        Self { cluster, submitted_counts: [0; 3], starved_node: None }
     }
 
     /// After 8 s at `rates`, which become the usual shares.
@@ -63,7 +65,11 @@ impl Load {
                 self.cluster.nodes[index].advance_replica();
             }
             self.cluster.nodes[6].replica.handle_subscriber_lag(subscriber_lag);
-            self.cluster.run_for(STEP);
+            self.cluster.run_with_network(STEP, |_, destination, message| {
+                let is_batch =
+                    matches!(message, PeerMessage::Batch(_) | PeerMessage::RangeResponse(_));
+                (!is_batch || self.starved_node != Some(destination)).then_some(Duration::ZERO)
+            });
         }
         let new_counts = get_counts(&self.cluster);
         [0, 1, 2].map(|index| new_counts[index] - old_counts[index])
@@ -173,4 +179,19 @@ fn c2_flood_keeps_most_of_the_unused_guaranteed_rate() {
     let (mut load, rates) = (Load::with_history(2, [0, 0, 100]), [1500, 0, 100]);
     load.run_second(rates, SMALL_LAG);
     assert_rates(load.run_second(rates, SMALL_LAG), [GUARANTEED_RATE * 4 / 5 - 100, 0, 100]);
+}
+
+#[test]
+fn c2_follower_leaves_the_limit_of_its_chain_to_its_peers() {
+    let mut load = Load { starved_node: Some(0), ..Load::new(0) };
+    for _ in 0..2 {
+        load.run_second([250, 0, LIGHT_RATE], Duration::ZERO);
+    }
+    let rates = [750, 0, LIGHT_RATE];
+    load.run_second(rates, 60 * SECOND);
+    assert_rates(
+        load.run_second(rates, 60 * SECOND),
+        [GUARANTEED_RATE - LIGHT_RATE, 0, LIGHT_RATE],
+    );
+    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
 }

@@ -118,6 +118,7 @@ impl Throttle {
         &mut self,
         now: Duration,
         node_lag: Duration,
+        is_following: bool,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -135,8 +136,12 @@ impl Throttle {
             self.reports.report_own_lag(now, own_lag, state, outbox);
         }
         self.reports.remove_expired(now);
-        self.limit_floods(elapsed, total_rate, state);
-        let max_total_rate = self.limit_total(now, elapsed, total_rate);
+        // R5: a follower measures its catch-up instead of the load. Its peers' acks limit its chain.
+        let guaranteed_rate = if is_following { f64::INFINITY } else { self.guaranteed_rate };
+        self.limit_floods(elapsed, total_rate, guaranteed_rate, state);
+        // R3: a false report costs no more than what exceeds the guaranteed rate.
+        let max_total_rate =
+            self.limit_total(now, elapsed, total_rate).map(|it| it.max(guaranteed_rate));
         self.has_limit = max_total_rate.is_some()
             || self.flood_limits.iter().any(|it| it.get_max_rate().is_some());
         if !self.has_limit {
@@ -172,7 +177,13 @@ impl Throttle {
         self.flows.iter().map(|flow| flow.rate).sum()
     }
 
-    fn limit_floods(&mut self, elapsed: Duration, total_rate: f64, state: &DurableState) {
+    fn limit_floods(
+        &mut self,
+        elapsed: Duration,
+        total_rate: f64,
+        guaranteed_rate: f64,
+        state: &DurableState,
+    ) {
         self.flood_limits.resize(list_firms(state).count(), FloodLimit::default());
         let load = Load {
             elapsed,
@@ -183,7 +194,7 @@ impl Throttle {
                 .map(|it| it.usual_rate)
                 .sum::<f64>()
                 .max(1.0),
-            guaranteed_rate: self.guaranteed_rate,
+            guaranteed_rate,
             is_total_limited: self.total_limit.is_some(),
             has_lag: self.reports.find_slowest_node().is_some(),
         };
@@ -194,7 +205,7 @@ impl Throttle {
         }
     }
 
-    /// Returns the highest rate of all firms together.
+    /// Returns the total rate that brings the mean lag to its target.
     fn limit_total(&mut self, now: Duration, elapsed: Duration, total_rate: f64) -> Option<f64> {
         let mean_lag = self.reports.sum_lags() / self.flows.len() as u32;
         if mean_lag >= TARGET_MEAN_LAG {
@@ -205,8 +216,7 @@ impl Throttle {
         let limit = self.total_limit.as_mut()?;
         update_average(&mut limit.mean_rate, total_rate, elapsed, MEAN_RATE_PERIOD);
         let factor = (FEEDBACK_DELAY + TARGET_MEAN_LAG).div_duration_f64(FEEDBACK_DELAY + mean_lag);
-        // R3: a false report costs no more than what exceeds the guaranteed rate.
-        Some((limit.mean_rate * factor).max(self.guaranteed_rate))
+        Some(limit.mean_rate * factor)
     }
 
     /// Max-min fairness among the firms, and then among each firm's chains.
