@@ -10,21 +10,17 @@ use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, Error, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::buffered_socket::BufferedSocket;
 use super::frame::MAX_WRITE_BYTES;
 use super::verifier::NodeVerifier;
 
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
-/// rustls reads 4 to 18 KiB at a time; this buffer below it merges those system calls. See
-/// `journal/peer-transport.md`. Above 64 nodes, the connections share the memory of 64.
-const READ_BUFFER_BYTES: usize = 256 << 10;
-
-pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;
+pub(super) type PeerStream = TlsStream<BufferedSocket>;
 
 pub(crate) struct PeerTls {
     committee: Arc<Committee>,
@@ -70,14 +66,14 @@ impl PeerTls {
     ) -> std::io::Result<PeerStream> {
         let connector = &self.connectors[self.committee.firm_name(peer)];
         let name = get_node_server_name(peer);
-        let mut stream = connector.connect(name, self.prepare_socket(socket)?).await?;
+        let mut stream = connector.connect(name, prepare_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
         Ok(stream.into())
     }
 
     /// The other end is some member. [`Self::verify_node`] checks the ID that it then states.
     pub(super) async fn accept(&self, socket: TcpStream) -> std::io::Result<PeerStream> {
-        let mut stream = self.acceptor.accept(self.prepare_socket(socket)?).await?;
+        let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
         Ok(stream.into())
     }
@@ -88,12 +84,11 @@ impl PeerTls {
             chain.split_first().ok_or(Error::NoCertificatesPresented)?;
         self.verifier.verify_node(node, end_entity, intermediates, UnixTime::now())
     }
+}
 
-    fn prepare_socket(&self, socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
-        socket.set_nodelay(true)?;
-        let capacity_bytes = READ_BUFFER_BYTES / self.committee.period_factor() as usize;
-        Ok(BufReader::with_capacity(capacity_bytes, socket))
-    }
+fn prepare_socket(socket: TcpStream) -> std::io::Result<BufferedSocket> {
+    socket.set_nodelay(true)?;
+    Ok(BufferedSocket::new(socket))
 }
 
 #[cfg(test)]
