@@ -38,3 +38,16 @@ In lanes, an ack's time also includes encoding it again for the log, which [comp
 In a full batch, a 2 KiB payload costs 0.33 µs more than a 100-byte one, which is the roofline. The other 0.5 µs is
 validation of names, the summary and the fingerprint. Batches of up to three messages gain little, because they cannot fill
 the lanes. Hashing across the batches of a bundle would help them; it was not built.
+
+## Parents and fingerprints
+
+A 2 KiB message still took three compressions in one lane: its two chunks' parent, and the two blocks of its fingerprint. They were
+0.02 cores on 64 machines. Parents and whole fingerprint blocks now share lanes too. A partial block cannot, because the library's
+lanes take only whole ones. `decode_cost`, in µs per message without the signature, in three alternating runs:
+
+| Batch | Before | After |
+|---|---|---|
+| 1 message of 2 KiB | 3.96, 3.88, 3.84 | 4.20, 4.00, 4.08 |
+| 8 | 1.29, 1.27, 1.25 | 1.17, 1.14, 1.13 |
+| 100 | 0.86, 0.85, 0.81 | 0.64, 0.62, 0.61 |
+| 1,000 of 100 bytes | 0.55, 0.56, 0.51 | 0.41, 0.37, 0.38 |

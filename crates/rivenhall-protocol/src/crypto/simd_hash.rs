@@ -6,7 +6,9 @@
 //!
 //! `blake3::platform` is exempt from semantic versioning, so the workspace pins the crate.
 
-use blake3::hazmat::{self, ChainingValue, HasherExt};
+use std::ops::Range;
+
+use blake3::hazmat::{ChainingValue, HasherExt};
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 
@@ -195,8 +197,10 @@ struct Chunk<'a> {
     output_index: usize,
 }
 
-/// `blake3::hash` of each input.
-pub(crate) fn hash_inputs(inputs: &[&[u8]]) -> Vec<Digest> {
+/// `blake3::hash` of each input, or [`Domain::hash`] if there is a `domain`.
+pub(crate) fn hash_inputs(domain: Option<Domain>, inputs: &[&[u8]]) -> Vec<Digest> {
+    let unkeyed = Lanes { key: IV, chunk_index: 0, flags: 0, last_block_flags: 0 };
+    let lanes = domain.map_or(unkeyed, |domain| Lanes::from_key(&domain.0));
     // A larger input fills more lanes by itself.
     let max_bytes =
         inputs.len().min(Platform::detect().simd_degree()).saturating_sub(1) * CHUNK_LEN;
@@ -216,28 +220,27 @@ pub(crate) fn hash_inputs(inputs: &[&[u8]]) -> Vec<Digest> {
     chunks.sort_by_key(|chunk| chunk.shape);
     let mut values = vec![ChainingValue::default(); chunks.len()];
     for group in chunks.chunk_by(|first, second| first.shape == second.shape) {
-        for (chunk, value) in group.iter().zip(hash_chunks(group)) {
+        for (chunk, value) in group.iter().zip(hash_chunks(lanes, group)) {
             values[chunk.output_index] = value;
         }
     }
-    let mut remaining = &values[..];
-    let finish_input = |&input: &&[u8]| {
-        if !shares_lanes(input) {
-            return Digest(blake3::hash(input).into());
-        }
-        let values;
-        (values, remaining) = remaining.split_at(input.len().div_ceil(CHUNK_LEN));
-        Digest(merge_chunks(values, true))
+    let chunk_counts =
+        inputs.iter().filter(|input| shares_lanes(input)).map(|it| it.len().div_ceil(CHUNK_LEN));
+    let mut roots = merge_chunks(lanes, values, chunk_counts);
+    let finish_input = |&input: &&[u8]| match domain {
+        _ if shares_lanes(input) => Digest(roots.next().expect("each such input has a root")),
+        Some(domain) => domain.hash(input),
+        None => Digest(blake3::hash(input).into()),
     };
     inputs.iter().map(finish_input).collect()
 }
 
 /// `chunks` have one shape.
-fn hash_chunks(chunks: &[Chunk]) -> Vec<ChainingValue> {
+fn hash_chunks(lanes: Lanes, chunks: &[Chunk]) -> Vec<ChainingValue> {
     let Shape { chunk_index, full_block_count, has_partial_block, is_root } = chunks[0].shape;
     let end_flags = if is_root { CHUNK_END | ROOT } else { CHUNK_END };
     let last_block_flags = if has_partial_block { 0 } else { end_flags };
-    let lanes = Lanes { key: IV, chunk_index: chunk_index.into(), flags: 0, last_block_flags };
+    let lanes = Lanes { chunk_index: chunk_index.into(), last_block_flags, ..lanes };
     // The library takes the length as a constant.
     macro_rules! compress_full_blocks {
         ($($count:literal)*) => {
@@ -245,14 +248,14 @@ fn hash_chunks(chunks: &[Chunk]) -> Vec<ChainingValue> {
                 $($count => lanes.compress::<{ $count * BLOCK_LEN }>(
                     chunks.iter().map(|chunk| &chunk.bytes.as_chunks().0[0]),
                 ),)*
-                _ => vec![le_bytes_from_words_32(&IV); chunks.len()],
+                _ => vec![le_bytes_from_words_32(&lanes.key); chunks.len()],
             }
         };
     }
     let mut values = compress_full_blocks!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
     if has_partial_block {
         let platform = Platform::detect();
-        let flags = if full_block_count == 0 { CHUNK_START | end_flags } else { end_flags };
+        let flags = lanes.flags | end_flags | if full_block_count == 0 { CHUNK_START } else { 0 };
         for (chunk, value) in chunks.iter().zip(&mut values) {
             let bytes = chunk.bytes.as_chunks::<BLOCK_LEN>().1;
             let (mut words, mut block) = (words_from_le_bytes_32(value), [0; BLOCK_LEN]);
@@ -265,17 +268,34 @@ fn hash_chunks(chunks: &[Chunk]) -> Vec<ChainingValue> {
     values
 }
 
-fn merge_chunks(values: &[ChainingValue], is_root: bool) -> ChainingValue {
-    if let [value] = values {
-        return *value;
+/// The root of each input's tree. `values` has the chunks of all inputs in order.
+fn merge_chunks(
+    lanes: Lanes,
+    mut values: Vec<ChainingValue>,
+    chunk_counts: impl Iterator<Item = usize>,
+) -> impl Iterator<Item = ChainingValue> {
+    // The part of `values` that holds each tree's current level.
+    let mut levels = Vec::from_iter(chunk_counts.scan(0, |end, count| {
+        *end += count;
+        Some(*end - count..*end)
+    }));
+    while levels.iter().any(|level| level.len() > 1) {
+        // A root has a flag of its own, so all trees compute it together, in the last round.
+        let is_root = levels.iter().all(|level| level.len() <= 2);
+        let is_merged = |level: &Range<usize>| level.len() > 2 || is_root && level.len() == 2;
+        let flags = lanes.flags | if is_root { PARENT | ROOT } else { PARENT };
+        let blocks = (levels.iter().filter(|level| is_merged(level)))
+            .flat_map(|level| values[level.clone()].as_flattened().as_chunks::<BLOCK_LEN>().0);
+        let parents = Lanes { flags, last_block_flags: 0, ..lanes }.compress(blocks);
+        let mut parents = parents.into_iter();
+        for level in levels.iter_mut().filter(|level| is_merged(level)) {
+            let unpaired = (level.len() % 2 == 1).then_some(values[level.end - 1]);
+            let next_level = parents.by_ref().take(level.len() / 2).chain(unpaired);
+            next_level.zip(&mut values[level.clone()]).for_each(|(value, slot)| *slot = value);
+            level.end -= level.len() / 2;
+        }
     }
-    let (left, right) = values.split_at(values.len().next_power_of_two() / 2);
-    let (left, right) = (merge_chunks(left, false), merge_chunks(right, false));
-    if is_root {
-        hazmat::merge_subtrees_root(&left, &right, hazmat::Mode::Hash).into()
-    } else {
-        hazmat::merge_subtrees_non_root(&left, &right, hazmat::Mode::Hash)
-    }
+    levels.into_iter().map(move |level| values[level.start])
 }
 
 #[cfg(test)]
@@ -291,7 +311,9 @@ mod tests {
     fn assert_standard_digests(bytes: &[u8], sizes: impl Iterator<Item = usize>) {
         let inputs = Vec::from_iter(sizes.enumerate().map(|(index, size)| &bytes[index..][..size]));
         let expected = Vec::from_iter(inputs.iter().map(|it| Digest(blake3::hash(it).into())));
-        assert_eq!(hash_inputs(&inputs), expected);
+        assert_eq!(hash_inputs(None, &inputs), expected);
+        let expected = Vec::from_iter(inputs.iter().map(|it| Domain::FINGERPRINT.hash(it)));
+        assert_eq!(hash_inputs(Some(Domain::FINGERPRINT), &inputs), expected);
     }
 
     #[test]

@@ -60,9 +60,10 @@ impl<'a> Message<'a> {
 
     /// The fingerprint that this message would have with another payload.
     pub(crate) fn compute_detached_fingerprint(&self, firm: &str, payload: Digest) -> Digest {
-        let mut metadata = Vec::new();
+        let (mut metadata, mut input) = (Vec::new(), Vec::new());
         self.encode_metadata(&mut metadata);
-        hash_fingerprint(firm, &metadata, payload)
+        put_fingerprint_input(&mut input, firm, &metadata, payload);
+        Domain::FINGERPRINT.hash(&input)
     }
 
     /// Appends the encoding of a valid message.
@@ -168,8 +169,15 @@ impl<'a> FingerprintBatch<'a> {
     }
 
     pub(crate) fn compute_fingerprints(self, firm: &str) -> impl Iterator<Item = Digest> {
-        let messages = self.metadata.into_iter().zip(simd_hash::hash_inputs(&self.payloads));
-        messages.map(|(metadata, payload)| hash_fingerprint(firm, metadata, payload))
+        let payload_digests = simd_hash::hash_inputs(None, &self.payloads);
+        let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(self.metadata.len()));
+        for (metadata, payload) in self.metadata.into_iter().zip(payload_digests) {
+            let start = bytes.len();
+            put_fingerprint_input(&mut bytes, firm, metadata, payload);
+            ranges.push(start..bytes.len());
+        }
+        let inputs = Vec::from_iter(ranges.into_iter().map(|range| &bytes[range]));
+        simd_hash::hash_inputs(Some(Domain::FINGERPRINT), &inputs).into_iter()
     }
 }
 
@@ -178,8 +186,10 @@ pub(crate) fn hash_payload(payload: &[u8]) -> Digest {
     Digest(blake3::hash(payload).into())
 }
 
-fn hash_fingerprint(firm: &str, metadata: &[u8], payload: Digest) -> Digest {
-    Domain::FINGERPRINT.hash_parts(&[&[firm.len() as u8], firm.as_bytes(), metadata, &payload.0])
+fn put_fingerprint_input(output: &mut Vec<u8>, firm: &str, metadata: &[u8], payload: Digest) {
+    put_text(output, firm);
+    output.put_slice(metadata);
+    output.put_slice(&payload.0);
 }
 
 fn put_text(output: &mut Vec<u8>, text: &str) {
