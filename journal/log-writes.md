@@ -49,3 +49,21 @@ that leaves the batch cache then reads from the disk and never catches up, even 
 
 Spares are filled with zeros, so the first pass writes every byte twice. Without that (`experiments/no-zero-fill.patch`), a message
 cost 10.18 against 10.1 µs, which is within the noise. `fallocate` was not measured.
+
+## The first pass
+
+16 fresh machines carried 50,000 messages/s in one run, half of them with direct I/O. Cores of the log and maintenance threads:
+
+| | First 20 s | After the wrap |
+|---|---|---|
+| Buffered | 0.32 to 0.40 | 0.05 to 0.10 |
+| Direct | 0.08 to 0.10 | 0.05 to 0.07 |
+
+The difference is the first touch of the page cache's memory, about 10 µs per page in these virtual machines. Buffered stays the default:
+it pays that once, and then compaction, catch-up and lagging subscribers read from memory. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Evict an old segment for each new one while the node is overloaded | The cost returns when that segment is recycled, and then on the commit path. |
+| Direct writes until a member lags | It moves the cost into every absence. |
+| Fill the whole log at the first start | Every development node would write gigabytes. |

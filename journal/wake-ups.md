@@ -67,3 +67,20 @@ which the stacks explain about 4. On a saturated machine the patch gained nothin
 accumulate there anyway. Those machines set the p99, and a striped batch would wait up to 7.5 ms longer.
 
 The same runs put one worker at 96.0 ± 0.6, two at about 112 and four at 126.8 ± 1.0, with 60 ms intervals.
+
+## What steal time is
+
+On 16 machines at 50,000 messages/s, threads of idle priority kept all four cores from halting in every fourth period of 10 s. The
+highest steal fell from between 0.9 and 1.2 cores to 0.4, and every machine got about 3.55 cores. So steal is mostly the host's delay in waking a halted
+virtual core, and not a lack of CPU time. That run was overloaded by a wrong topology, so a second one compared latency, in one region
+with uniform senders. Cells are three periods of 10 s.
+
+| Polling | Completion p99, ms | Highest steal, cores | Machine cores |
+|---|---|---|---|
+| None | 102, 274, 127 | 0.5, 1.5, 1.1 | 1.5 to 1.7 |
+| On all four cores | 110, 170, 123 | 0.3, 0.5, 0.4 | 3.5 |
+| On the two cores that take the device interrupts | 328, 175, 134 | 1.3, 0.6, 1.0 | 2.8 |
+
+Polling is not built. It costs two cores, gives even a quiet machine 0.3 cores of steal, and shows no gain beyond the noise. On a
+contended set of 64 machines it halved the highest steal, from 2.5 to 1.3 cores, and those machines still fell behind.
+Confining node and clients to two cores, and `SCHED_BATCH`, changed neither steal nor CPU time.
