@@ -74,7 +74,9 @@ fn create_run(arguments: &Arguments) -> LatencyRun {
         ..LatencyRun::with_regions(&regions, |from, to| if from == to { 2 } else { 220 }, INTERVAL)
     };
     run.coalition.seed = arguments.seed;
-    run.settings.guaranteed_bytes_per_second /= u64::from(BYTE_SCALE);
+    // These few large messages lack the fixed costs that are a tenth of the reference load.
+    let guaranteed_rate = &mut run.settings.guaranteed_bytes_per_second;
+    *guaranteed_rate = *guaranteed_rate / u64::from(BYTE_SCALE) * 9 / 10;
     run.cpu_limits = draw_cpu_limits(arguments, run.duration);
     if let Some(node) = arguments.flooding_node.map(NodeId) {
         let size_bytes = run.payload_sizes.get(node.index());

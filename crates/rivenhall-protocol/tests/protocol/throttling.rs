@@ -24,11 +24,16 @@ struct Load {
 impl Load {
     /// The first `liar_count` nodes ignore every limit.
     fn new(liar_count: u16) -> Self {
+        Self::with_regions(liar_count, Vec::new())
+    }
+
+    fn with_regions(liar_count: u16, regions: Vec<String>) -> Self {
         let fixture =
             Fixture::with_limits(7, 2, Limits { max_batch_messages: 10, ..Limits::default() });
         let settings = Settings {
             guaranteed_bytes_per_second: GUARANTEED_RATE * 2500,
             ack_interval: Some(STEP),
+            regions,
             ..Settings::default()
         };
         let mut cluster = Cluster::with_settings(&fixture, &settings);
@@ -194,4 +199,17 @@ fn c2_follower_leaves_the_limit_of_its_chain_to_its_peers() {
         [GUARANTEED_RATE - LIGHT_RATE, 0, LIGHT_RATE],
     );
     assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+}
+
+#[test]
+fn c2_committee_in_several_regions_is_slowed_from_a_higher_mean_lag() {
+    let regions = (0..7).map(|index| format!("region-{}", index % 2)).collect();
+    let (mut load, rates) = (Load::with_regions(0, regions), [750, 0, LIGHT_RATE]);
+    load.run_second(rates, Duration::ZERO);
+    assert_rates(load.run_second(rates, 3 * SECOND), rates);
+    load.run_second(rates, 10 * SECOND);
+    assert_rates(
+        load.run_second(rates, 10 * SECOND),
+        [GUARANTEED_RATE - LIGHT_RATE, 0, LIGHT_RATE],
+    );
 }

@@ -80,7 +80,7 @@ impl Pacer {
             MIN_INTERVAL_PER_NODE.max(MIN_INTERVAL_PER_TIP * node_count as u32) * node_count as u32;
         let sustained_interval = SUSTAINED_INTERVAL_PER_NODE * node_count as u32;
         Self {
-            throttle: Throttle::new(settings.guaranteed_bytes_per_second, node_count),
+            throttle: Throttle::new(&settings, node_count),
             settings,
             min_interval,
             extension: Duration::ZERO,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use self::flood::{FloodLimit, Load};
 use self::reports::LagReports;
+use crate::replica::Settings;
 use crate::replica::outbox::Outbox;
 use crate::state::{DurableState, compute_cost};
 use crate::types::counters::Counter;
@@ -28,7 +29,9 @@ const LIMIT_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The total is limited from this mean lag of all nodes on. For a few slow machines in a large
 /// committee, a limit would only move their backlog to the publishers, where everybody waits for it.
-const TARGET_MEAN_LAG: Duration = Duration::from_millis(150);
+const TARGET_MEAN_LAG: Duration = Duration::from_millis(500);
+/// Within one region no round trip holds a window back, so queues and memory grow much faster.
+const LOCAL_TARGET_MEAN_LAG: Duration = Duration::from_millis(150);
 /// About how long a change of rate takes to show in the reports of a worldwide committee.
 const FEEDBACK_DELAY: Duration = Duration::from_millis(400);
 /// The time constant of [`TotalLimit::mean_rate`].
@@ -56,6 +59,7 @@ struct TotalLimit {
 #[derive(Clone, Debug)]
 pub(crate) struct Throttle {
     guaranteed_rate: f64,
+    target_mean_lag: Duration,
     /// Indexed by chain.
     flows: Vec<Flow>,
     /// In the order of [`list_firms`].
@@ -71,12 +75,14 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub(crate) fn new(guaranteed_bytes_per_second: u64, node_count: usize) -> Self {
+    pub(crate) fn new(settings: &Settings, node_count: usize) -> Self {
+        let has_regions = settings.regions.iter().any(|region| *region != settings.regions[0]);
         // The first tick replaces `passed_cost`, and measures no rate from it.
         let flow =
             Flow { passed_cost: u64::MAX, rate: 0.0, max_rate: f64::INFINITY, max_cost: u64::MAX };
         Self {
-            guaranteed_rate: guaranteed_bytes_per_second as f64,
+            guaranteed_rate: settings.guaranteed_bytes_per_second as f64,
+            target_mean_lag: if has_regions { TARGET_MEAN_LAG } else { LOCAL_TARGET_MEAN_LAG },
             flows: vec![flow; node_count],
             flood_limits: Vec::new(),
             total_limit: None,
@@ -208,14 +214,15 @@ impl Throttle {
     /// Returns the total rate that brings the mean lag to its target.
     fn limit_total(&mut self, now: Duration, elapsed: Duration, total_rate: f64) -> Option<f64> {
         let mean_lag = self.reports.sum_lags() / self.flows.len() as u32;
-        if mean_lag >= TARGET_MEAN_LAG {
+        if mean_lag >= self.target_mean_lag {
             let mean_rate = self.total_limit.map_or(total_rate, |limit| limit.mean_rate);
             self.total_limit = Some(TotalLimit { mean_rate, expires_at: now + LIMIT_LIFETIME });
         }
         self.total_limit.take_if(|limit| now >= limit.expires_at);
         let limit = self.total_limit.as_mut()?;
         update_average(&mut limit.mean_rate, total_rate, elapsed, MEAN_RATE_PERIOD);
-        let factor = (FEEDBACK_DELAY + TARGET_MEAN_LAG).div_duration_f64(FEEDBACK_DELAY + mean_lag);
+        let factor =
+            (FEEDBACK_DELAY + self.target_mean_lag).div_duration_f64(FEEDBACK_DELAY + mean_lag);
         Some(limit.mean_rate * factor)
     }
 
