@@ -70,3 +70,12 @@ fn r5_backlog_is_spread_over_the_near_peers_that_are_not_overloaded() {
     });
     assert!(10 * counts[0] < counts[1].min(counts[2]), "{counts:?}");
 }
+
+/// One range of each chain is 2 s of the load.
+#[test]
+fn r5_batches_of_a_range_are_stored_shortly_before_their_delivery() {
+    let run = create_run(16, 12, 2.5);
+    let sizes =
+        Vec::from_iter(measure_catch_up(&run)[3..7].iter().map(|it| it.pending_bytes as f64));
+    assert!(sizes.iter().all(|&size_bytes| size_bytes < run.get_load_bytes()), "{sizes:?}");
+}

@@ -117,7 +117,7 @@ impl Download {
             for _ in outstanding_count..request_count {
                 let candidates =
                     holders.clone().filter(|&peer| self.is_candidate(peer, is_shard_only));
-                has_failed &= candidates.clone().next().is_none();
+                has_failed = has_failed && candidates.clone().next().is_none();
                 let peer =
                     scheduler.start_request(Subject::Range(self.id), size_bytes, candidates, view);
                 let Some(peer) = peer else { break };

@@ -22,9 +22,12 @@ use crate::types::ids::NodeId;
 use crate::types::range::{RangeId, RangeResponse, RebuildOutcome};
 use crate::wire::PeerMessage;
 
-/// R4: the ranges that may be in flight or in memory.
-const MAX_WINDOW_BYTES: usize = 96 << 20;
-const MAX_WINDOW_COUNT: usize = 48;
+/// R4: the ranges that may be in flight or in memory. At 64 nodes, 48 are not yet in use.
+const MAX_WINDOW_BYTES: usize = 224 << 20;
+const MAX_PREFETCH_COUNT: usize = 48;
+/// Per chain. A batch that is stored long before its delivery leaves the cache, and maintenance has
+/// to copy it out of its segment. So the rest of a range stays in memory while the window allows.
+const MAX_UNDELIVERED_COUNT: usize = 8;
 /// With default ranges and 400 ms to gather their shards, one chain catches up at 80 MB/s.
 const MAX_CHAIN_DOWNLOADS: usize = 16;
 /// R4: until a range has arrived that can be stored. Later ones only occupy memory.
@@ -35,6 +38,7 @@ pub(crate) struct RangeFetcher {
     streams: BTreeMap<NodeId, Stream>,
     /// Whether a stream has received its first range, since there was last no stream.
     has_progressed: bool,
+    is_window_exceeded: bool,
     pub(crate) restoration: Restoration,
     /// Whether an input has arrived that should not wait for the next scan.
     pub(super) has_input: bool,
@@ -90,7 +94,9 @@ impl RangeFetcher {
         }
         let later_count = last_height.count_above(stored.stored_height()).checked_sub(1)?;
         let batch = range.batches().iter().nth_back(later_count)?;
-        outbox.space.can_store_ahead(chain, state).then(|| PeerMessage::Batch(Arc::clone(batch)))
+        let is_due = stored.pending_count() < MAX_UNDELIVERED_COUNT || self.is_window_exceeded;
+        (is_due && outbox.space.can_store_ahead(chain, state))
+            .then(|| PeerMessage::Batch(Arc::clone(batch)))
     }
 
     pub(super) fn advance(
@@ -113,15 +119,22 @@ impl RangeFetcher {
             stream.start_download(view);
             stream.advance(scheduler, view, outbox);
         }
+        self.is_window_exceeded =
+            self.count_free_slots(view.state) < -(MAX_CHAIN_DOWNLOADS as isize);
+    }
+
+    /// Negative if the window is exceeded.
+    fn count_free_slots(&self, state: &DurableState) -> isize {
+        let window_count = (MAX_WINDOW_BYTES / state.committee().limits().range_bytes)
+            .min(self.streams.len() + MAX_PREFETCH_COUNT);
+        // R3: a stream that rests on unproven claims has one download, outside the window.
+        let streams = self.streams.values().filter(|stream| stream.is_proven);
+        window_count as isize - streams.map(|it| it.downloads.len() as isize).sum::<isize>()
     }
 
     /// The stream whose next range is causally first, among those that the window admits.
     fn find_next_stream(&mut self, view: View) -> Option<&mut Stream> {
-        // R3: a stream that rests on unproven claims has one download, outside the window.
-        let streams = self.streams.values().filter(|stream| stream.is_proven);
-        let download_count: usize = streams.map(|stream| stream.downloads.len()).sum();
-        let window_count = MAX_WINDOW_BYTES / view.state.committee().limits().range_bytes;
-        let has_capacity = download_count < window_count.min(MAX_WINDOW_COUNT);
+        let has_capacity = self.count_free_slots(view.state) > 0;
         // Ranges that wait for their dependencies must not keep those from being requested.
         let is_exempt =
             |it: &Stream| it.downloads.is_empty() && (it.is_exhausted(view) || !it.is_proven);

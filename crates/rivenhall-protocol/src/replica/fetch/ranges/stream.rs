@@ -26,8 +26,8 @@ pub(super) struct Stream {
     pub(super) is_proven: bool,
     /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
     batches_per_range: usize,
-    /// How far one range advances the causal rank. At first, all chains are assumed equally fast.
-    rank_per_range: u64,
+    /// How far one batch advances the causal rank. At first, all chains are assumed equally fast.
+    rank_per_batch: u64,
     /// Whether to request the next range even if no estimate says that it is closed, because
     /// peers may hold it only as shards.
     pub(super) may_be_compacted: bool,
@@ -53,14 +53,28 @@ impl Stream {
             max_first_height: Height(0),
             is_proven: false,
             batches_per_range,
-            rank_per_range: (batches_per_range * view.state.committee().size()) as u64,
+            rank_per_batch: view.state.committee().size() as u64,
             may_be_compacted: false,
         }
     }
 
+    /// The batches of the first range that this node already has.
+    fn count_held_batches(&self, view: View) -> usize {
+        RangePosition::new_child(view.state.get_chain(self.chain).complete_header()).batch_index
+            as usize
+    }
+
+    /// The estimated number of missing batches below the range at `index`.
+    fn count_batches_before(&self, index: usize, view: View) -> usize {
+        (index * self.batches_per_range).saturating_sub(self.count_held_batches(view))
+    }
+
     fn count_missing_ranges(&self, view: View) -> usize {
         let complete_height = view.state.get_chain(self.chain).complete_height();
-        self.target_height.count_above(complete_height) / self.batches_per_range
+        let start_height =
+            Height(complete_height.0.saturating_sub(self.count_held_batches(view) as u64));
+        self.target_height.count_above(start_height) / self.batches_per_range
+            * usize::from(self.is_proven)
     }
 
     /// Whether the chain has nothing left to deliver, so that others may be waiting for it.
@@ -76,8 +90,9 @@ impl Stream {
     /// Whether requests for single batches would only duplicate the first download. A peer that
     /// denies a range may still hold the part of it that this node lacks.
     pub(super) fn is_covering_gap(&self, view: View) -> bool {
-        self.count_missing_ranges(view) > 0
-            && self.downloads.front().is_none_or(|download| !download.is_denied())
+        let first = self.downloads.front();
+        first.and_then(Download::get_range).is_some()
+            || (self.count_missing_ranges(view) > 0 && !first.is_some_and(Download::is_denied))
     }
 
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
@@ -85,7 +100,7 @@ impl Stream {
         let chain = view.state.get_chain(self.chain);
         let known_height = follower.get_known_height(self.chain);
         let missing_count = known_height.count_above(chain.complete_height());
-        let repeated_count = RangePosition::new_child(chain.complete_header()).batch_index as usize;
+        let repeated_count = self.count_held_batches(view);
         // A range would repeat batches that this node holds, or that are queued for it. A fetch can
         // leave those out.
         let has_overlap = (view.peers.is_congested() && !follower.is_following())
@@ -119,14 +134,17 @@ impl Stream {
         let (chain, committee) = (view.state.get_chain(self.chain), view.state.committee());
         let index = self.downloads.len();
         let waiting_count = chain.complete_height().count_above(chain.delivered_height());
-        let has_capacity = waiting_count + (index + 1) * self.batches_per_range
+        let has_capacity = waiting_count + self.count_batches_before(index + 1, view)
             <= committee.max_pending_batches()
             && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
-        let is_due =
-            chain.complete_height() + index * self.batches_per_range < self.max_first_height;
+        let distance = self.count_batches_before(index, view);
+        let is_due = chain.complete_height() + distance < self.max_first_height;
         (has_capacity && exists && is_due).then(|| {
-            chain.complete_header().map_or(0, compute_rank) + index as u64 * self.rank_per_range
+            chain
+                .complete_header()
+                .map_or(0, compute_rank)
+                .saturating_add(self.rank_per_batch.saturating_mul(distance as u64))
         })
     }
 
@@ -137,8 +155,10 @@ impl Stream {
 
     pub(super) fn advance(&mut self, scheduler: &mut Scheduler, view: View, outbox: &mut Outbox) {
         let next_height = view.state.get_chain(self.chain).complete_height().next();
+        let held_count = self.count_held_batches(view);
         for (index, download) in self.downloads.iter_mut().enumerate() {
-            let first_height = next_height + index * self.batches_per_range;
+            let first_height =
+                next_height + (index * self.batches_per_range).saturating_sub(held_count);
             let min_height = first_height.min(self.target_height).max(next_height);
             download.advance(min_height, self.is_proven, scheduler, view, outbox);
         }
@@ -147,6 +167,8 @@ impl Stream {
     pub(super) fn update_estimates(&mut self, range: &VerifiedRange) {
         let first_rank = compute_rank(range.batches()[0].header());
         self.batches_per_range = range.batches().len();
-        self.rank_per_range = compute_rank(range.last_header()).saturating_sub(first_rank);
+        let increase = compute_rank(range.last_header()).saturating_sub(first_rank);
+        self.rank_per_batch =
+            increase.checked_div(self.batches_per_range as u64 - 1).unwrap_or(self.rank_per_batch);
     }
 }
