@@ -46,7 +46,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [late-chains](late-chains.md) | Relays instead of earlier fetches |
 | [verification](verification.md) | The real replica in the model; signing after the mutation |
 | [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
-| [overload](overload.md) | Measured queueing delay instead of a budget for duplicates; the heaviest firms are throttled by reported lag |
+| [overload](overload.md) | Measured queueing delay instead of a budget for duplicates; a flood is throttled by its share, and all firms by the mean lag |
 | [catch-up-rate](catch-up-rate.md) | A follower is bound by its CPU alone, takes four acks a second, and becomes live without a gap |
 | [A node that falls behind](following.md) | It follows samples of its peers' deliveries; one peer table, scheduler and lease rule |
 | [packet-loss](packet-loss.md) | Second copies through a third region |

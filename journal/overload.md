@@ -1,6 +1,6 @@
 # Overload
 
-Three investigations, oldest first.
+Four investigations, oldest first.
 
 ## Stable under overload
 
@@ -200,3 +200,68 @@ The loss of 11% probably came from a lag in the first second, while the measured
 Ending every limit after 150 ms removed it, but whole windows then left at once: `overload.toml` took 534, 463 and 483 MiB, against 371 to 466
 before and a limit of 512. A limit now ends early only within one region, and while the measured rate is below the guaranteed one.
 Five runs of that on the busy machine kept 100, 100, 100, 98 and 100%, in 375 to 466 MiB. `local-throughput` was not measured again.
+
+## Telling a flood from growth
+
+### Problem
+
+One lag target and one floor served two cases badly. On 64 machines, a flood kept the total at the guaranteed rate, which machines with 2 cores of
+steal cannot carry: the others' p99 was 773 ms, and 2.0 s with a liar. When all firms grew, one such machine held them to that rate, and max-min fairness
+left the backlog to the busiest firm: 26 s for the burst, and 9.9 s at 80,000 messages/s.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| A higher guaranteed rate | 400 MiB gave 732 ms at 90,000/s, but limits no flood. |
+| A higher target for the highest lag | Not built. A flood would then cause that lag. |
+| The lag of `f+1` nodes, or a cap on each report | Not built. False reports would cost nothing, but a liar that grows slowly could leave a few adequate machines behind without bound. |
+| A firm floods above a fixed share | Not built. The window holds a flood to 44%, and the busiest of four Zipf firms has 48%. |
+| **A firm floods above its own usual share; the mean lag limits the total** | Rule C2. |
+
+The total limit now starts from a rate measured over 250 ms, which replaced the short lifetime of limits within one region.
+
+### Simulated results
+
+```sh
+cargo run --profile simulation -p rivenhall-simulation --example overload_latency -- --seed 1 --flooding-node 14 --seconds 30 --liar
+cargo run --profile simulation -p rivenhall-simulation --example overload_latency -- --seed 1 --slow-cores 1.8 --warmup-seconds 20
+```
+
+16 nodes in two regions carry the reference load, scaled down. Two machines at a time are slow, each for 6 s. In the flood runs they barely carry
+the load itself, whose worst seconds reach 430 to 980 ms. Figures are ms, for seeds 1, 2 and 3.
+
+| Rule | Honest flood: the others' p99 | Lying flood | Doubled load for 10 s: slowest message |
+|---|---|---|---|
+| The highest lag | 1,537; 1,675; 1,897 | 1,814; 1,894; 2,060 | 9,348; 8,836; 9,175 |
+| **Shares, and a mean lag of 500 ms** | 958; 791; 1,186 | 861; 1,735; 850 | 3,215; 2,776; 2,663 |
+| The highest lag; guaranteed rate 11% higher | 1,959; 2,011; 1,932 | 2,017; 2,479; 2,214 | 8,460; 8,506; 6,932 |
+| Shares, and 150 ms; guaranteed rate 11% higher | 1,272; 1,273; 1,422 | 1,487; 1,480; 1,576 | 2,805; 7,124; 4,477 |
+
+The higher rate was a mistake: the model's large messages lack the fixed cost per message. **The floods miss 700 ms in this model.** They still add
+about a tenth to the load. The 1,735 ms come from the first seconds: a liar sends a whole window, which no ack can prevent.
+
+Single runs of an earlier build with a 10 s flood, honest and lying, gave 1,853 and 1,217 ms with a limit that doubles each second, and 1,459 and
+1,153 ms with 3 s. Halving four times as fast gave 1,747 and 1,151 ms, and was dropped. A limit that never grows gave 1,483 ms for the honest flood.
+
+### Real machines
+
+One run on 64 machines, with a mean lag of 150 ms, lacked the busiest node, so the load was 39,000/s. An honest flood got 18,300/s and 5 refusals, and
+the others had 463 ms before, 701 ms during and 491 ms after it. Its burst took 9.1 s, although the throttle hardly acted: two machines lagged by 4 s,
+and some messages waited 6 s, apparently before they reached a node. [Later runs](reference-load.md) are listed with the others.
+
+On 8 cores of a busy machine, five runs of `overload.toml` kept 100, 96, 100, 100 and 100% in 442 to 492 MiB. `local-throughput` gave 79,200, 108,200 and
+92,800 messages/s, alternating with 78,400, 92,600 and 107,400 at 6fd038e; other changes lay between the two. A liar that ignored its throttle, beside
+30,000/s on 4 nodes with 90 MiB/s guaranteed, caused 324 ms instead of 602, in one run each.
+
+### Wrong guesses
+
+- **The 8 s at 100,000/s without the throttle were not the window or a socket.** That run had a disk budget of 3 GiB, of which a sender may have
+  12 MB undelivered. The busiest node had that much in flight and 30 MB queued. The reference budget allows 24 MB.
+- A margin of an equal share is 25% with four firms, and grew into the usual share. It is now 2%.
+- The total limit raises the shares of the light firms, which then counted as flooding.
+- A follower measured its catch-up as load, and could slow its own firm. It now sets no limits.
+- **Requiring two delayed connections for congestion** would stop one liar from faking it. But one busy sender on a full link looks the same, and its
+  batches were then requested twice. It was dropped, and the limit stays.
+
+Not tried: reading a peer's connection no faster than its limit, against the liar's first window; dividing the total by usual shares.

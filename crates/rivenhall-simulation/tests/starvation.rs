@@ -68,8 +68,7 @@ fn returning_node_is_current_sooner_than_it_was_away() {
 }
 
 /// C2: the flood doubles the load for 7 s. Only one node, which no quorum needs, cannot carry that.
-#[test]
-fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
+fn create_flood_run() -> LatencyRun {
     let mut run = LatencyRun {
         flooding_node: Some(NodeId(8)),
         unmeasured_nodes: vec![NodeId(8)],
@@ -78,7 +77,24 @@ fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
         ..create_run(12, &[(0, 1.6)])
     };
     run.settings.guaranteed_bytes_per_second = 7_800_000;
+    run
+}
+
+/// The liar sends a whole window at once, which is scaled like the load.
+#[test]
+fn flood_of_a_liar_is_slowed_by_its_peers_acks() {
+    let mut run = LatencyRun { byte_scale: Some(16), ..create_flood_run() };
+    run.cpu_limits[0].core_count = 1.5;
+    run.coalition.members.extend(run.flooding_node);
     let (latencies_ms, _) = measure_seconds(&run);
+    assert!(latencies_ms[2] > latencies_ms[1], "the flood caused no queue");
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700));
+    assert!(latencies_ms[11] < 200);
+}
+
+#[test]
+fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
+    let (latencies_ms, _) = measure_seconds(&create_flood_run());
     assert!(latencies_ms[2] > latencies_ms[1], "the flood caused no queue");
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700));
     assert!(latencies_ms[11] < 200);
