@@ -49,7 +49,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [overload](overload.md) | Measured queueing delay instead of a budget for duplicates; a flood is throttled by its share, and all firms by the mean lag |
 | [catch-up-rate](catch-up-rate.md) | A follower is bound by its CPU alone, takes four acks a second, and becomes live without a gap |
 | [A node that falls behind](following.md) | It follows samples of its peers' deliveries; one peer table, scheduler and lease rule |
-| [packet-loss](packet-loss.md) | Second copies through a third region |
+| [packet-loss](packet-loss.md) | Datagrams with parity, while links lose packets |
 | [allocator](allocator.md) | mimalloc with huge pages |
 | [client-scheduling](client-scheduling.md) | Priority paid in bytes, and one scan for many filters |
 | [wake-ups](wake-ups.md) | Two workers and no moderation; where the node's CPU time goes |

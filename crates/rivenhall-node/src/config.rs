@@ -183,13 +183,10 @@ pub struct ProtocolConfig {
     /// inside a region. It is off because it multiplies the bytes across regions by the size of a
     /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
     pub receive_directly: bool,
-    /// Waits for TCP's retransmissions under packet loss, instead of taking second copies through
-    /// other regions. That saves a third of the bytes across regions while there is loss. It is off
-    /// because it raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
-    pub disable_detours: bool,
     /// Waits for TCP's retransmissions under packet loss, instead of sending datagrams with parity.
-    /// That saves a third of the bytes across regions while there is loss. It is off because it
+    /// That saves up to half of the bytes across regions while there is loss. It is off because it
     /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
+    #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
@@ -204,7 +201,6 @@ impl Default for ProtocolConfig {
             unnamed_producer_lifetime: None,
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
-            disable_detours: false,
             disable_parity: false,
             is_rejoining: false,
         }
@@ -223,7 +219,6 @@ impl ProtocolConfig {
             unnamed_producer_lifetime,
             is_rejoining,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
-            uses_detours: !self.disable_detours,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }

@@ -62,9 +62,6 @@ struct Arguments {
     /// Cut these two regions off from each other after 1.5 s
     #[arg(long, num_args = 2, conflicts_with = "outage_seconds")]
     cut_regions: Vec<String>,
-    /// Take no second copies under packet loss
-    #[arg(long)]
-    no_detours: bool,
     /// Let the nodes choose their intervals, as in production. They adapt to the regions after 5 s
     #[arg(long)]
     adaptive_intervals: bool,
@@ -143,7 +140,6 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         settings: Settings {
             batch_interval: interval,
             ack_interval: interval,
-            uses_detours: !arguments.no_detours,
             ..Settings::default()
         },
         round_trips: nodes.clone().map(list_round_trips).collect(),

@@ -150,7 +150,9 @@ impl Network {
             conditions: Conditions::default(),
             traffic: Traffic::default(),
             ingresses: BTreeMap::new(),
-            tcp_model: random.random_bool(0.25).then_some(LOSSY_TCP),
+            tcp_model: random
+                .random_bool(0.25)
+                .then(|| TcpModel { uses_parity: random.random(), ..LOSSY_TCP }),
             has_false_timestamps: random.random(),
             is_writing_response: false,
             decoded_frames: BTreeMap::new(),
@@ -247,6 +249,7 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     }
     let model = world.network.tcp_model.filter(|_| is_cross_region);
     if let Some(model) = model.filter(|it| it.uses_parity && it.loss_probability > 0.0)
+        && conditions.duplication_probability + conditions.reordering_probability == 0.0
         && link.datagrams.admits_frame(&frame)
         && !world.network.is_writing_response
         && !world.network.ingresses.get(&destination.machine).is_some_and(Ingress::is_overflowing)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rivenhall_protocol::NodeId;
 use rivenhall_simulation::liar::Behavior::*;
-use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
+use rivenhall_simulation::{
+    DiskLimit, IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99,
+};
 
 /// Sao Paulo, Oregon, Singapore and Sydney. Node i is in region i modulo 4.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
@@ -18,7 +20,7 @@ fn create_run(duration_seconds: u64, loss_probability: f64) -> LatencyRun {
     let regions = Vec::from_iter((0..NODE_COUNT).map(|node| usize::from(node % 4)));
     LatencyRun {
         payload_sizes: vec![20_000],
-        tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability, uses_parity: false }),
+        tcp_model: Some(TcpModel { packet_bytes: 60_000, loss_probability, uses_parity: true }),
         duration: Duration::from_secs(duration_seconds),
         ..LatencyRun::with_regions(&regions, |source, it| ROUND_TRIPS_MS[source][it], INTERVAL)
     }
@@ -46,24 +48,43 @@ fn tenfold_load_on_cold_connections_settles_without_a_cascade_of_sources() {
 }
 
 #[test]
-fn detours_lower_the_tail_under_packet_loss() {
-    let [with_detours_ms, without_detours_ms] = [true, false].map(|uses_detours| {
-        let mut run = create_run(7, 0.01);
-        run.settings.uses_detours = uses_detours;
-        measure_end(&run).0
+fn parity_hides_packet_loss_with_large_and_small_packets() {
+    let cases = [(60_000, true), (1500, true), (60_000, false)];
+    let [large_ms, small_ms, without_parity_ms] = cases.map(|(packet_bytes, uses_parity)| {
+        let tcp_model = Some(TcpModel { packet_bytes, loss_probability: 0.01, uses_parity });
+        measure_end(&LatencyRun { tcp_model, ..create_run(7, 0.0) }).0
     });
-    assert!(with_detours_ms <= 600 && with_detours_ms < without_detours_ms);
+    assert!(large_ms.max(small_ms) <= 350 && large_ms < without_parity_ms);
 }
 
 #[test]
-fn regions_that_are_cut_off_from_each_other_communicate_through_a_third() {
-    let mut run = create_run(5, 0.0);
+fn packet_loss_adds_little_to_silent_nodes() {
+    let (mut run, silent_nodes) = (create_run(5, 0.001), [1, 6, 11].map(NodeId));
+    let list_links = |&node| (0..NODE_COUNT).map(move |it| (node, NodeId(it)));
+    let period = Duration::from_secs(1)..2 * run.duration;
+    run.outage = Outage { links: silent_nodes.iter().flat_map(list_links).collect(), period };
+    run.unmeasured_nodes = silent_nodes.into();
+    assert!(measure_end(&run).0 <= 550);
+}
+
+fn create_run_with_cut(duration_seconds: u64) -> LatencyRun {
+    let mut run = create_run(duration_seconds, 0.0);
     let list_nodes = |region| (region..NODE_COUNT).step_by(4).map(NodeId);
     run.outage = Outage {
         links: list_nodes(0).flat_map(|node| list_nodes(3).map(move |it| (node, it))).collect(),
         period: Duration::from_secs(1)..2 * run.duration,
     };
-    assert!(measure_end(&run).0 <= 500);
+    run
+}
+
+#[test]
+fn regions_that_are_cut_off_from_each_other_communicate_through_a_third() {
+    assert!(measure_end(&create_run_with_cut(5)).0 <= 500);
+}
+
+#[test]
+fn detour_hides_a_cut_within_a_second() {
+    assert!(measure_end(&create_run_with_cut(4)).0 <= 350);
 }
 
 /// Batches have one message or two, so they change between the small and the striped feeds.
@@ -86,5 +107,15 @@ fn node_with_a_tenth_of_the_needed_bandwidth_delays_no_other() {
     let (mut run, node) = (create_run(5, 0.0), NodeId(5));
     let limit = IngressLimit { node, starts_at: Duration::from_secs(1), bytes_per_second: 200_000 };
     (run.ingress_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
+    assert!(measure_end(&run).0 <= 500);
+}
+
+#[test]
+fn node_with_a_tenth_of_the_needed_disk_speed_delays_no_other() {
+    // At 20 MB/s, its unsynced records reach their limit before the measurement.
+    let (mut run, node) =
+        (LatencyRun { payload_sizes: vec![200_000], ..create_run(7, 0.0) }, NodeId(5));
+    let limit = DiskLimit { node, starts_at: Duration::ZERO, bytes_per_second: 2_000_000 };
+    (run.disk_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
     assert!(measure_end(&run).0 <= 500);
 }

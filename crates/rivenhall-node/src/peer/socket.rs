@@ -124,11 +124,9 @@ fn open_receive_window(socket: &impl AsRawFd) {
 #[derive(Clone, Copy, Default)]
 pub(super) struct TcpStatistics {
     pub(super) sent_count: u32,
-    /// Retransmissions, except for those that have proved spurious. It can therefore fall.
+    /// Retransmissions, except for spurious ones and for those without an answer yet. It can fall.
     pub(super) lost_count: u32,
     pub(super) segment_bytes: usize,
-    /// Whether a retransmission is unacknowledged, so that its cause is not known yet.
-    pub(super) is_recovering: bool,
 }
 
 #[expect(unsafe_code, reason = "neither rustix nor socket2 has TCP_INFO")]
@@ -144,11 +142,14 @@ pub(super) fn read_statistics(socket: &impl AsRawFd) -> io::Result<TcpStatistics
     if status != 0 {
         return Err(io::Error::last_os_error());
     }
+    let unanswered_count = info.tcpi_retrans.max(info.tcpi_retransmits.into());
     Ok(TcpStatistics {
         sent_count: info.tcpi_data_segs_out,
-        lost_count: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
+        lost_count: info
+            .tcpi_total_retrans
+            .wrapping_sub(info.tcpi_dsack_dups)
+            .wrapping_sub(unanswered_count),
         segment_bytes: info.tcpi_snd_mss as usize,
-        is_recovering: info.tcpi_retrans > 0,
     })
 }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod configuration;
 mod connection;
+mod datagrams;
 mod handshake;
 mod lifecycle;
 mod mock_peer;

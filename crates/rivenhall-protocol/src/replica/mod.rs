@@ -121,7 +121,7 @@ impl Replica {
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
-            router: Router::new(&topology, settings.uses_detours),
+            router: Router::new(&topology),
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             fetcher: Fetcher::new(committee),
@@ -171,7 +171,7 @@ impl Replica {
                     self.peers.handle_new_ack(now, ack.signer());
                     self.forwarder.forward_ack(now, peer, &ack, outbox);
                 }
-                self.router.handle_ack(now, peer, &ack, is_new);
+                self.router.handle_ack(peer, &ack, is_new, create_view!(self, now));
             }
             PeerMessage::RelayRequest(request) => {
                 self.peers[peer].overload_level = request.overload_level;

@@ -26,8 +26,6 @@ pub struct Settings {
     pub has_archive: bool,
     /// R6: the region of each node. If it is empty, this node receives directly from every signer.
     pub regions: Vec<String>,
-    /// R6: whether feeds from distant regions also come through a third one under packet loss.
-    pub uses_detours: bool,
 }
 
 impl Default for Settings {
@@ -45,7 +43,6 @@ impl Default for Settings {
             consumers: BTreeSet::new(),
             has_archive: false,
             regions: Vec::new(),
-            uses_detours: true,
         }
     }
 }

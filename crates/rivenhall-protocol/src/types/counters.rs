@@ -46,7 +46,6 @@ define_counters! {
     RelayProbed => "R6: relay probed with a lease",
     SourceReplaced => "R6: source replaced",
     LeaseRenewed => "R6: lease renewed",
-    DetourLeased => "R6: detour leased under packet loss",
     BatchRelayed => "R6: batch relayed",
     AckRelayed => "R6: ack relayed",
 }

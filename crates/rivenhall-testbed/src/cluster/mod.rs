@@ -131,7 +131,8 @@ async fn start_wan(setup: &HostSetup) -> Result<Wan> {
     let addresses =
         nodes.iter().map(|node| node.peer_address.parse()).collect::<Result<Vec<_>, _>>()?;
     let get_conditions = |source, target| network.get_link_conditions(source, target);
-    Wan::start(&addresses, get_conditions, network.node_bandwidth_mbit_s, *seed).await
+    Wan::start(&addresses, get_conditions, network.node_bandwidth_mbit_s, network.slow_node, *seed)
+        .await
 }
 
 async fn run_network_faults(

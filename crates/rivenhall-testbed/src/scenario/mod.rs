@@ -127,7 +127,7 @@ impl Scenario {
         validate_range("drain_timeout", self.drain_timeout, POSITIVE_DURATIONS)?;
         self.topology.validate()?;
         self.network.load_regions(path)?;
-        self.network.validate()?;
+        self.network.validate(&self.topology)?;
         self.load.validate(&self.topology)?;
         self.liars.validate(&self.topology)?;
         extra_load::validate_extra_load(self)?;

@@ -12,7 +12,7 @@ use rivenhall_api::{load_toml, resolve_path, save_toml};
 use serde::{Deserialize, Serialize};
 
 use super::validate_range;
-use crate::wan::LinkConditions;
+use crate::wan::{LinkConditions, SlowNode};
 
 /// The region of every node in a scenario without `network.regions_file`.
 const LOCAL_REGION: &str = "local";
@@ -84,6 +84,8 @@ pub(crate) struct Network {
     mtu_bytes: usize,
     /// What one node can send to all of its peers together.
     pub node_bandwidth_mbit_s: Option<f64>,
+    /// Limits one node in both directions, such as `{ node = 8, bandwidth_mbit_s = 4 }`.
+    pub slow_node: Option<SlowNode>,
     #[serde(skip)]
     matrix: RoundTripMatrix,
 }
@@ -97,6 +99,7 @@ impl Default for Network {
             loss_percent: 0.0,
             mtu_bytes: 1500,
             node_bandwidth_mbit_s: None,
+            slow_node: None,
             matrix: RoundTripMatrix {
                 regions: vec![LOCAL_REGION.to_owned()],
                 round_trip_ms: vec![vec![0.0]],
@@ -108,7 +111,9 @@ impl Default for Network {
 impl Network {
     /// Whether the links differ from plain loopback connections.
     pub(crate) fn is_emulated(&self) -> bool {
-        self.regions_file.is_some() || self.node_bandwidth_mbit_s.is_some()
+        self.regions_file.is_some()
+            || self.node_bandwidth_mbit_s.is_some()
+            || self.slow_node.is_some()
     }
 
     pub(crate) fn get_region_name(&self, node: usize) -> &str {
@@ -151,7 +156,11 @@ impl Network {
         Ok(())
     }
 
-    pub(super) fn validate(&self) -> Result<()> {
+    pub(super) fn validate(&self, topology: &Topology) -> Result<()> {
+        if let Some(SlowNode { node, bandwidth_mbit_s }) = self.slow_node {
+            topology.validate_nodes("network.slow_node", &[node])?;
+            validate_range("network.slow_node.bandwidth_mbit_s", bandwidth_mbit_s, 1.0..=1e6)?;
+        }
         validate_range("network.jitter", self.jitter, Duration::ZERO..=Duration::from_secs(10))?;
         validate_range("network.loss_percent", self.loss_percent, 0.0..=20.0)?;
         validate_range("network.mtu_bytes", self.mtu_bytes, 576..=65_535)?;

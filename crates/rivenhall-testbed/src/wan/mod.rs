@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::SmallRng};
+use serde::Deserialize;
 use tokio::{
     net::{TcpListener, UdpSocket},
     sync::watch,
@@ -30,6 +31,13 @@ use self::{
     link::Uplink,
     proxy::{Link, WINDOW_BYTES, proxy_connection},
 };
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SlowNode {
+    pub node: usize,
+    pub bandwidth_mbit_s: f64,
+}
 
 /// The proxies of one cluster. Dropping it closes their listeners and connections.
 pub(crate) struct Wan {
@@ -45,15 +53,18 @@ impl Wan {
         node_addresses: &[SocketAddr],
         get_conditions: impl Fn(usize, usize) -> LinkConditions,
         node_bandwidth_mbit_s: Option<f64>,
+        slow_node: Option<SlowNode>,
         seed: u64,
     ) -> Result<Self> {
         let node_count = node_addresses.len();
+        let create_uplink = |bandwidth| Arc::new(Uplink::new(Instant::now(), bandwidth));
+        let get_limit = |node| slow_node.filter(|it| it.node == node).map(|it| it.bandwidth_mbit_s);
+        let slow_downlink = slow_node.map(|it| create_uplink(it.bandwidth_mbit_s));
         let create_links = |source| {
-            let uplink = node_bandwidth_mbit_s
-                .map(|bandwidth| Arc::new(Uplink::new(Instant::now(), bandwidth)));
+            let uplink = get_limit(source).or(node_bandwidth_mbit_s).map(create_uplink);
             let create_link = |target| Link {
                 conditions: get_conditions(source, target),
-                uplink: uplink.clone(),
+                uplink: get_limit(target).and(slow_downlink.clone()).or(uplink.clone()),
                 is_blocked: watch::Sender::new(false),
             };
             (0..node_count).map(create_link).map(Arc::new).collect()

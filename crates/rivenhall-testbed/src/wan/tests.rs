@@ -33,7 +33,8 @@ impl Fixture {
     async fn start(conditions: LinkConditions, bandwidth_mbit_s: Option<f64>) -> Self {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let addresses = [listener.local_addr().unwrap(); 3];
-        let wan = Wan::start(&addresses, |_, _| conditions, bandwidth_mbit_s, 1).await.unwrap();
+        let wan =
+            Wan::start(&addresses, |_, _| conditions, bandwidth_mbit_s, None, 1).await.unwrap();
         Self { wan, listener }
     }
 
@@ -218,8 +219,9 @@ async fn blocked_link_applies_backpressure() {
 async fn datagrams_are_delayed_and_some_are_lost() {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let conditions = LinkConditions { loss_probability: 0.2, ..LONG_LINK };
-    let wan =
-        Wan::start(&[socket.local_addr().unwrap(); 2], |_, _| conditions, None, 1).await.unwrap();
+    let wan = Wan::start(&[socket.local_addr().unwrap(); 2], |_, _| conditions, None, None, 1)
+        .await
+        .unwrap();
     let started_at = Instant::now();
     for index in 0..100 {
         socket.send_to(&[index], wan.get_peer_addresses(0)[1]).await.unwrap();

@@ -23,6 +23,9 @@ use crate::peer::socket::{TcpStatistics, read_statistics};
 use crate::peer::tls::PeerStream;
 use crate::peer::{PeerEvent, TransportConfig};
 
+/// More than a connection to a stopped peer lasts for.
+const BLOCKED_PROBE_COUNT: u32 = 30;
+
 pub(in crate::peer) struct Path {
     endpoint: Arc<Endpoint>,
     queue: Arc<PeerQueue>,
@@ -36,8 +39,9 @@ pub(in crate::peer) struct Path {
 struct Sender {
     key: PacketKey,
     next_number: u64,
-    /// Both are set before the first probe or report.
+    /// Resolved for the first probe or report.
     address: Option<SocketAddr>,
+    /// As of the last probe.
     max_fragment_bytes: usize,
 }
 
@@ -128,10 +132,9 @@ impl Path {
             let Some(Ok(current)) = is_busy.then(|| read_statistics(&connection.socket)) else {
                 continue;
             };
-            // The counters wrap, and that of lost packets falls when a retransmission proves spurious.
             let lost_count = current.lost_count.wrapping_sub(counted.lost_count).cast_signed();
             let sent_count = current.sent_count.wrapping_sub(counted.sent_count).into();
-            if let (Ok(lost_count), false) = (lost_count.try_into(), current.is_recovering) {
+            if let Ok(lost_count) = lost_count.try_into() {
                 self.endpoint.record_packets(PacketCounts { sent_count, lost_count });
                 counted = current;
             }
@@ -140,6 +143,13 @@ impl Path {
                 let fragment_bytes = current.segment_bytes.saturating_sub(OVERHEAD_BYTES);
                 self.sender.lock().await.max_fragment_bytes = fragment_bytes;
                 self.send_control_packet(connection, Packet::Probe { fragment_bytes }).await;
+                if self.breaker.lock().count_probe() == BLOCKED_PROBE_COUNT {
+                    tracing::warn!(
+                        peer = %connection.peer,
+                        "a peer answers no datagrams, so packet loss delays messages; admit UDP to \
+                         both nodes' peer ports, and unset protocol.disable_parity"
+                    );
+                }
             }
         }
     }

@@ -77,6 +77,7 @@ pub(super) struct CircuitBreaker {
     valid_ticks: u32,
     suspended_ticks: u32,
     backoff_ticks: u32,
+    unanswered_probe_count: u32,
     /// Both of the last report.
     probe_number: u64,
     received_count: u64,
@@ -101,12 +102,19 @@ impl CircuitBreaker {
         std::mem::take(&mut self.write_count) >= MIN_WRITES_PER_TICK && self.suspended_ticks == 0
     }
 
-    /// Returns the packets since the previous report, unless this one is older.
+    /// Returns how many probes have been sent since the last report.
+    pub(super) fn count_probe(&mut self) -> u32 {
+        self.unanswered_probe_count = self.unanswered_probe_count.saturating_add(1);
+        self.unanswered_probe_count
+    }
+
+    /// Returns the packets since the previous report, unless this one is older or unsolicited.
     pub(super) fn handle_report(
         &mut self,
         probe_number: u64,
         received_count: u64,
     ) -> Option<PacketCounts> {
+        std::mem::take(&mut self.unanswered_probe_count).checked_sub(1)?;
         let sent_count = probe_number.checked_sub(self.probe_number)?;
         let lost_count =
             sent_count.saturating_sub(received_count.checked_sub(self.received_count)?);
@@ -154,6 +162,7 @@ mod tests {
             sent_count += datagram_count;
             received_count += datagram_count * "-h+".find(condition).unwrap() as u64 / 2;
             if breaker.handle_tick(SECOND) && condition != '-' {
+                breaker.count_probe();
                 breaker.handle_report(sent_count, received_count);
             }
             if breaker.admit_write() { 'D' } else { 't' }
@@ -171,6 +180,9 @@ mod tests {
     fn bytes_above_the_rate_limit_take_tcp_and_an_idle_path_is_not_probed() {
         let mut breaker = CircuitBreaker::default();
         assert!(!breaker.handle_tick(SECOND));
+        breaker.handle_report(0, 0);
+        assert!(!breaker.admit_write(), "no probe has been sent");
+        breaker.count_probe();
         breaker.handle_report(0, 0);
         assert!(breaker.admit_write());
         breaker.count_bytes(MAX_BYTES_PER_SECOND);

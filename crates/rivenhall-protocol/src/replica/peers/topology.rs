@@ -62,13 +62,13 @@ impl Topology {
         self.get_location(node).region_index
     }
 
-    /// For each region, its first usable node from this node's rank on. `None` for this region.
+    /// The first usable node of each other region, from this node's rank on.
     pub(crate) fn list_partners(
         &self,
         is_usable: impl Fn(NodeId) -> bool,
-    ) -> impl Iterator<Item = Option<NodeId>> {
+    ) -> impl Iterator<Item = NodeId> {
         let rank = self.get_location(self.own_node).rank;
-        self.regions.iter().map(move |region| {
+        self.regions.iter().filter_map(move |region| {
             region
                 .iter()
                 .copied()

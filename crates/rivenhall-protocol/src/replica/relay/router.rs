@@ -44,12 +44,11 @@ pub(crate) struct Router {
     /// From the first to the last of the recent fetches of late certificates.
     fetch_period: Option<Range<Duration>>,
     next_ack_lease_at: Duration,
-    /// `None` if they are switched off.
-    detours: Option<Detours>,
+    detours: Detours,
 }
 
 impl Router {
-    pub(crate) fn new(topology: &Topology, uses_detours: bool) -> Self {
+    pub(crate) fn new(topology: &Topology) -> Self {
         let create_routes = |signer| {
             let lane_count = if signer == topology.own_node { 0 } else { Lane::COUNT };
             vec![Route::new(signer); lane_count]
@@ -64,7 +63,7 @@ impl Router {
             grace_ends_at: Duration::ZERO,
             fetch_period: None,
             next_ack_lease_at: Duration::ZERO,
-            detours: uses_detours.then(|| Detours::new(topology)),
+            detours: Detours::new(topology),
         }
     }
 
@@ -82,26 +81,29 @@ impl Router {
         view: View,
     ) -> bool {
         let feed = (header.sender, Lane::from_header(header));
-        let source = self.handle_message(view.now, peer, feed, get_position(header), is_new);
-        if let (Some(detours), Some(source), true) = (&mut self.detours, source, is_new) {
-            detours.count_batch(source, header.body_bytes, &view.peers.topology);
-        }
-        source == Some(peer)
+        self.handle_message(view, peer, feed, get_position(header), is_new) == Some(peer)
     }
 
-    pub(crate) fn handle_ack(&mut self, now: Duration, peer: NodeId, ack: &Ack, is_new: bool) {
-        self.handle_message(now, peer, (ack.signer(), Lane::Acks), ack.statement.version(), is_new);
+    pub(crate) fn handle_ack(&mut self, peer: NodeId, ack: &Ack, is_new: bool, view: View) {
+        self.handle_message(
+            view,
+            peer,
+            (ack.signer(), Lane::Acks),
+            ack.statement.version(),
+            is_new,
+        );
     }
 
     /// Returns the source of the message's feed.
     fn handle_message(
         &mut self,
-        now: Duration,
+        View { now, peers, .. }: View,
         peer: NodeId,
         (signer, lane): (NodeId, Lane),
         position: Position,
         is_new: bool,
     ) -> Option<NodeId> {
+        self.detours.handle_message(peer, is_new && lane != Lane::Acks, &peers.topology);
         let route = self.routes[signer.index()].get_mut(lane.index())?;
         if peer == route.source {
             route.handle_source_message(position, lane == Lane::Acks);
@@ -154,7 +156,7 @@ impl Router {
         if is_behind {
             self.grace_ends_at = now + GRACE_PERIOD;
         }
-        self.detours.iter_mut().for_each(|detours| detours.advance(view));
+        self.detours.advance(is_behind, view);
         for (signer, routes) in (0..).map(NodeId).zip(&mut self.routes) {
             for (lane, route) in Lane::list_all().zip(routes) {
                 if is_behind {
@@ -171,15 +173,10 @@ impl Router {
                 };
                 let source =
                     peers.topology.list_relays(signer, lane).find(is_usable).unwrap_or(signer);
+                let source = self.detours.get_peer(source, &peers.topology).unwrap_or(source);
                 if source != route.source {
                     outbox.counters.increment(Counter::SourceReplaced);
                     route.replace_source(source, signer, view);
-                    self.has_changed = true;
-                }
-                let detour = (self.detours.as_ref())
-                    .and_then(|it| it.get_peer(route.source, lane, &peers.topology));
-                if detour.is_some_and(|peer| route.extend_lease(peer, now + LEASE_DURATION)) {
-                    outbox.counters.increment(Counter::DetourLeased);
                     self.has_changed = true;
                 }
                 // A congested node has no capacity for second copies.
