@@ -112,9 +112,11 @@ fn node_with_a_tenth_of_the_needed_bandwidth_delays_no_other() {
 
 #[test]
 fn node_with_a_tenth_of_the_needed_disk_speed_delays_no_other() {
-    // At 20 MB/s, its unsynced records reach their limit before the measurement.
-    let (mut run, node) =
-        (LatencyRun { payload_sizes: vec![200_000], ..create_run(7, 0.0) }, NodeId(5));
+    // At 20 MB/s, its unsynced records reach their limit within 2 s.
+    let (mut run, node) = (
+        LatencyRun { payload_sizes: vec![17_000; NODE_COUNT.into()], ..create_run(7, 0.0) },
+        NodeId(5),
+    );
     let limit = DiskLimit { node, starts_at: Duration::ZERO, bytes_per_second: 2_000_000 };
     (run.disk_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
     assert!(measure_end(&run).0 <= 500);
