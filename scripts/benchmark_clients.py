@@ -10,6 +10,7 @@ import json
 import os
 import random
 import resource
+import select
 import subprocess
 import tempfile
 import time
@@ -128,7 +129,11 @@ class Cluster:
 
 def wait_for_success(*processes: subprocess.Popen[bytes]) -> None:
     for process in processes:
-        if process.wait(HANG_TIMEOUT_S) != 0:
+        # With a timeout, `wait` polls in steps of 50 ms.
+        descriptor = os.pidfd_open(process.pid)
+        select.select([descriptor], [], [], HANG_TIMEOUT_S)
+        os.close(descriptor)
+        if process.wait(0) != 0:
             raise subprocess.CalledProcessError(process.returncode, process.args)
 
 
