@@ -83,7 +83,7 @@ impl Node {
         let supervisor = Supervisor::default();
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
         let client_runtime = supervisor.spawn_runtime("grpc")?;
-        let bulk_runtimes = grpc::spawn_bulk_runtimes(&supervisor)?;
+        let extra_runtimes = grpc::spawn_extra_runtimes(&supervisor)?;
 
         if let Some(archive) = &start_config.archive {
             start_archiver(archive, &start_config.committee, &store, &supervisor)?;
@@ -129,8 +129,12 @@ impl Node {
         {
             // Among the peers' tasks, a subscriber starves on a machine that is short of CPU.
             let _context = client_runtime.enter();
-            let server =
-                grpc::serve(ports.grpc.clone(), monitor.clone(), bulk_runtimes, supervisor.clone());
+            let server = grpc::serve(
+                ports.grpc.clone(),
+                monitor.clone(),
+                extra_runtimes,
+                supervisor.clone(),
+            );
             supervisor.spawn_service("gRPC", server);
         }
         supervisor

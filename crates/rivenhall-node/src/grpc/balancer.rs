@@ -1,4 +1,4 @@
-//! Assigns the connections that transfer much to as few threads as can carry them.
+//! Assigns the clients' connections to as few threads as can carry them.
 //!
 //! A busy thread handles several events per wake-up, so spreading a moderate load costs CPU time
 //! (see `journal/client-scheduling.md`).
@@ -8,8 +8,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-/// Covers several commits. At most one connection moves per sample.
+/// Covers several commits.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// So many light connections may move per sample, or one that transfers much.
+const MAX_MOVES_PER_SAMPLE: usize = 128;
 
 /// Above this share of its time, a thread passes a connection to one below [`LOW_UTILIZATION`].
 const HIGH_UTILIZATION: f64 = 0.8;
@@ -18,7 +21,7 @@ const HIGH_UTILIZATION: f64 = 0.8;
 const LOW_UTILIZATION: f64 = 0.6;
 
 pub(super) struct Balancer {
-    /// Each has one thread. The first also has all connections that transfer little.
+    /// Each has one thread. Every connection starts on the first.
     runtimes: Vec<Handle>,
     sample: Mutex<Sample>,
 }
@@ -27,8 +30,9 @@ struct Sample {
     taken_at: Instant,
     /// Per thread, since its start.
     busy_durations: Vec<Duration>,
-    /// Per thread, since the previous sample. `None` once a move has outdated them.
-    utilizations: Option<Vec<f64>>,
+    /// Per thread, since the previous sample.
+    utilizations: Vec<f64>,
+    remaining_move_count: usize,
 }
 
 impl Balancer {
@@ -36,28 +40,43 @@ impl Balancer {
     pub(super) fn new(extra_runtimes: Vec<Handle>) -> Self {
         let runtimes = [vec![Handle::current()], extra_runtimes].concat();
         let busy_durations = list_busy_durations(&runtimes);
-        let sample = Sample { taken_at: Instant::now(), busy_durations, utilizations: None };
+        let sample = Sample {
+            taken_at: Instant::now(),
+            busy_durations,
+            utilizations: Vec::new(),
+            remaining_move_count: 0,
+        };
         Self { runtimes, sample: sample.into() }
     }
 
-    pub(super) fn get_runtime(&self, thread_index: usize) -> &Handle {
-        &self.runtimes[thread_index]
+    pub(super) fn runtimes(&self) -> &[Handle] {
+        &self.runtimes
     }
 
     /// Returns the thread on which a connection of `thread_index` continues.
-    pub(super) fn select_thread(&self, thread_index: usize) -> usize {
+    pub(super) fn select_thread(&self, thread_index: usize, is_light: bool) -> usize {
         let mut sample = self.sample.lock();
         let elapsed = sample.taken_at.elapsed();
         if elapsed >= SAMPLE_INTERVAL {
             let busy_durations = list_busy_durations(&self.runtimes);
             let pairs = busy_durations.iter().zip(&sample.busy_durations);
-            let utilizations =
-                Some(pairs.map(|(&new, &old)| (new - old).div_duration_f64(elapsed)).collect());
-            *sample = Sample { taken_at: sample.taken_at + elapsed, busy_durations, utilizations };
+            *sample = Sample {
+                taken_at: sample.taken_at + elapsed,
+                utilizations: pairs
+                    .map(|(&new, &old)| (new - old).div_duration_f64(elapsed))
+                    .collect(),
+                busy_durations,
+                remaining_move_count: MAX_MOVES_PER_SAMPLE,
+            };
         }
-        let utilizations = sample.utilizations.as_deref();
-        let target = utilizations.and_then(|it| find_better_thread(it, thread_index));
-        target.inspect(|_| sample.utilizations = None).unwrap_or(thread_index)
+        if sample.remaining_move_count > 0
+            && let Some(target_index) = find_better_thread(&sample.utilizations, thread_index)
+        {
+            sample.remaining_move_count =
+                if is_light { sample.remaining_move_count - 1 } else { 0 };
+            return target_index;
+        }
+        thread_index
     }
 }
 

@@ -88,7 +88,7 @@ impl ConnectionServer {
     pub(super) fn new(
         trust: SharedTrust,
         handler: CallHandler,
-        bulk_runtimes: Vec<Handle>,
+        extra_runtimes: Vec<Handle>,
         supervisor: Supervisor,
         max_connections: usize,
         max_request_bytes: usize,
@@ -100,7 +100,7 @@ impl ConnectionServer {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_send_buffer_size(MAX_UNSENT_RESPONSES * TARGET_RESPONSE_BYTES);
-        let scheduler = Scheduler::start(GROUP_LENGTH, bulk_runtimes, &supervisor);
+        let scheduler = Scheduler::start(GROUP_LENGTH, extra_runtimes, &supervisor);
         let authentication_scheduler = Scheduler::start(1, Vec::new(), &supervisor);
         Arc::new(Self {
             trust,

@@ -56,12 +56,12 @@ use crate::supervisor::Supervisor;
 const TARGET_RESPONSE_BYTES: usize = 2 << 20;
 
 /// One thread sends about 600 MB/s to subscribers.
-const MAX_BULK_THREADS: usize = 3;
+const MAX_EXTRA_THREADS: usize = 3;
 
 /// The threads to which `balancer` can move connections. They leave cores to the peers' tasks.
-pub(crate) fn spawn_bulk_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>> {
+pub(crate) fn spawn_extra_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = (core_count / 2).clamp(1, MAX_BULK_THREADS);
+    let thread_count = (core_count / 2).clamp(1, MAX_EXTRA_THREADS);
     (0..thread_count).map(|_| supervisor.spawn_runtime("grpc")).collect()
 }
 
@@ -70,7 +70,7 @@ pub(crate) fn spawn_bulk_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>
 pub(crate) async fn serve(
     listener: Listener,
     monitor: Arc<Monitor>,
-    bulk_runtimes: Vec<Handle>,
+    extra_runtimes: Vec<Handle>,
     supervisor: Supervisor,
 ) {
     let NodeContext { committee, node, engine, store, trust, .. } = monitor.context.clone();
@@ -98,7 +98,7 @@ pub(crate) async fn serve(
     let server = ConnectionServer::new(
         trust,
         handler,
-        bulk_runtimes,
+        extra_runtimes,
         supervisor,
         max_connections,
         max_request_bytes,

@@ -147,7 +147,8 @@ impl Router {
             _ => Some(sender.reserve_bytes(self.service.get_max_response_bytes()).await),
         };
         let body = Body::new(Full::new(request.frame.clone()));
-        self.call_tonic(Request::from_parts(head, body), sender, reservation).await
+        let (task, request) = (sender.task.clone(), Request::from_parts(head, body));
+        task.prioritize(self.call_tonic(request, sender, reservation)).await
     }
 
     /// `reservation` is for the first response.

@@ -4,15 +4,14 @@
 //! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if it has
 //! recently transferred much. The others wait in order, and enter a few at a time.
 //!
-//! All tasks start on one thread. `balancer` can move a connection with full credit to another,
-//! together with its calls. It returns when the credit has expired.
+//! Each thread has such a queue. A connection's calls follow it to the thread that `balancer` selects.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicBool,
+    AtomicBool, AtomicUsize,
     Ordering::{Relaxed, SeqCst},
 };
 use std::task::{Context, Poll, Wake, Waker};
@@ -41,36 +40,27 @@ const MAX_CREDIT: Duration = Duration::from_secs(2);
 pub(super) const GROUP_LENGTH: usize = 16;
 
 pub(super) struct Scheduler {
-    /// Holds each task at most once.
-    queue: mpsc::UnboundedSender<Arc<Task>>,
+    /// Per thread. Together they hold each task at most once.
+    queues: Vec<mpsc::UnboundedSender<Arc<Task>>>,
     balancer: Balancer,
     supervisor: Supervisor,
 }
 
 impl Scheduler {
-    /// Releases `group_length` waiting tasks at a time, on the current runtime.
+    /// Releases `group_length` waiting tasks at a time, on the current runtime and each extra one.
     pub(super) fn start(
         group_length: usize,
-        bulk_runtimes: Vec<Handle>,
+        extra_runtimes: Vec<Handle>,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
-        let (queue, mut waiting) = mpsc::unbounded_channel();
-        let release_tasks = async move {
-            let mut group = Vec::new();
-            while waiting.recv_many(&mut group, group_length).await > 0 {
-                group.drain(..).for_each(Task::release);
-                if !waiting.is_empty() {
-                    // Returns after the group has run and the sockets have been polled.
-                    tokio::task::yield_now().await;
-                }
-            }
+        let start_queue = |runtime: &Handle| {
+            let ((queue, waiting), _context) = (mpsc::unbounded_channel(), runtime.enter());
+            supervisor.spawn_service("gRPC scheduler", release_tasks(waiting, group_length));
+            queue
         };
-        supervisor.spawn_service("gRPC scheduler", release_tasks);
-        Arc::new(Self {
-            queue,
-            balancer: Balancer::new(bulk_runtimes),
-            supervisor: supervisor.clone(),
-        })
+        let balancer = Balancer::new(extra_runtimes);
+        let queues = balancer.runtimes().iter().map(start_queue).collect();
+        Arc::new(Self { queues, balancer, supervisor: supervisor.clone() })
     }
 
     pub(super) fn create_task(self: &Arc<Self>) -> Arc<Task> {
@@ -85,11 +75,24 @@ impl Scheduler {
     }
 }
 
+async fn release_tasks(mut waiting: mpsc::UnboundedReceiver<Arc<Task>>, group_length: usize) {
+    let mut group = Vec::new();
+    while waiting.recv_many(&mut group, group_length).await > 0 {
+        group.drain(..).for_each(Task::release);
+        if !waiting.is_empty() {
+            // Returns after the group has run and the sockets have been polled.
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 /// The scheduling state of one connection or call.
 pub(super) struct Task {
     scheduler: Arc<Scheduler>,
     parent: Option<Arc<Task>>,
-    credit: Mutex<Credit>,
+    credit_expiry: Mutex<Instant>,
+    /// A call uses that of its connection.
+    thread_index: AtomicUsize,
     is_queued: AtomicBool,
     is_prioritized: AtomicBool,
     is_running: AtomicBool,
@@ -97,18 +100,13 @@ pub(super) struct Task {
     waker: AtomicWaker,
 }
 
-struct Credit {
-    expiry: Instant,
-    /// A call uses that of its connection.
-    thread_index: usize,
-}
-
 impl Task {
     fn new(scheduler: Arc<Scheduler>, parent: Option<Arc<Self>>) -> Arc<Self> {
         Arc::new(Self {
             scheduler,
             parent,
-            credit: Credit { expiry: Instant::now(), thread_index: 0 }.into(),
+            credit_expiry: Instant::now().into(),
+            thread_index: 0.into(),
             is_queued: false.into(),
             is_prioritized: false.into(),
             is_running: false.into(),
@@ -123,14 +121,15 @@ impl Task {
     }
 
     pub(super) fn add_credit(&self, size_bytes: usize) {
-        let (now, mut credit) = (Instant::now(), self.credit.lock());
-        let duration = credit.expiry - now + CREDIT_PER_BYTE * size_bytes as u32;
-        credit.expiry = now + duration.min(MAX_CREDIT);
+        let (now, mut expiry) = (Instant::now(), self.credit_expiry.lock());
+        let credit = *expiry - now + CREDIT_PER_BYTE * size_bytes as u32;
+        *expiry = now + credit.min(MAX_CREDIT);
         if let Some(parent) = &self.parent {
-            parent.add_credit(size_bytes);
-        } else if duration >= MAX_CREDIT {
-            credit.thread_index = self.scheduler.balancer.select_thread(credit.thread_index);
+            return parent.add_credit(size_bytes);
         }
+        let index =
+            self.scheduler.balancer.select_thread(self.get_thread_index(), credit < MIN_CREDIT);
+        self.thread_index.store(index, Relaxed);
     }
 
     /// Like [`Self::run`], in a Tokio task that is replaced whenever the connection changes threads.
@@ -139,10 +138,10 @@ impl Task {
         mut future: BoxFuture<'static, T>,
     ) -> T {
         loop {
-            let runtime = self.select_runtime();
+            let index = self.get_thread_index();
             let child = {
-                let _context = runtime.enter();
-                self.scheduler.supervisor.spawn_child(self.clone().run_until_moved(future))
+                let _context = self.scheduler.balancer.runtimes()[index].enter();
+                self.scheduler.supervisor.spawn_child(self.clone().run_until_moved(index, future))
             };
             match child.await.expect("the task does not panic") {
                 ControlFlow::Break(output) => return output,
@@ -153,10 +152,10 @@ impl Task {
 
     async fn run_until_moved<F: Future + Unpin>(
         self: Arc<Self>,
+        thread_index: usize,
         mut future: F,
     ) -> ControlFlow<F::Output, F> {
-        let runtime_id = Handle::current().id();
-        let poll_unless_moved = poll_fn(|context| match self.select_runtime().id() == runtime_id {
+        let poll_unless_moved = poll_fn(|context| match self.get_thread_index() == thread_index {
             true => future.poll_unpin(context).map(Some),
             false => Poll::Ready(None),
         });
@@ -164,12 +163,8 @@ impl Task {
         output.map_or(ControlFlow::Continue(future), ControlFlow::Break)
     }
 
-    fn select_runtime(&self) -> &Handle {
-        let mut credit = self.parent.as_deref().unwrap_or(self).credit.lock();
-        if credit.thread_index > 0 && credit.expiry <= Instant::now() {
-            credit.thread_index = 0;
-        }
-        self.scheduler.balancer.get_runtime(credit.thread_index)
+    fn get_thread_index(&self) -> usize {
+        self.parent.as_deref().unwrap_or(self).thread_index.load(Relaxed)
     }
 
     /// Runs `future`, whose wake-ups pass through the scheduler.
@@ -207,7 +202,7 @@ impl Task {
             || self.is_running.load(Relaxed)
             || self.has_running_child.load(Relaxed)
             || self.parent.as_ref().is_some_and(|parent| parent.is_running.load(Relaxed))
-            || self.credit.lock().expiry > Instant::now() + MIN_CREDIT
+            || *self.credit_expiry.lock() > Instant::now() + MIN_CREDIT
     }
 
     fn release(self: Arc<Self>) {
@@ -222,7 +217,7 @@ impl Wake for Task {
         if self.has_priority() {
             self.waker.wake();
         } else if !self.is_queued.swap(true, SeqCst)
-            && self.scheduler.queue.send(self.clone()).is_err()
+            && self.scheduler.queues[self.get_thread_index()].send(self.clone()).is_err()
         {
             // The node is stopping, and nothing releases the queue.
             self.release();
@@ -232,8 +227,6 @@ impl Wake for Task {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
-
     use tokio::task::yield_now;
 
     use super::*;
@@ -284,8 +277,10 @@ mod tests {
     async fn queued_task_is_promoted_by_credit_for_any_number_of_turns_until_it_expires() {
         // Nothing releases the queue.
         let (queue, _waiting) = mpsc::unbounded_channel();
-        let scheduler =
-            Arc::new(Scheduler { queue, ..Arc::into_inner(start_scheduler(1)).unwrap() });
+        let scheduler = Arc::new(Scheduler {
+            queues: vec![queue],
+            ..Arc::into_inner(start_scheduler(1)).unwrap()
+        });
         let (task, turn_count) = (scheduler.create_task(), Arc::new(AtomicUsize::new(0)));
         let counter = turn_count.clone();
         tokio::spawn(task.clone().run(poll_fn(move |_| {
@@ -331,7 +326,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn bulk_call_leaves_a_saturated_thread_until_its_credit_expires() {
+    async fn call_leaves_a_saturated_thread_and_returns_when_the_load_falls() {
         let supervisor = Supervisor::default();
         let runtimes = vec![supervisor.spawn_runtime("extra").unwrap()];
         let connection = Scheduler::start(GROUP_LENGTH, runtimes, &supervisor).create_task();
@@ -339,11 +334,13 @@ mod tests {
         let transfer = call.clone().run_on_assigned_thread(Box::pin(async move {
             while Handle::current().id() == first_id {
                 std::thread::sleep(Duration::from_millis(20));
-                call.add_credit(2 << 20);
+                call.add_credit(100);
                 yield_now().await;
             }
-            connection.credit.lock().expiry -= MAX_CREDIT;
-            yield_now().await;
+            while Handle::current().id() != first_id {
+                call.add_credit(100);
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
             Handle::current().id()
         }));
         assert_eq!(tokio::time::timeout(Duration::from_secs(120), transfer).await, Ok(first_id));
