@@ -70,6 +70,37 @@ reached the publish limit in 40 s and stopped publishing for 7 s. That is why ur
 
 Starting before there is disk pressure was not built. It only postpones a deficit in rate, and spends CPU time on every short absence.
 
+## After list decoding
+
+The reference load is skewed, so these runs add `--skewed --interval-ms 30 --seconds 54`, with the holder's index set to 63, because
+node 0 only copies its shard. All builds ran at once on an otherwise unused machine, three times. Each row includes those above it.
+
+| Change | Maintenance while compacting, cores |
+|---|---|
+| None | 0.328, 0.333, 0.287 |
+| [Only the own shard](shard-correction.md) | 0.136, 0.138, 0.110 |
+| One read and one uncleared buffer per record; no reload of the last outline file | 0.121, 0.120, 0.092 |
+| No visit of every outline and shard file per step | 0.120, 0.119, 0.094 |
+| The certificates of 32 neighboring ranges at once | 0.103, 0.101, 0.080 |
+| For comparison: all changes, without a correction quorum | 0.297, 0.328, 0.263 |
+| For comparison: all changes, with no member away | 0.016, 0.018, 0.018 |
+
+The earlier fix for the outline file had never applied at this load: it compared the file's size with a limit on its size in memory.
+The visits of all files gain nothing in 27 s. They took 0.002 cores in a profile, and grew by 5,600 files of each kind per hour of absence.
+
+In a profile, what remains is reading bodies (three tenths), outlines (a seventh), certificates (an eighth) and writing shards (a thirteenth).
+
+| Not built | Why |
+|---|---|
+| Keeping each batch's header and fingerprints for its outline | At most 0.008 cores, less the cost of one more cache |
+| A certificate at only 36 of the 64 holders | About 0.005 cores now, for a new file format and another way for a download to fail |
+| One sequential pass over a segment | A shard's size depends on all of its range's headers, and a slow chain's range spans 12 segments. |
+| Starting earlier | The steady rate is that of the log whenever it starts, and short absences would pay too. |
+| Postponing on a node that is short of CPU | The lower priority already does, for 1/32 of the capacity. Steal time lasts far longer than any reserve. |
+
+On 64 machines, the median node's maintenance took 0.143 to 0.155 cores while compacting, against 0.274 to 0.302 before and 0.020 with no
+member away. Of that, 0.06 to 0.08 was system time.
+
 ## The log's write path
 
 On those machines the log thread takes 0.09 to 0.12 cores, and a bare buffered overwrite of 100 MB/s takes 0.10. Filling spares from
