@@ -23,6 +23,7 @@ mod identity;
 mod listener;
 mod log_limiter;
 mod metrics;
+mod moderation;
 mod monitor;
 mod node;
 mod peer;
@@ -45,6 +46,7 @@ pub use config::{
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};
 pub use identity::load_signing_key;
+pub use moderation::moderate_wake_ups;
 pub use node::{Node, init_node};
 pub use peer::PeerInterceptor;
 pub use permissions::{ClientEntry, ClientName, ClientsFile, NamePattern};

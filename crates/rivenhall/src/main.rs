@@ -73,6 +73,7 @@ fn count_worker_threads() -> Result<usize> {
 fn run_command(command: Command) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(count_worker_threads()?)
+        .on_thread_park(rivenhall_node::moderate_wake_ups)
         .enable_all()
         .build()
         .context("cannot start the Tokio runtime")?;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::stage_trace::StageTrace;
 use crate::error::Result;
 use crate::metrics::Metrics;
+use crate::moderation;
 
 /// While the queue is full, records stay in the replica, whose backlog limit bounds their bytes in
 /// both places.
@@ -120,6 +121,7 @@ impl LogThread {
                 durable_index: writer.get_durable_index(),
                 is_disk_full: false,
             });
+            moderation::interrupt_sleep();
             if has_delivery {
                 deliveries.send_replace(());
             }

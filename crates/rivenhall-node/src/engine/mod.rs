@@ -35,6 +35,7 @@ use self::log::{Log, LogThread};
 pub(crate) use self::maintenance::Maintenance;
 use self::stage_trace::StageTrace;
 use crate::error::NodeError;
+use crate::moderation;
 use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
 use crate::supervisor::Supervisor;
 
@@ -109,6 +110,8 @@ impl Engine {
         let (mut events, mut messages, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         while self.replica.phase() != Phase::Halted {
             let is_backlogged = self.replica.is_backlogged();
+            let poll_interval = self.replica.get_input_poll_interval();
+            moderation::set_schedule(poll_interval, timer.deadline().into_std());
             tokio::select! {
                 () = &mut timer => {}
                 () = self.log.wait_for_commit() => {}
@@ -125,6 +128,13 @@ impl Engine {
                 Some(message) = self.peer_inputs.messages.recv(), if !is_backlogged => {
                     messages.push(message);
                 }
+            }
+            if poll_interval.is_some()
+                && !messages.is_empty()
+                && self.peer_inputs.messages.len() < MAX_GROUP_LENGTH
+            {
+                // The other connections of this wake-up share the iteration.
+                tokio::task::yield_now().await;
             }
             if !is_backlogged {
                 fill_group(&mut messages, &mut self.peer_inputs.messages);

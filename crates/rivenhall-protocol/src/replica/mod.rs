@@ -525,6 +525,13 @@ impl Replica {
         self.timeout.unwrap_or_default()
     }
 
+    /// How long a driver may leave inputs unread, to save wake-ups, if [`Self::poll_timeout`] is not
+    /// earlier. `None` if it should read them at once.
+    pub fn get_input_poll_interval(&self) -> Option<Duration> {
+        let is_behind = self.fetcher.is_following() || self.peers.is_congested();
+        self.pacer.input_poll_interval().filter(|_| self.peers.topology.has_relays() && !is_behind)
+    }
+
     /// How long after its previous commit a driver may leave the records unpolled, to save syncs.
     /// `None` if there is no record.
     pub fn get_commit_interval(&self) -> Option<Duration> {

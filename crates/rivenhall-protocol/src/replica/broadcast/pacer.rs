@@ -30,6 +30,9 @@ const COMMITS_PER_INTERVAL: u32 = 2;
 /// A message and its acks each wait for a relay's write, so frequent writes buy latency more cheaply
 /// than short intervals do.
 const FLUSHES_PER_INTERVAL: u32 = 4;
+/// Under sustained load, inputs are read this often, and at least every [`MAX_INPUT_POLL_INTERVAL`].
+const INPUT_POLLS_PER_INTERVAL: u32 = 5;
+const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// A central node extends its interval by at most this fraction, which bounds a hot sender's bursts.
 const MAX_EXTENSION_RATIO: f64 = 0.7;
 /// Consumers commit their cursors this often, so a longer wait would save no sync.
@@ -124,6 +127,12 @@ impl Pacer {
         self.ack_interval() / FLUSHES_PER_INTERVAL
     }
 
+    /// `None` if this node has no time to spare, or too little input to gain from waiting.
+    pub(crate) fn input_poll_interval(&self) -> Option<Duration> {
+        (self.is_load_sustained && !self.is_remote)
+            .then(|| MAX_INPUT_POLL_INTERVAL.min(self.ack_interval() / INPUT_POLLS_PER_INTERVAL))
+    }
+
     /// `excess_ms` is this node's round trip to a quorum, less the median node's.
     pub(crate) fn handle_remoteness(&mut self, excess_ms: i32, is_overloaded: bool) {
         if self.settings.batch_interval.or(self.settings.ack_interval).is_some() {
@@ -191,7 +200,9 @@ impl Pacer {
         let elapsed = now.saturating_sub(self.adjusted_at + lateness);
         let decay = 0.5_f64.powf(elapsed.div_duration_f64(LATENESS_HALF_LIFE));
         let max_step = self.compute_interval().max(TOLERATED_LATENESS / 4);
-        let target_lateness = TARGET_LATENESS.max(self.min_interval.mul_f64(TARGET_LATENESS_RATIO));
+        let target_lateness = TARGET_LATENESS.max(self.min_interval.mul_f64(TARGET_LATENESS_RATIO))
+ // A timeout follows the input that has accumulated since the last poll.
+ + self.input_poll_interval().unwrap_or_default() / 2;
         let lateness = lateness.min(target_lateness + max_step);
         self.excess_lateness = (self.excess_lateness.mul_f64(decay) + lateness)
             .saturating_sub(target_lateness)
@@ -250,6 +261,16 @@ mod tests {
         }
         assert!(pacer.peer_interval >= Some(Duration::from_millis(490)));
         assert!(pacer.ack_interval() > Duration::from_millis(600));
+    }
+
+    #[test]
+    fn inputs_wait_only_under_sustained_load_and_not_at_a_remote_node() {
+        let mut pacer = Pacer::new(Settings::default(), 64);
+        assert_eq!(pacer.input_poll_interval(), None);
+        (0..9).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
+        assert_eq!(pacer.input_poll_interval(), Some(Duration::from_millis(6)));
+        pacer.handle_remoteness(54, false);
+        assert_eq!(pacer.input_poll_interval(), None);
     }
 
     #[test]
