@@ -79,16 +79,17 @@ impl Peers {
         health.is_healthy = peer.is_connected && now >= health.failed_at + health.backoff;
     }
 
-    /// Three quarters of the healthy relays remain. Moving feeds to almost equally overloaded ones
+    /// Excludes up to a quarter of the region. Moving feeds to almost equally overloaded relays
     /// would only make those the bottleneck.
     fn exclude_overloaded_relays(&mut self, mut region: Vec<NodeId>) {
+        let max_excluded_count = region.len() / 4;
         region.retain(|&node| node == self.topology.own_node || self[node].health.is_healthy);
         let healthy_count = region.len();
         region.sort_by_key(|&node| self[node].overload_level);
         let median_level = region.get(region.len() / 2).map_or(0, |&it| self[it].overload_level);
         for (index, node) in region.into_iter().enumerate() {
             self[node].is_excluded = self[node].overload_level > median_level.saturating_add(1)
-                && 4 * index >= 3 * healthy_count;
+                && index + max_excluded_count >= healthy_count;
         }
     }
 }

@@ -94,19 +94,17 @@ impl Route {
         std::mem::replace(lease_end, ends_at.max(*lease_end)).is_zero()
     }
 
-    /// Starts or renews the lease of a peer that is well ahead of the source, if there is one.
-    /// Returns whether that lease is new.
+    /// Starts or renews the lease of a peer that is ahead of the source. Returns whether it is new.
     pub(super) fn renew_lease(&mut self, view: View) -> Option<bool> {
-        let View { now, peers, .. } = view;
         let sample = self.sample.take_if(|it| {
-            now >= it.received_at.max(self.established_at) + peers.get_lateness_timeout()
+            view.now >= it.received_at.max(self.established_at) + view.peers.get_lateness_timeout()
         })?;
         let was_substitute = self.substitute.replace(sample.peer) == Some(sample.peer);
         let is_new = !self.lease_ends.contains_key(&sample.peer);
         if is_new || was_substitute {
             self.probe_peer(sample.peer, Duration::ZERO, view);
         } else {
-            self.extend_lease(sample.peer, now + LEASE_DURATION);
+            self.extend_lease(sample.peer, view.now + LEASE_DURATION);
         }
         Some(is_new)
     }
