@@ -110,6 +110,25 @@ With the 1,500-byte packets of real links it costs no more. `experiments/loss-de
 In the two middle rows, the port reservation's lock held node 0's UDP port. So one busy node behind a firewall sets the p99.
 In a network namespace that dropped 0.5% of its 1,500-byte packets, nodes started parity from the kernel's counters alone.
 
+### 64 machines
+
+`scenarios/reference-loss.toml` with the design so far, one checked run, with loss inside the regions too. Detours ran on other machines.
+
+| Loss | Completion p99: parity | Detours | Median subscriber's p99: parity | Detours | Cores of node and machine, with parity |
+|---|---|---|---|---|---|
+| None, in the first 30 s | 1,538 | 1,382 | 407 | 401 | 0.83, 1.97 |
+| 0.1% | 455 | 420 | 317 | 319 | 0.77, 1.88 |
+| 1% | 1,253; 550 in the median second | 577 | 344 | 417 | 0.78, 1.93 |
+
+So both targets were missed. Three or four machines lost 1.2 to 2 cores to the hypervisor throughout, and had the slowest subscribers at 0.1%.
+The 1,253 ms come from the last seconds, in which São Paulo's nodes lagged together; the cause is not established. The run sent 11.0 times the payload across regions,
+and none of the 11 machines that were examined had a full socket buffer. It led to three changes, which the tables above precede:
+
+- **A lost block was assumed to delay only its own messages.** It delays all that depend on them. By estimate, 64 nodes lost a block every 10 s, which affects 4% of
+  the time. The 16 simulated nodes send a quarter of the blocks, and hid that. The target is now 3 blocks in 10 million, or about one more fragment for each.
+- **The last node started parity 32 s after the first.** Probes now say whether their sender measures loss, and their receivers start too.
+- **The 400 ms of option 2 also followed from stalls of connections without a feed,** which stay on TCP. Those no longer count.
+
 Not measured: bursts of loss, which a block's parity does not cover, and the cost of one system call per 1,500-byte datagram, which
 `UDP_SEGMENT` would lower.
 

@@ -184,7 +184,7 @@ pub struct ProtocolConfig {
     /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
     pub receive_directly: bool,
     /// Waits for TCP's retransmissions under packet loss, instead of sending datagrams with parity.
-    /// That saves up to half of the bytes across regions while there is loss. It is off because it
+    /// That saves about half of the bytes across regions while there is loss. It is off because it
     /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,

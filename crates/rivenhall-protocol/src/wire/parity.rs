@@ -10,10 +10,11 @@ use crate::types::error::{PeerFault, ensure};
 /// A packet counts as this many bytes when fragments are sized. Smaller fragments need fewer
 /// parity bytes, and more packets.
 const PACKET_COST_BYTES: usize = 8 << 10;
-/// A message depends on a few hundred blocks, and one that is lost has to be fetched.
-const MAX_BLOCK_LOSS_PROBABILITY: f64 = 2e-5;
+/// 64 nodes send 36,000 blocks a second, and the fetch of a lost one delays a region for about
+/// 400 ms. This keeps that below 0.5% of the time.
+const MAX_BLOCK_LOSS_PROBABILITY: f64 = 3e-7;
 /// Parity fragments beyond one for every four data fragments. It bounds what false loss costs.
-const MAX_EXTRA_PARITY_COUNT: u16 = 2;
+const MAX_EXTRA_PARITY_COUNT: u16 = 3;
 /// Blocks are sent one after another, so only reordering leaves several incomplete.
 const MAX_OPEN_BLOCK_COUNT: usize = 4;
 
@@ -176,7 +177,7 @@ mod tests {
     #[test]
     fn parity_grows_with_the_loss_up_to_a_limit() {
         let count_parity = |loss| BlockLayout::new(140_000, 1400, loss).parity_count;
-        assert_eq!([0.0, 0.001, 0.01, 0.5].map(count_parity), [1, 3, 7, 27]);
+        assert_eq!([0.0, 0.001, 0.01, 0.5].map(count_parity), [1, 4, 9, 28]);
     }
 
     #[test]

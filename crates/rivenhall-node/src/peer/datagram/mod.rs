@@ -117,14 +117,14 @@ impl Endpoint {
 
     /// What parity is to make up for. Zero if TCP suffices.
     fn get_loss_probability(&self) -> f64 {
-        self.loss_meter.lock().get_loss_probability().max(self.min_loss_probability)
+        self.loss_meter.lock().get_loss_probability(Instant::now()).max(self.min_loss_probability)
     }
 
     fn record_packets(&self, counts: PacketCounts) {
         let mut meter = self.loss_meter.lock();
-        let was_lossy = meter.get_loss_probability() > 0.0;
+        let was_lossy = meter.is_lossy;
         meter.add_sample(Instant::now(), counts);
-        match (was_lossy, meter.get_loss_probability() > 0.0) {
+        match (was_lossy, meter.is_lossy) {
             (false, true) => tracing::info!("links to other regions lose packets; sending parity"),
             (true, false) => tracing::info!("links to other regions no longer lose packets"),
             _ => {}

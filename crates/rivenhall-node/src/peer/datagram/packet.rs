@@ -6,7 +6,7 @@
 //! | First byte | Packet   | Followed by                                                            |
 //! |------------|----------|------------------------------------------------------------------------|
 //! | 0          | fragment | `u32` block size, `u16` data count, parity count and index, its bytes  |
-//! | 1          | probe    | padding to the largest size                                            |
+//! | 1          | probe    | 1 if the sender measures loss, or else 0; padding                      |
 //! | 2          | report   | `u64` packet number of the probe, `u64` count of packets that preceded |
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -33,6 +33,7 @@ pub(super) enum Packet {
     /// As large as a packet with a fragment of this size.
     Probe {
         fragment_bytes: usize,
+        has_loss: bool,
     },
     Report {
         probe_number: u64,
@@ -51,9 +52,10 @@ impl Packet {
                 };
                 Some(Self::Fragment { layout, index: bytes.get_u16(), bytes })
             }
-            (1, size_bytes @ FRAGMENT_HEADER_BYTES..) => {
-                Some(Self::Probe { fragment_bytes: size_bytes - FRAGMENT_HEADER_BYTES })
-            }
+            (1, size_bytes @ FRAGMENT_HEADER_BYTES..) => Some(Self::Probe {
+                fragment_bytes: size_bytes - FRAGMENT_HEADER_BYTES,
+                has_loss: bytes.get_u8() != 0,
+            }),
             (2, 17) => Some(Self::Report {
                 probe_number: bytes.get_u64(),
                 received_count: bytes.get_u64(),
@@ -76,8 +78,9 @@ impl Packet {
                 }
                 output.put_slice(bytes);
             }
-            Self::Probe { fragment_bytes } => {
-                output.put_bytes(1, FRAGMENT_HEADER_BYTES + fragment_bytes);
+            Self::Probe { fragment_bytes, has_loss } => {
+                output.put_slice(&[1, has_loss.into()]);
+                output.put_bytes(0, FRAGMENT_HEADER_BYTES - 2 + fragment_bytes);
             }
             Self::Report { probe_number, received_count } => {
                 output.put_u8(2);
@@ -152,7 +155,7 @@ mod tests {
         let (layout, bytes) = (BlockLayout::new(8, 1400, 0.0), Bytes::from_static(b"transfer"));
         for (packet, size_bytes) in [
             (Packet::Fragment { layout, index: 1, bytes }, OVERHEAD_BYTES + 8),
-            (Packet::Probe { fragment_bytes: 8 }, OVERHEAD_BYTES + 8),
+            (Packet::Probe { fragment_bytes: 8, has_loss: true }, OVERHEAD_BYTES + 8),
             (Packet::Report { probe_number: 5, received_count: 4 }, 45),
         ] {
             let mut datagram = Vec::new();

@@ -142,7 +142,9 @@ impl Path {
                 // UDP's header is smaller than TCP's.
                 let fragment_bytes = current.segment_bytes.saturating_sub(OVERHEAD_BYTES);
                 self.sender.lock().await.max_fragment_bytes = fragment_bytes;
-                self.send_control_packet(connection, Packet::Probe { fragment_bytes }).await;
+                let has_loss = self.endpoint.loss_meter.lock().is_lossy;
+                self.send_control_packet(connection, Packet::Probe { fragment_bytes, has_loss })
+                    .await;
                 if self.breaker.lock().count_probe() == BLOCKED_PROBE_COUNT {
                     tracing::warn!(
                         peer = %connection.peer,
@@ -201,7 +203,10 @@ impl Path {
                 }
                 // A duplicate, or one that a later one has overtaken.
                 _ if number < next_control_number => {}
-                Packet::Probe { .. } => {
+                Packet::Probe { has_loss, .. } => {
+                    if has_loss {
+                        self.endpoint.loss_meter.lock().handle_peer_loss(Instant::now());
+                    }
                     next_control_number = number.saturating_add(1);
                     let report = Packet::Report { probe_number: number, received_count };
                     self.send_control_packet(connection, report).await;

@@ -10,6 +10,10 @@ const LOSS_HALF_LIFE: Duration = Duration::from_secs(8);
 /// Parity starts once the decayed count of lost packets exceeds the first, and ends below the second.
 const START_LOST_COUNT: f64 = 3.0;
 const STOP_LOST_COUNT: f64 = 1.0;
+/// By chance, a node can take half a minute to lose that many. Meanwhile it assumes this loss, for
+/// this long after each probe from a peer that has measured some.
+const ASSUMED_LOSS_PROBABILITY: f64 = 0.001;
+const ASSUMED_LOSS_DURATION: Duration = Duration::from_secs(10);
 /// More loss than one packet in this many is congestion or an outage, for which parity is no remedy.
 const CONGESTION_LOSS_DIVISOR: u64 = 16;
 /// Keeps chance from reaching that ratio in a small sample.
@@ -41,12 +45,20 @@ pub(super) struct LossMeter {
     sent_count: f64,
     lost_count: f64,
     updated_at: Instant,
-    is_lossy: bool,
+    /// By this node's own measurement, so that nodes cannot keep each other's parity on.
+    pub(super) is_lossy: bool,
+    assumed_until: Instant,
 }
 
 impl LossMeter {
     pub(super) fn new(now: Instant) -> Self {
-        Self { sent_count: 0.0, lost_count: 0.0, updated_at: now, is_lossy: false }
+        Self {
+            sent_count: 0.0,
+            lost_count: 0.0,
+            updated_at: now,
+            is_lossy: false,
+            assumed_until: now,
+        }
     }
 
     pub(super) fn add_sample(&mut self, now: Instant, counts: PacketCounts) {
@@ -61,9 +73,15 @@ impl LossMeter {
             self.lost_count > if self.is_lossy { STOP_LOST_COUNT } else { START_LOST_COUNT };
     }
 
+    pub(super) fn handle_peer_loss(&mut self, now: Instant) {
+        self.assumed_until = now + ASSUMED_LOSS_DURATION;
+    }
+
     /// Zero unless losses are frequent enough for parity.
-    pub(super) fn get_loss_probability(&self) -> f64 {
-        if self.is_lossy { self.lost_count / (self.sent_count + self.lost_count) } else { 0.0 }
+    pub(super) fn get_loss_probability(&self, now: Instant) -> f64 {
+        let assumed = if now < self.assumed_until { ASSUMED_LOSS_PROBABILITY } else { 0.0 };
+        let measured = self.lost_count / (self.sent_count + self.lost_count);
+        if self.is_lossy { measured.max(assumed) } else { assumed }
     }
 }
 
@@ -146,11 +164,19 @@ mod tests {
                 now += SECOND;
                 meter.add_sample(now, PacketCounts { sent_count: 1000, lost_count });
             }
-            (meter.get_loss_probability() * 1000.0).round()
+            (meter.get_loss_probability(now) * 1000.0).round()
         };
         assert_eq!([add_samples(1, 2), add_samples(9, 200), add_samples(30, 0)], [0.0; 3]);
         assert_eq!([add_samples(30, 1), add_samples(60, 10), add_samples(60, 0)], [1.0, 10.0, 0.0]);
         assert!(!meter.is_lossy);
+    }
+
+    #[test]
+    fn loss_at_a_peer_starts_parity_for_a_while_and_is_not_passed_on() {
+        let (now, mut meter) = (Instant::now(), LossMeter::new(Instant::now()));
+        meter.handle_peer_loss(now);
+        let probabilities = [9, 10].map(|count| meter.get_loss_probability(now + count * SECOND));
+        assert_eq!((probabilities, meter.is_lossy), ([0.001, 0.0], false));
     }
 
     /// One character per tick of a busy path, which delivers `+` all, `h` half or `-` none of its

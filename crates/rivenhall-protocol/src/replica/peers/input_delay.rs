@@ -58,6 +58,11 @@ impl InputDelayMeter {
         self.connections[peer.index()].is_delayed()
     }
 
+    /// Whether `peer` has recently pushed a batch of its feeds.
+    pub(super) fn has_batches(&self, peer: NodeId) -> bool {
+        self.connections[peer.index()].recent_bytes > 0
+    }
+
     /// Returns the previous delay.
     pub(super) fn replace_delay(&mut self, peer: NodeId, delay: Duration) -> Duration {
         std::mem::replace(&mut self.connections[peer.index()].delay, delay)

@@ -146,7 +146,8 @@ impl Peers {
 
     pub(super) fn handle_queue_delay(&mut self, peer: NodeId, delay: Duration) {
         let increase = delay.saturating_sub(self.input_delay_meter.replace_delay(peer, delay));
-        if !self.is_congested() {
+        // With parity, only the connections without a feed stall, which delays nothing.
+        if !self.is_congested() && self.input_delay_meter.has_batches(peer) {
             let round_trip = self.get_bounded_round_trip(peer);
             self.loss.handle_delay_increase(increase, round_trip, self.topology.is_local(peer));
         }
