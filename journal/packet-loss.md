@@ -94,7 +94,7 @@ favors TCP. The model gives senders the true loss from the start.
 With 7 of 22 nodes silent and 0.1% loss, seed 1 gave 589, 480 and 374 ms, and 375 without loss. Parity gave 370 and 377 with seeds 2 and 3.
 
 Parity hides the loss in every case. With large packets it costs more bytes than detours, because a write has only one to five fragments.
-With the 1,500-byte packets of real links it costs no more. `experiments/loss-detours.patch` restores the detours.
+With the 1,500-byte packets of real links it costs about as much or less. `experiments/loss-detours.patch` restores the detours.
 
 ### Real processes
 
@@ -128,6 +128,9 @@ and none of the 11 machines that were examined had a full socket buffer. It led 
   the time. The 16 simulated nodes send a quarter of the blocks, and hid that. The target is now 3 blocks in 10 million, or about one more fragment for each.
 - **The last node started parity 32 s after the first.** Probes now say whether their sender measures loss, and their receivers start too.
 - **The 400 ms of option 2 also followed from stalls of connections without a feed,** which stay on TCP. Those no longer count.
+
+With those changes, the four simulated cases have p99s of 297 to 301 ms over three seeds, and 298 to 300 without loss. Their bytes rise to 2.34, 2.90, 1.41 and 1.63
+times those without loss.
 
 Not measured: bursts of loss, which a block's parity does not cover, and the cost of one system call per 1,500-byte datagram, which
 `UDP_SEGMENT` would lower.

@@ -223,3 +223,28 @@ impl std::ops::IndexMut<NodeId> for Peers {
         &mut self.entries[node.index()]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, SigningKey};
+
+    #[test]
+    fn only_the_stalls_of_a_connection_with_batches_count_as_loss() {
+        let public_keys = (0..4).map(|seed| SigningKey::from_seed([seed; 32]).public_key());
+        let members = public_keys.map(|public_key| Member { firm: "firm".into(), public_key });
+        let committee = Committee::new(members.collect(), Default::default()).unwrap();
+        let verdicts = [0, 1000].map(|body_bytes| {
+            let topology = Topology::new(NodeId(0), &committee, &["tokyo".into()]);
+            let (mut peers, peer) = (Peers::new(topology, &committee), NodeId(1));
+            for now in (0..8).map(Duration::from_secs) {
+                peers.handle_pushed_batch(now, peer, body_bytes);
+                peers.handle_queue_delay(peer, Duration::ZERO);
+                peers.handle_queue_delay(peer, MAX_ROUND_TRIP);
+                peers.loss.advance(now);
+            }
+            peers.is_lossy()
+        });
+        assert_eq!(verdicts, [false, true]);
+    }
+}
