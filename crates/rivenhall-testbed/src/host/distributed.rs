@@ -11,14 +11,14 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rivenhall_node::provision::ClusterLayout;
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until};
 
 use super::{BinaryOption, Host, HostRecord, HostRecorder, HostSetup, peers::Peers};
 use crate::{clients::Workload, clock::Clock, deployment::Deployment};
 
 /// What a machine that loses power can have done without a record of it.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// The nodes must be ready this long before the start, which leaves time for 20 clock probes.
+/// The clients connect at least this long before the start, even if a node is not ready.
 const READY_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -60,13 +60,13 @@ pub async fn run_host(options: &HostOptions) -> Result<()> {
     let peers = Peers::start(&deployment, options.index, options.start_time, clock).await?;
     let start_time = clock.now();
     let host = if is_restart {
-        Host::start(setup, record).await?
+        Host::start(setup, record, None).await?
     } else {
-        let host = timeout_at(clock.get_origin() - READY_MARGIN, Host::start(setup, record)).await;
-        let host = host.with_context(|| {
-            format!("the nodes are not ready {READY_MARGIN:?} before --start-time; see their logs")
-        })??;
-        let offset_us = peers.synchronize_clock().await?;
+        let ready_deadline = clock.get_origin() - READY_MARGIN;
+        let (host, offset_us) = tokio::try_join!(
+            Host::start(setup, record, Some(ready_deadline)),
+            peers.synchronize_clock()
+        )?;
         host.recorder.record.lock().clock_offset_us = offset_us;
         clock = clock.add_offset(offset_us);
         host

@@ -64,7 +64,7 @@ pub async fn run_scenario(options: &RunOptions) -> Result<Report> {
         data_layout: layout.clone(),
         output_layout: layout,
     };
-    let host = Host::start(setup, HostRecord::default()).await?;
+    let host = Host::start(setup, HostRecord::default(), None).await?;
     let record =
         host.run(Clock::start(), Duration::ZERO, async |_| Ok(()), future::ready(())).await;
     Ok(Report::new(&workload, &[record]))

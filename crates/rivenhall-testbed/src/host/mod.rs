@@ -11,10 +11,14 @@ use std::{mem, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rivenhall_node::provision::ClusterLayout;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::task::JoinSet;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
 
 pub(crate) use self::record::HostRecord;
 pub use self::{
@@ -78,14 +82,24 @@ impl HostRecorder {
 }
 
 impl Host {
-    /// Starts the nodes and connects the clients, which all continue from `record`.
-    async fn start(setup: HostSetup, mut record: HostRecord) -> Result<Self> {
+    /// Starts the nodes and connects the clients, which all continue from `record`. A node that is
+    /// not ready at `ready_deadline` only delays its clients, because the other hosts need this one.
+    async fn start(
+        setup: HostSetup,
+        mut record: HostRecord,
+        ready_deadline: Option<Instant>,
+    ) -> Result<Self> {
         raise_open_file_limit(&setup)?;
         let HostSetup { workload, key_layout, share, .. } = &setup;
         let is_first_start = record.nodes.is_empty();
         let mut cluster = Cluster::start(&setup, mem::take(&mut record.nodes)).await?;
         if is_first_start {
-            cluster.wait_until_ready(&workload.scenario).await?;
+            tokio::select! {
+                result = cluster.wait_until_ready(&workload.scenario) => result?,
+                Some(()) = OptionFuture::from(ready_deadline.map(sleep_until)) => {
+                    eprintln!("warning: not all nodes are ready; choose a later --start-time");
+                }
+            }
         }
         let clients = mem::take(&mut record.clients);
         let clients = Clients::connect(workload, key_layout, &share.client_nodes, clients).await?;
