@@ -136,7 +136,7 @@ impl Monitor {
             let usage = diagnosis.limits.iter().find(|usage| usage.kind == kind)?;
             Some(proto::LimitUsage { count: usage.count, limit: usage.limit })
         };
-        let lagging = *lag >= STALL_THRESHOLD;
+        let lagging = *lag >= STALL_THRESHOLD + committee.repair_delay();
         proto::MemberStatus {
             node: member.node.0.into(),
             firm: committee.firm_name(member.node).to_owned(),

@@ -128,7 +128,7 @@ impl FreshnessTracker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
         self.update_stall(durable_index, state.last_index());
-        self.finish_check(now, durable_index);
+        self.finish_check(now, durable_index, state.committee().repair_delay());
         let reporters = Vec::from_iter(self.list_reporters());
         let Some(spare_count) = (reporters.len() + 1).checked_sub(state.committee().quorum())
         else {
@@ -169,10 +169,10 @@ impl FreshnessTracker {
         self.stalled_index = (durable_index < last_index).then_some(durable_index);
     }
 
-    fn finish_check(&mut self, now: Duration, durable_index: LogIndex) {
+    fn finish_check(&mut self, now: Duration, durable_index: LogIndex, repair_delay: Duration) {
         let Some(check) = &self.check else { return };
         let duration = now - check.started_at;
-        self.is_caught_up &= duration < STALE_THRESHOLD;
+        self.is_caught_up &= duration < STALE_THRESHOLD + repair_delay;
         if check.reached_index.is_some_and(|index| index <= durable_index) {
             self.is_caught_up |= duration <= CURRENT_THRESHOLD;
             self.verified_at = self.check.take().map(|check| check.started_at);

@@ -175,6 +175,14 @@ impl Committee {
         Duration::from_millis((self.size().pow(2) / HEIGHTS_PER_MILLISECOND) as u64)
     }
 
+    /// What the scans add to the repair of one failed relay, in whole seconds: 0 up to 353 nodes, and 8
+    /// at 1,000. A node counts as behind only after that.
+    pub fn repair_delay(&self) -> Duration {
+        /// Two for one node to notice and fetch a gap, and two for the rest of its region.
+        const SCAN_COUNT: u32 = 4;
+        Duration::from_secs((self.scan_interval() * SCAN_COUNT).as_secs())
+    }
+
     /// Membership is fixed, so there is one epoch.
     pub fn epoch(&self) -> u64 {
         0

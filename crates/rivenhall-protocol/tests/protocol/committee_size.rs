@@ -1,5 +1,6 @@
 //! The periodic work and traffic of a node, which must not grow with the square of the committee.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::harness::*;
@@ -47,6 +48,40 @@ fn lagging_node_polls_256_peers_every_two_seconds() {
     node.run_for(Duration::from_secs(7));
     let is_poll = |message: &PeerMessage| matches!(message, PeerMessage::Snapshot(it) if matches!(**it, SnapshotMessage::Poll));
     assert_eq!(node.sent.iter().filter(|(_, message)| is_poll(message)).count(), 2);
+}
+
+#[test]
+fn r5_node_of_256_keeps_its_feeds_for_six_seconds_of_lag() {
+    let fixture = Fixture::with_firms(NODE_COUNT, 1);
+    let mut node = Node::new(&fixture, 0);
+    receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
+    let is_following = [5, 2].map(|seconds| {
+        node.run_for(Duration::from_secs(seconds));
+        node.sent.iter().any(|it| matches!(&it.1, PeerMessage::RelayRequest(it) if it.is_following))
+    });
+    assert_eq!(is_following, [false, true]);
+}
+
+#[test]
+fn r2_node_of_256_requests_eight_certificates_per_scan_and_starves_no_chain() {
+    let fixture = Fixture::with_firms(NODE_COUNT, 1);
+    let mut node = Node::new(&fixture, 0);
+    for chain in 1..=40 {
+        let sender = 100 + chain;
+        node.handle_frame(
+            sender,
+            &fixture.draft_first(sender).set_dependency(chain.into(), 1).sign(),
+        );
+    }
+    let (mut peers, mut max_count) = (BTreeSet::new(), 0);
+    for _ in 0..16 {
+        node.sent.clear();
+        node.run_for(fixture.committee.scan_interval());
+        let requests = node.list_requests(FetchKind::Certificate);
+        max_count = max_count.max(requests.len());
+        peers.extend(requests.into_iter().map(|(peer, _)| peer));
+    }
+    assert_eq!((max_count, peers.len()), (8, 40));
 }
 
 #[test]

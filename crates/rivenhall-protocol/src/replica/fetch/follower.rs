@@ -113,13 +113,17 @@ impl Follower {
             self.known_position.iter().zip(view.state.chains()).any(|(&height, chain)| {
                 height > chain.stored_height() + view.state.committee().max_pending_batches()
             });
+        // In a large committee, scans and a follower's acks are rarer. With the same lags, one slow relay
+        // would make its whole region follow, and no follower could get back.
+        let [start_lag, end_lag] =
+            [START_LAG, END_LAG].map(|lag| lag * view.state.committee().period_factor());
         let (lag, input_delay) = (self.get_lag(now), view.peers.input_delay());
         // Claims can wait in the same queues as batches, and then understate the lag.
         let is_far =
-            was_away || is_beyond_buffer || (lag >= END_LAG && lag.max(input_delay) >= START_LAG);
+            was_away || is_beyond_buffer || (lag >= end_lag && lag.max(input_delay) >= start_lag);
         // So does the first sample after an absence.
         let elapsed = now - self.changed_at;
-        let is_near = lag < END_LAG.min(elapsed) && input_delay < START_LAG;
+        let is_near = lag < end_lag.min(elapsed) && input_delay < start_lag;
         let mode = match self.mode {
             _ if is_far => Mode::Following,
             Mode::Following if is_near => Mode::Draining,
@@ -135,7 +139,7 @@ impl Follower {
         }
         self.steps = match mode {
             // A chain that cannot be fetched must not stop the others.
-            Mode::Following if now < self.progressed_at + START_LAG => self.plan_steps(view),
+            Mode::Following if now < self.progressed_at + start_lag => self.plan_steps(view),
             Mode::Following | Mode::Live => Vec::new(),
             Mode::Draining | Mode::Rejoining => vec![Step::default(); self.known_position.len()],
         };

@@ -4,6 +4,7 @@
 //! A live node fetches only the gaps in what is pushed to it. Once it is too far behind, the
 //! [`Follower`] takes over and sets the pace of all chains. The [`Scheduler`] chooses every peer.
 
+mod certificate_budget;
 mod follower;
 mod gap;
 mod ranges;
@@ -12,6 +13,7 @@ mod response;
 mod scheduler;
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::time::Duration;
 
 use self::follower::Follower;
@@ -51,7 +53,7 @@ impl Fetcher {
         let keys = (committee.node_ids())
             .flat_map(|chain| [(chain, FetchKind::Batches), (chain, FetchKind::Certificate)]);
         Self {
-            scheduler: Scheduler::new(committee.size()),
+            scheduler: Scheduler::new(committee),
             follower: Follower::new(committee.size()),
             gaps: keys.map(|key| (key, GapFetcher::new(key.0, key.1))).collect(),
             ranges: RangeFetcher::default(),
@@ -131,11 +133,14 @@ impl Fetcher {
                 }
             }
             self.is_active = follower.is_active() || ranges.is_active() || scheduler.has_requests();
-            for (&(chain, _), gap) in &mut self.gaps {
-                let is_covered = ranges.is_covering_gap(chain, view);
-                asked_peer =
-                    asked_peer.or(gap.advance(is_covered, follower, scheduler, view, outbox));
-                self.is_active |= gap.is_active();
+            let first_key = (scheduler.certificate_budget.renew(), FetchKind::Batches);
+            for keys in [(Included(first_key), Unbounded), (Unbounded, Excluded(first_key))] {
+                for (&(chain, _), gap) in self.gaps.range_mut(keys) {
+                    let is_covered = ranges.is_covering_gap(chain, view);
+                    asked_peer =
+                        asked_peer.or(gap.advance(is_covered, follower, scheduler, view, outbox));
+                    self.is_active |= gap.is_active();
+                }
             }
         }
         if is_scan_due || ranges.has_input {

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::certificate_budget::CertificateBudget;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
+use crate::types::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::range::RangeId;
@@ -80,6 +82,7 @@ impl Source {
 
 #[derive(Clone, Debug)]
 pub(super) struct Scheduler {
+    pub(super) certificate_budget: CertificateBudget,
     /// Indexed by peer.
     sources: Vec<Source>,
     /// From the first to the last attempt of each subject whose best candidate was busy.
@@ -97,9 +100,10 @@ fn get_timeout(peer: NodeId, view: View) -> Duration {
 }
 
 impl Scheduler {
-    pub(super) fn new(node_count: usize) -> Self {
+    pub(super) fn new(committee: &Committee) -> Self {
         Self {
-            sources: vec![Source::default(); node_count],
+            certificate_budget: CertificateBudget::new(committee),
+            sources: vec![Source::default(); committee.size()],
             wait_periods: BTreeMap::new(),
             outstanding_bytes: 0,
             budget_bytes: MAX_BUDGET_BYTES / 8,
@@ -191,6 +195,11 @@ impl Scheduler {
         let source = &mut self.sources[peer.index()];
         if source.is_busy() {
             self.wait_periods.entry(subject).or_insert(now..now).end = now;
+            return None;
+        }
+        if let Subject::Gap(chain, FetchKind::Certificate) = subject
+            && !self.certificate_budget.admit_request(chain)
+        {
             return None;
         }
         self.wait_periods.remove(&subject);

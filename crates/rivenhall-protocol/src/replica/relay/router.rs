@@ -44,6 +44,7 @@ pub(crate) struct Router {
     /// From the first to the last of the recent fetches of late certificates.
     fetch_period: Option<Range<Duration>>,
     next_ack_lease_at: Duration,
+    ack_lease_round: usize,
     detours: Detours,
 }
 
@@ -63,6 +64,7 @@ impl Router {
             grace_ends_at: Duration::ZERO,
             fetch_period: None,
             next_ack_lease_at: Duration::ZERO,
+            ack_lease_round: 0,
             detours: Detours::new(topology),
         }
     }
@@ -114,7 +116,7 @@ impl Router {
     }
 
     /// Certificates that keep needing fetches show that acks are late, but not whose. So the peer that
-    /// is asked gets a short lease for all acks.
+    /// is asked gets a short lease for all acks, or for those of 64 signers in turn.
     pub(crate) fn handle_certificate_fetch(
         &mut self,
         peer: NodeId,
@@ -129,7 +131,10 @@ impl Router {
         }
         let round_trip = view.peers.get_bounded_round_trip(peer);
         self.next_ack_lease_at = view.now + round_trip + view.peers.get_failure_timeout();
-        let routes = self.routes.iter_mut().filter_map(|it| it.get_mut(Lane::Acks.index()));
+        let round_count = view.state.committee().period_factor() as usize;
+        self.ack_lease_round = (self.ack_lease_round + 1) % round_count;
+        let signers = self.routes.iter_mut().skip(self.ack_lease_round).step_by(round_count);
+        let routes = signers.filter_map(|it| it.get_mut(Lane::Acks.index()));
         routes.for_each(|route| route.probe_peer(peer, round_trip, view));
         outbox.counters.increment(Counter::RelayProbed);
         self.has_changed = true;

@@ -45,6 +45,8 @@ pub(super) struct Snapshots {
     /// G1: the part of the last snapshot that every node has released. An absent node cannot state
     /// that again after this node's disk loss.
     pub(super) released_by_all: Vec<Height>,
+    /// The `released_by_all` of this node's offers, which reads n² heights, and when it was computed.
+    offered_release: Option<(Duration, Vec<Height>)>,
     /// What an honest peer had delivered at the last tick.
     target: Vec<Height>,
     /// Whether `2f + 1` peers had acked by then, so that liars could not lower `target`.
@@ -99,7 +101,7 @@ impl Snapshots {
                 if let Some(ack) = tally.get_newest_ack(peer).cloned().map(PeerMessage::Ack) {
                     outbox.push_output(Output::Send(peer, Outgoing::Message(ack)));
                 }
-                if let Some(offer) = create_offer(peer, report) {
+                if let Some(offer) = self.create_offer(now, peer, report, state.committee()) {
                     send_message(peer, SnapshotMessage::Offer(offer), outbox);
                 }
             }
@@ -119,6 +121,30 @@ impl Snapshots {
                 }
             }
         }
+    }
+
+    fn create_offer(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        report: &MaintenanceReport,
+        committee: &Committee,
+    ) -> Option<SnapshotOffer> {
+        let floor = report.snapshot_floor.clone()?;
+        let release = report.peer_releases.get(peer.index())?.clone();
+        self.offered_release.take_if(|(time, _)| now >= *time + committee.scan_interval());
+        let (_, released_by_all) = self.offered_release.get_or_insert_with(|| {
+            let releases = report.peer_releases.iter().map(|it| &it.heights);
+            (now, releases.fold(report.stable.clone(), |all, it| compute_intersection(&all, it)))
+        });
+        Some(SnapshotOffer {
+            floor,
+            is_missing_shards: report.is_missing_shards,
+            released: release.heights,
+            release_proof: release.proof.map(Box::new),
+            stable: report.stable.clone(),
+            released_by_all: released_by_all.clone(),
+        })
     }
 
     pub(super) fn handle_failed_search(&mut self, now: Duration, search: CopySearch) {
@@ -248,21 +274,6 @@ impl Snapshots {
             .or_else(|| self.failed_searches.first().map(create_repair));
         self.progressed_at = now;
     }
-}
-
-fn create_offer(peer: NodeId, report: &MaintenanceReport) -> Option<SnapshotOffer> {
-    let floor = report.snapshot_floor.clone()?;
-    let release = report.peer_releases.get(peer.index())?.clone();
-    let (released, release_proof) = (release.heights, release.proof.map(Box::new));
-    Some(SnapshotOffer {
-        floor,
-        is_missing_shards: report.is_missing_shards,
-        released,
-        release_proof,
-        stable: report.stable.clone(),
-        released_by_all: (report.peer_releases.iter())
-            .fold(report.stable.clone(), |all, it| compute_intersection(&all, &it.heights)),
-    })
 }
 
 fn send_message(peer: NodeId, message: SnapshotMessage, outbox: &mut Outbox) {
