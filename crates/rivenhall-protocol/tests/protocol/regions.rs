@@ -199,6 +199,17 @@ fn r6_relay_that_omits_batches_delays_nothing_once_a_lease_covers_it() {
 }
 
 #[test]
+fn r6_direct_ack_starts_no_lease() {
+    let direct_count = std::cell::Cell::new(0);
+    Load::new(1).publish_batches(60, |link, message| {
+        let is_ack = matches!(message, PeerMessage::Ack(ack) if ack.signer() == NodeId(0));
+        direct_count.update(|count| count + usize::from(is_ack && link == (0, 4)));
+        is_ack && link == (3, 4)
+    });
+    assert_eq!(direct_count.get(), 3, "expected one direct ack per second");
+}
+
+#[test]
 fn r6_only_the_relay_fetches_a_gap_of_its_region_from_another_region() {
     let mut load = Load::new(1);
     load.publish_batches(1, |link, message| {

@@ -107,9 +107,11 @@ impl Router {
     ) -> Option<NodeId> {
         self.detours.handle_message(peer, is_new && lane != Lane::Acks, &peers.topology);
         let route = self.routes[signer.index()].get_mut(lane.index())?;
+        // Direct acks start no lease, or overloaded relays would make every node send to all.
+        let is_sample = || lane != Lane::Acks || route.list_peers().any(|it| it == peer);
         if peer == route.source {
             route.handle_source_message(position, lane == Lane::Acks);
-        } else if is_new && now >= self.grace_ends_at {
+        } else if is_new && now >= self.grace_ends_at && is_sample() {
             route.record_sample(now, peer, position);
         }
         Some(route.source)
