@@ -43,7 +43,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [full-after-return](full-after-return.md) | A disk is full only once maintenance has stalled |
 | [bulk-catch-up](bulk-catch-up.md) | Numbered ranges in one window, causally earliest first |
 | [liar-placement](liar-placement.md) | A filter around an honest replica |
-| [late-chains](late-chains.md) | Relays instead of earlier fetches |
+| [late-chains](late-chains.md) | Leases and postponed delivery instead of earlier fetches |
 | [verification](verification.md) | The real replica in the model; signing after the mutation |
 | [regional-relays](regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
 | [overload](overload.md) | Measured queueing delay instead of a budget for duplicates; a flood is throttled by its share, and all firms by the mean lag |

@@ -105,3 +105,77 @@ cargo run --profile simulation -p rivenhall-simulation --example liar_latency --
 These short runs include the search for a relay, in which each nearer liar that ignores requests costs
 its round trip and about 90 ms. Liars that keep changing their victims can cause that search again.
 Liars can also [fake congestion or loss](../docs/relays.md#limits).
+
+## 21 liars among regional relays
+
+On 64 machines, 21 liars that send, ack and relay selectively gave a p99 of 2.7 s, and a later run did not keep up at all. Their quiet
+seconds had about 490 ms, as with 21 silent nodes. In the bad ones, one to seven honest machines lost a core or more to the hypervisor, and
+every quorum needs every honest node. A lying flood's 2.0 s were three such machines: the other 60 had 510 to 654 ms.
+
+The simulated runs here use a `LatencyRun` with 22 nodes in virginia, london, singapore and sao-paulo, intervals of 30 ms and the TCP model.
+Node k publishes 26,000/(k+1) bytes every 5 ms, and every third node starts to lie after 3 s. The earlier runs had one large sender, and
+so no liar with stripes. That hid these faults:
+
+| Fault | Change |
+|---|---|
+| Only a gap that `f+1` peers claimed led to a lease. A victim near the liar fetches before that, and did so forever. The lease was also for a guessed lane. | **Arrival:** a fetched batch is itself the sample that starts a lease, for its own lane. The fetcher no longer reports late batches. |
+| A lease ended after a pause or under congestion, although it carried the only copy. | **Substitute:** it lasts until the source sends again. |
+| Honest batches depended on liars' batches that the victims were still fetching. | **Postponement** of a lagging sender's batch whose quorum needs lagging peers |
+| Three quarters of a region had to relay, so one with two liars could not exclude a starved node. | **Exclusion** of a quarter, however many have failed |
+| Each relay fetched only its own stripes, and only once they were the first gap: one round trip per stripe. | The node whose turn it is fetches the whole gap. |
+
+The p99 in ms from 2.5 s after the first lie, for three seeds. Silent nodes give 410.
+
+| Design | p99 | Fetches in the last second | Kept |
+|---|---|---|---|
+| Before | 469, 519, 623 | 53, 119, 103 | |
+| Lease all lanes of a chain, also for an unproven gap | 406, 398, 532 | 4, 19, 11 | No: more duplicates, and no less code |
+| Arrival | 407, 633, 505 | 39, 26, 49 | |
+| Arrival and substitute | 401, 507, 506 | 32, 0, 50 | |
+| Arrival, substitute and postponement | 390, 404, 404 | 0, 2, 39 | Yes |
+
+At 31 nodes and twice the payloads, one seed, the last second had 501 ms before. It had 476 with postponement alone, 602 with the substitute alone,
+536 with arrival alone, 559 with leases for unproven gaps, and 566 with a lease at the first fetch. So no change is enough by itself.
+
+| Other cases, p99 in ms | Before | After |
+|---|---|---|
+| 64 nodes in 8 regions, 47 MB/s: the seconds from the first lie | 907, 796, 756, 436 | 813, 616, 405, 407 |
+| 64 nodes, 100 MB/s: the seconds after 21 nodes fall silent | 1,099, 787, 539 | 1,177, 839, 406 |
+| Virginia and singapore cut off from each other, from 2.5 s on | 4,559 | 3,917, and 516 once the whole gap is fetched |
+| 1% loss, mean of 7 seeds | 348 | 362 |
+| A lying flood, with three starved nodes | 687 | 646 |
+
+The later 64-node runs also include other commits. With 20 ms intervals, silent nodes give 387 ms instead of 415.
+
+### Starved honest nodes
+
+31 nodes, of which five honest ones have between 0.23 and 0.61 cores, redrawn about twice a second. Two pairs of them share a region.
+
+| Design | p99 in ms, three seeds | Kept |
+|---|---|---|
+| Three quarters of the region relay | 3,529, 4,243, 3,732 | |
+| Three quarters of its healthy nodes relay | 2,832, 3,394, 3,601 | |
+| A quarter of the region may be excluded | 2,682, 2,681, 1,842 | Yes |
+| Also fetch a certificate promptly only if `f+1` peers claim it | 2,257, 2,350, 1,748 | No: liars could delay one honest node's batches by 1 s |
+| Instead, only an overloaded node waits for that | 2,694, 2,454, 1,967 | No |
+| Instead, no lease from an excluded node | 2,097, 2,538, 2,229 | No |
+| Instead, no lease from any unhealthy node | 1,900, 1,988, 1,727 | No: up to 440 ms worse at the first lie, and such a node may have the only copy |
+
+A committee with `f` faulty nodes still runs at the pace of its slowest honest machine.
+
+### Failed steps
+
+- Hundreds of certificate requests a second looked like the cause of the collapse. With under a third of them, the p99 fell by only 5 to 16%.
+- Postponing for any lagging sender slowed an honest starved node's recovery: 388 against 186 ms in one second of one seed. It now takes over `f/2` lagging peers.
+- A first lease of 2 s left duplicates after a relay had been replaced. It is now as short as a probe.
+- At first a direct ack could start a lease too. That was withdrawn as a precaution: overloaded relays would make every node send its acks to all.
+
+## Three loosened tests
+
+The redesign in [following](following.md) had changed the limits of three fault tests.
+
+| Test | Loosened | Now |
+|---|---|---|
+| `r4_unanswered_first_range…` | From 8 ranges to 16 | 8 until a first range has arrived on any chain. Counting per chain slowed ten simulated catch-ups from 14.4 s to 16.0 s on average; this gives 14.1 s. |
+| `r6_node_requests_no_new_batches…` | From 10 batches to 40 | 10. A node also follows once pushed batches would exceed its reorder buffer. |
+| `r6_relay_that_fails_again…` | An outage of 40 batches instead of 20, and a return after 110 instead of 80 | 20 and 80, with a ninth node and known round trips. With 8 nodes, only `f` claims reach the region during the second outage, and R3 forbids acting on those. The test had changed together with the removal of suspensions, so those, and not the backoff, probably made it pass. The 8-node case remains as a second test. |

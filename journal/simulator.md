@@ -174,3 +174,24 @@ It now copies the whole tree. Of 69 mutants, one survived: a new sync that only 
 take 15 s with 8 jobs, after a build of about 23 CPU-minutes.
 
 12,000 fresh seeds from 31000000000 passed at 33fdf09. At f86c69b all 69 mutants are detected.
+
+## A seed that exhausted memory
+
+At f86c69b, 84,536 fresh seeds from 33000000000 took 11.4 core-hours, and none failed. At 64 nodes, 102 of 104 from 34000000000 passed.
+Seed 34000000046 had 11 GB after 134 s and was killed at 32 GB. Seed 34000000081 had 6.7 GB after 11 minutes, and was unfinished.
+
+The first guess was product state that the memory check does not count, because the trace was full of reconnections and recovery
+requests. A sampled heap profile instead put nearly all of 7 GB in the simulated disks. In that seed, liars keep announcing incarnations,
+each node's record of one may trigger a fault, and one kind of fault cuts all power: about 1,600 starts in 1.6 simulated seconds. A start
+truncates the active segment, a former spare of 2.5 MB, and the two vectors of that file kept their capacity.
+
+Shrinking them would have been enough for that seed. Files are now shared, sparse blocks instead, so that spares, copies of a disk and the
+zero payloads of latency runs are nearly free too. Seeds 0 to 39 have the same hashes as before, and took 26.3 s of user time instead of 23.9 s,
+in one run each on a busy machine.
+
+| Seed at 64 nodes | Peak memory | User time | Note |
+|---|---|---|---|
+| 34000000046 | 1.4 GB | 328 s | Passes |
+| 34000000081 | 2.6 GB | 627 s | Passes. It was not stalled: 21 liars sign about 1,000 acks a second each. |
+
+Both also pass at 35727ab, as do 1,724 fresh seeds from 35000000000.
