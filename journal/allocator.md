@@ -48,3 +48,5 @@ standard error over those nodes. All nodes shared 8 cores, which makes their cac
 
 mimalloc's share of the workers' profile fell from 10.8% to 5.7%, and the stacks take 1.1%. What remains is the first write to blocks
 that live long, such as bodies and acks. Removing each short-lived allocation instead would not reach those of rustls and h2.
+
+With one node at the whole reference load (`node_cost`), two runs side by side gave 763 and 545 without the stacks, and 722 and 523 with them.

@@ -54,3 +54,14 @@ A ping and a pong per second and direction were 126 writes a second for an idle 
 Failure detection needs only input, so an end now sends a keepalive after 2 s without output, which nothing answers. Pings
 back off to 16 s while the round trip is steady. By count, that leaves 35 writes and 4 wake-ups a second, and all
 connections share one timer tick.
+
+## One read buffer per thread
+
+Each connection had a read buffer of 256 KiB, and I expected the 14 busy ones to evict everything else from the CPU's cache. A connection
+now borrows one of 128 KiB while it has unread bytes. In `node_cost` at the reference load that gained no CPU time (525 and 523 ms per
+second in the workers, side by side). It stays for its memory: peaks of 264 and 244 MiB fell to 250 and 223, and a large committee needs no
+smaller buffers.
+
+Decrypting into the batch's buffer was not built. rustls 0.23 copies each record even in its unbuffered interface, so it would take a record
+layer of our own, with key updates. All copies together are 5% of the workers' time, and the costliest, the first write to the batch's
+memory, would remain.

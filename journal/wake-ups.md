@@ -84,3 +84,26 @@ with uniform senders. Cells are three periods of 10 s.
 Polling is not built. It costs two cores, gives even a quiet machine 0.3 cores of steal, and shows no gain beyond the noise. On a
 contended set of 64 machines it halved the highest steal, from 2.5 to 1.3 cores, and those machines still fell behind.
 Confining node and clients to two cores, and `SCHED_BATCH`, changed neither steal nor CPU time.
+
+## Moderation that knows the engine's deadline
+
+Two earlier conclusions here were too quick. `node_cost --interval-ms 30 --seconds 8` gives one real node the whole reference load. Its
+profile is flat because nearly everything misses the cache: 100 MB/s pass through a core's 1 MiB several times between two uses of a
+table or a function. Only handling more per wake-up helps with that. Each row is one run of three nodes side by side on 8 cores, in ms of
+CPU per second in the workers, with their wake-ups per second in parentheses.
+
+| Two workers, no moderation | Variant | Variant |
+|---|---|---|
+| 550 (1,495) | Engine deferred to its timeouts: 500 (1,516) | One worker: 467 (766) |
+| 568 (1,474) | Deferred, and each worker polls every 3 ms: 450 (761) | The same with one worker: 385 (347) |
+| 546 (1,462) | Both poll every 3 ms and at the engine's timeouts: 511 (1,181) | The second polls only every 12 ms: 447 (642) |
+| 623 (1,340) | The last again: 512 (629) | The same with one worker: 476 (488) |
+| 594 (1,376) | No sleep; the engine only yields to the other readers: 597 (2,000) | **6 and 24 ms: 444 (445)** |
+
+In the last three rows the engine yields once per wake-up instead of being deferred. A sleep ends at the engine's next timeout and at
+every commit, so a flush or ack still covers all input that has arrived. What waits longer is a striped batch at its first relay, a
+request, and the work of the last sleep. The second worker gives most of a single worker's gain, and keeps two cores' capacity: a worker
+that stays busy does not sleep.
+
+Remote nodes, followers and congested nodes do not moderate. Nor does a node that receives datagrams, whose buffer can be as small as
+416 KiB. The simulator does not model the sleeps.
