@@ -125,7 +125,7 @@ the median of the last five seconds. Each row after the third differs from the t
 | Remote relays write 8 times per interval, not 4 | 305 | 719 |
 | Remote nodes commit 8 times per interval; twice. The other rows but the first have 4 | 308; 308 | 657; 655 |
 
-Central nodes now add half of their advantage, up to 21 ms, which lies between the third and fourth rows. By counting, the reference
+Central nodes at first added half of their advantage, up to 21 ms, which lies between the third and fourth rows. By counting, the reference
 topology then has 18% fewer acks and 7% more batch intervals. Messages from central regions wait 10 ms longer on average.
 
 I expected the wait for a delivery's commit to be the second largest part. It is not, because a sender's batches and receipts already
@@ -133,3 +133,17 @@ force commits. Acks need no shorter interval either: the last region of a quorum
 
 Taking distant regions' acks at a lower rate was rejected on paper. It saves about 0.015 cores, and leaves 48 prompt signers for a
 quorum of 43, so one slow relay would delay every delivery.
+
+I had not run that interpolated setting, and it was worse than both neighbours. The same command on later code:
+
+| Variant | p99, ms | Writes per node and second |
+|---|---|---|
+| 30 ms everywhere | 329 | 648 |
+| Every node below the median adds half of its advantage | 313 | 633 |
+| ... and remote nodes commit 4 times per interval | 308 | 635 |
+| ... or central relays write twice per interval | 313 | 607 |
+| ... or all but remote relays write 3 times; twice | 315; 321 | 574; 543 |
+| No node adds anything | 306 | 714 |
+| **Only Virginia, Oregon and Singapore add, whose advantage exceeds an interval** | 308 | 647 |
+
+The last row has 15% fewer acks than the first, by counting. Writing less often trades 1 ms for each 2% of the writes, and is not used.

@@ -141,9 +141,12 @@ impl Pacer {
         // How much earlier or later this node's messages complete than the median node's.
         let difference = Duration::from_millis(excess_ms.unsigned_abs().into()) / 2;
         let max_extension = self.sustained_interval.mul_f64(MAX_EXTENSION_RATIO);
-        self.extension = if excess_ms < 0 { difference.min(max_extension) } else { Duration::ZERO };
+        let half_interval = self.sustained_interval / 2;
+        // Once remote nodes wait less, those near the median have no time to spare either.
+        let is_central = excess_ms < 0 && difference >= half_interval;
+        self.extension = difference.min(max_extension) * is_central.into();
         self.is_remote = excess_ms > 0
-            && (self.min_interval..=difference).contains(&(self.sustained_interval / 2))
+            && (self.min_interval..=difference).contains(&half_interval)
             && !is_overloaded;
     }
 
@@ -239,8 +242,8 @@ mod tests {
                 .map(|interval| interval.as_millis())
         };
         assert_eq!(
-            [54, 8, -18, -400].map(|excess_ms| get_intervals_ms(9, excess_ms, false)),
-            [[15, 30, 30], [30, 30, 30], [39, 39, 30], [51, 51, 30]]
+            [54, 8, -18, -40, -400].map(|excess_ms| get_intervals_ms(9, excess_ms, false)),
+            [[15, 30, 30], [30, 30, 30], [30, 30, 30], [50, 50, 30], [51, 51, 30]]
         );
         assert_eq!(get_intervals_ms(9, 54, true), [30; 3]);
         assert_eq!([54, -60].map(|excess_ms| get_intervals_ms(1, excess_ms, false)), [[9; 3]; 2]);
