@@ -126,11 +126,15 @@ and none of the 11 machines that were examined had a full socket buffer. It led 
 
 - **A lost block was assumed to delay only its own messages.** It delays all that depend on them. By estimate, 64 nodes lost a block every 10 s, which affects 4% of
   the time. The 16 simulated nodes send a quarter of the blocks, and hid that. The target is now 3 blocks in 10 million, or about one more fragment for each.
-- **The last node started parity 32 s after the first.** Probes now say whether their sender measures loss, and their receivers start too.
+- **The last node started parity 32 s after the first.** Probes now say whether their sender measures loss, and a node with three such peers starts too.
 - **The 400 ms of option 2 also followed from stalls of connections without a feed,** which stay on TCP. Those no longer count.
 
 With those changes, the four simulated cases have p99s of 297 to 301 ms over three seeds, and 298 to 300 without loss. Their bytes rise to 2.34, 2.90, 1.41 and 1.63
 times those without loss.
+
+**Subtracting the retransmissions that the peer reports as duplicates was assumed to leave only losses.** Without injected loss, parity started on 14 and 27 of 64 nodes in
+two runs with overloaded machines, and on all of 1,000 in a third. Now a second's retransmissions do not count if it or the next has a timeout, a duplicate or 25 ms of
+queueing. And parity needs four separate seconds with a loss instead of four packets.
 
 Not measured: bursts of loss, which a block's parity does not cover, and the cost of one system call per 1,500-byte datagram, which
 `UDP_SEGMENT` would lower.

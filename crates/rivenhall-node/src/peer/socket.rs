@@ -124,8 +124,11 @@ fn open_receive_window(socket: &impl AsRawFd) {
 #[derive(Clone, Copy, Default)]
 pub(super) struct TcpStatistics {
     pub(super) sent_count: u32,
-    /// Retransmissions, except for spurious ones and for those without an answer yet. It can fall.
-    pub(super) lost_count: u32,
+    pub(super) retransmission_count: u32,
+    /// Retransmission timeouts, and retransmissions that have proved spurious.
+    pub(super) stall_count: u32,
+    /// The round trip beyond its minimum.
+    pub(super) queue_delay: Duration,
     pub(super) segment_bytes: usize,
 }
 
@@ -142,13 +145,11 @@ pub(super) fn read_statistics(socket: &impl AsRawFd) -> io::Result<TcpStatistics
     if status != 0 {
         return Err(io::Error::last_os_error());
     }
-    let unanswered_count = info.tcpi_retrans.max(info.tcpi_retransmits.into());
     Ok(TcpStatistics {
         sent_count: info.tcpi_data_segs_out,
-        lost_count: info
-            .tcpi_total_retrans
-            .wrapping_sub(info.tcpi_dsack_dups)
-            .wrapping_sub(unanswered_count),
+        retransmission_count: info.tcpi_total_retrans,
+        stall_count: info.tcpi_dsack_dups.wrapping_add(info.tcpi_total_rto.into()),
+        queue_delay: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         segment_bytes: info.tcpi_snd_mss as usize,
     })
 }

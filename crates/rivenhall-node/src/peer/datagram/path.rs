@@ -13,13 +13,13 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::block::{Block, split_message};
 use super::packet::{OVERHEAD_BYTES, Packet, PacketKey};
-use super::policy::{CircuitBreaker, PacketCounts};
+use super::policy::{CircuitBreaker, RetransmissionFilter};
 use super::{Endpoint, PeerQueue, QUEUE_LENGTH};
 use crate::peer::arrival::ArrivalEstimator;
 use crate::peer::connection::Connection;
 use crate::peer::error::ConnectionError;
 use crate::peer::reader::{MAX_BUNDLE_LENGTH, pass_messages};
-use crate::peer::socket::{TcpStatistics, read_statistics};
+use crate::peer::socket::read_statistics;
 use crate::peer::tls::PeerStream;
 use crate::peer::{PeerEvent, TransportConfig};
 
@@ -125,19 +125,14 @@ impl Path {
         let tick_interval = connection.heartbeat.lock().tick_interval;
         let mut ticks = interval_at(connection.transport.started_at, tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut counted = TcpStatistics::default();
+        let mut filter = RetransmissionFilter::default();
         loop {
             ticks.tick().await;
             let is_busy = self.breaker.lock().handle_tick(tick_interval);
             let Some(Ok(current)) = is_busy.then(|| read_statistics(&connection.socket)) else {
                 continue;
             };
-            let lost_count = current.lost_count.wrapping_sub(counted.lost_count).cast_signed();
-            let sent_count = current.sent_count.wrapping_sub(counted.sent_count).into();
-            if let Ok(lost_count) = lost_count.try_into() {
-                self.endpoint.record_packets(PacketCounts { sent_count, lost_count });
-                counted = current;
-            }
+            self.endpoint.record_packets(filter.add_statistics(current));
             if self.endpoint.get_loss_probability() > 0.0 {
                 // UDP's header is smaller than TCP's.
                 let fragment_bytes = current.segment_bytes.saturating_sub(OVERHEAD_BYTES);
@@ -205,7 +200,10 @@ impl Path {
                 _ if number < next_control_number => {}
                 Packet::Probe { has_loss, .. } => {
                     if has_loss {
-                        self.endpoint.loss_meter.lock().handle_peer_loss(Instant::now());
+                        self.endpoint
+                            .loss_meter
+                            .lock()
+                            .handle_peer_loss(Instant::now(), connection.peer);
                     }
                     next_control_number = number.saturating_add(1);
                     let report = Packet::Report { probe_number: number, received_count };

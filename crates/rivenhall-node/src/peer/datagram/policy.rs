@@ -1,23 +1,32 @@
 //! When datagrams are used: while this node's links lose packets, and on each path only while its
 //! peer reports that they arrive. Time is an argument.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rivenhall_protocol::NodeId;
 use tokio::time::Instant;
+
+use crate::peer::socket::TcpStatistics;
 
 /// At 0.1% and the reference load, a node loses a packet or two each second, over all of its links.
 const LOSS_HALF_LIFE: Duration = Duration::from_secs(8);
-/// Parity starts once the decayed count of lost packets exceeds the first, and ends below the second.
-const START_LOST_COUNT: f64 = 3.0;
-const STOP_LOST_COUNT: f64 = 1.0;
-/// By chance, a node can take half a minute to lose that many. Meanwhile it assumes this loss, for
-/// this long after each probe from a peer that has measured some.
+/// Losses within this time are one event, because a full queue drops many packets at once.
+const EVENT_DURATION: Duration = Duration::from_millis(900);
+/// Parity starts once the decayed count of loss events exceeds the first, and ends below the second.
+const START_EVENT_COUNT: f64 = 3.0;
+const STOP_EVENT_COUNT: f64 = 1.0;
+/// By chance, a node can take half a minute to reach that count. Meanwhile it assumes this loss
+/// while enough peers have recently measured some. One or two may only be overloaded.
+const MIN_LOSSY_PEER_COUNT: usize = 3;
 const ASSUMED_LOSS_PROBABILITY: f64 = 0.001;
 const ASSUMED_LOSS_DURATION: Duration = Duration::from_secs(10);
 /// More loss than one packet in this many is congestion or an outage, for which parity is no remedy.
 const CONGESTION_LOSS_DIVISOR: u64 = 16;
 /// Keeps chance from reaching that ratio in a small sample.
 const CONGESTION_MIN_LOST_COUNT: u64 = 4;
+/// Above the jitter of a machine that keeps up.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(25);
 /// A connection without a feed has one or two writes a second, which are not worth a probe.
 const MIN_WRITES_PER_TICK: u32 = 5;
 /// One probe or report can be lost.
@@ -40,13 +49,40 @@ impl PacketCounts {
     }
 }
 
+/// Counts a connection's retransmissions as losses, unless an overloaded or paused machine explains
+/// them. Parity would only add to its load.
+#[derive(Default)]
+pub(super) struct RetransmissionFilter {
+    previous: TcpStatistics,
+    /// A retransmission proves spurious only a round trip later, so a sample waits for the next.
+    pending: PacketCounts,
+}
+
+impl RetransmissionFilter {
+    pub(super) fn add_statistics(&mut self, current: TcpStatistics) -> PacketCounts {
+        let previous = std::mem::replace(&mut self.previous, current);
+        if current.stall_count != previous.stall_count || current.queue_delay > MAX_QUEUE_DELAY {
+            self.pending = PacketCounts::default();
+            return self.pending;
+        }
+        let sent_count = current.sent_count.wrapping_sub(previous.sent_count).into();
+        let lost_count =
+            current.retransmission_count.wrapping_sub(previous.retransmission_count).into();
+        std::mem::replace(&mut self.pending, PacketCounts { sent_count, lost_count })
+    }
+}
+
 /// The loss on all links to other regions. One link alone has too few packets for an estimate.
 pub(super) struct LossMeter {
     sent_count: f64,
     lost_count: f64,
+    event_count: f64,
+    event_ends_at: Instant,
     updated_at: Instant,
     /// By this node's own measurement, so that nodes cannot keep each other's parity on.
     pub(super) is_lossy: bool,
+    /// When each last reported loss.
+    lossy_peers: BTreeMap<NodeId, Instant>,
     assumed_until: Instant,
 }
 
@@ -55,8 +91,11 @@ impl LossMeter {
         Self {
             sent_count: 0.0,
             lost_count: 0.0,
+            event_count: 0.0,
+            event_ends_at: now,
             updated_at: now,
             is_lossy: false,
+            lossy_peers: BTreeMap::new(),
             assumed_until: now,
         }
     }
@@ -69,12 +108,21 @@ impl LossMeter {
         let decay = 0.5_f64.powf(elapsed.div_duration_f64(LOSS_HALF_LIFE));
         self.sent_count = self.sent_count * decay + counts.sent_count as f64;
         self.lost_count = self.lost_count * decay + counts.lost_count as f64;
+        self.event_count *= decay;
+        if counts.lost_count > 0 && now >= self.event_ends_at {
+            self.event_count += 1.0;
+            self.event_ends_at = now + EVENT_DURATION;
+        }
         self.is_lossy =
-            self.lost_count > if self.is_lossy { STOP_LOST_COUNT } else { START_LOST_COUNT };
+            self.event_count > if self.is_lossy { STOP_EVENT_COUNT } else { START_EVENT_COUNT };
     }
 
-    pub(super) fn handle_peer_loss(&mut self, now: Instant) {
-        self.assumed_until = now + ASSUMED_LOSS_DURATION;
+    pub(super) fn handle_peer_loss(&mut self, now: Instant, peer: NodeId) {
+        self.lossy_peers.insert(peer, now);
+        self.lossy_peers.retain(|_, time| now < *time + ASSUMED_LOSS_DURATION);
+        if self.lossy_peers.len() >= MIN_LOSSY_PEER_COUNT {
+            self.assumed_until = now + ASSUMED_LOSS_DURATION;
+        }
     }
 
     /// Zero unless losses are frequent enough for parity.
@@ -157,7 +205,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn recurring_loss_starts_parity_but_a_single_loss_or_congestion_does_not() {
+    fn recurring_loss_starts_parity_but_a_single_burst_or_congestion_does_not() {
         let (mut now, mut meter) = (Instant::now(), LossMeter::new(Instant::now()));
         let mut add_samples = |sample_count, lost_count| {
             for _ in 0..sample_count {
@@ -166,17 +214,35 @@ mod tests {
             }
             (meter.get_loss_probability(now) * 1000.0).round()
         };
-        assert_eq!([add_samples(1, 2), add_samples(9, 200), add_samples(30, 0)], [0.0; 3]);
+        assert_eq!([add_samples(1, 50), add_samples(9, 200), add_samples(30, 0)], [0.0; 3]);
         assert_eq!([add_samples(30, 1), add_samples(60, 10), add_samples(60, 0)], [1.0, 10.0, 0.0]);
         assert!(!meter.is_lossy);
     }
 
     #[test]
-    fn loss_at_a_peer_starts_parity_for_a_while_and_is_not_passed_on() {
-        let (now, mut meter) = (Instant::now(), LossMeter::new(Instant::now()));
-        meter.handle_peer_loss(now);
+    fn loss_at_three_peers_starts_parity_for_a_while_and_is_not_passed_on() {
+        let now = Instant::now();
+        let mut meter = LossMeter::new(now);
+        for peer in [1, 2, 2, 3].map(NodeId) {
+            assert_eq!(meter.get_loss_probability(now), 0.0);
+            meter.handle_peer_loss(now, peer);
+        }
         let probabilities = [9, 10].map(|count| meter.get_loss_probability(now + count * SECOND));
         assert_eq!((probabilities, meter.is_lossy), ([0.001, 0.0], false));
+    }
+
+    #[test]
+    fn retransmissions_before_and_during_a_stall_or_a_queue_are_not_losses() {
+        let (mut filter, mut statistics) =
+            (RetransmissionFilter::default(), TcpStatistics::default());
+        // Each tick has a retransmission, and may have a `s`tall or a `q`ueue.
+        let run_tick = |condition| {
+            statistics.retransmission_count += 1;
+            statistics.stall_count += u32::from(condition == 's');
+            statistics.queue_delay = SECOND * u32::from(condition == 'q');
+            filter.add_statistics(statistics).lost_count.to_string()
+        };
+        assert_eq!(String::from_iter("...s...q...".chars().map(run_tick)), "01100110011");
     }
 
     /// One character per tick of a busy path, which delivers `+` all, `h` half or `-` none of its
