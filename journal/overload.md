@@ -248,7 +248,11 @@ Single runs of an earlier build with a 10 s flood, honest and lying, gave 1,853 
 
 One run on 64 machines, with a mean lag of 150 ms, lacked the busiest node, so the load was 39,000/s. An honest flood got 18,300/s and 5 refusals, and
 the others had 463 ms before, 701 ms during and 491 ms after it. Its burst took 9.1 s, although the throttle hardly acted: two machines lagged by 4 s,
-and some messages waited 6 s, apparently before they reached a node. [Later runs](reference-load.md) are listed with the others.
+and some messages waited 6 s, apparently before they reached a node.
+
+One run of the final rule (00f613c) had a lying flood for 25 s. The liar got 249,000 messages certified in the whole run, and the others had 534 ms before, **640 ms**
+during and 468 ms after it. Steps of 10 s at 70,000, 80,000 and 90,000/s then gave 2,217, 1,663 and 847 ms. The two sampled nodes throttled nothing
+in them; machines with 2 cores of steal set those figures, and the median subscriber had 357 to 408 ms.
 
 On 8 cores of a busy machine, five runs of `overload.toml` kept 100, 96, 100, 100 and 100% in 442 to 492 MiB. `local-throughput` gave 79,200, 108,200 and
 92,800 messages/s, alternating with 78,400, 92,600 and 107,400 at 6fd038e; other changes lay between the two. A liar that ignored its throttle, beside
