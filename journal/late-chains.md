@@ -161,7 +161,9 @@ The later 64-node runs also include other commits. With 20 ms intervals, silent 
 | Instead, no lease from an excluded node | 2,097, 2,538, 2,229 | No |
 | Instead, no lease from any unhealthy node | 1,900, 1,988, 1,727 | No: up to 440 ms worse at the first lie, and such a node may have the only copy |
 
-A committee with `f` faulty nodes still runs at the pace of its slowest honest machine.
+A committee with `f` faulty nodes still runs at the pace of its slowest honest machine. On 64 machines at 00f613c, which has the second design,
+21 liars gave a p99 of 11 s at 42,000/s. One honest machine lost 2.1 cores and stayed congested although it relayed nothing. Three more lost about
+1 to 1.5 and kept relaying. A lying flood gave 640 ms on that build, which also has a new throttle.
 
 ### Failed steps
 
