@@ -97,11 +97,15 @@ mod tests {
 
     use super::*;
 
+    async fn connect_pair() -> [ReadAheadSocket; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        [client, listener.accept().await.unwrap().0].map(ReadAheadSocket::new)
+    }
+
     #[tokio::test]
     async fn small_reads_return_every_byte_and_leave_no_buffer() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut writer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut reader = ReadAheadSocket::new(listener.accept().await.unwrap().0);
+        let [mut writer, mut reader] = connect_pair().await;
         let values = 0..READ_AHEAD_BYTES as u32;
         let data: Vec<u8> = values.clone().flat_map(u32::to_be_bytes).collect();
         tokio::spawn(async move { writer.write_all(&data).await });
@@ -110,5 +114,15 @@ mod tests {
         }
         assert_eq!(reader.unread.capacity(), 0);
         assert_eq!(reader.read(&mut [0]).await.unwrap(), 0);
+    }
+
+    #[test]
+    fn socket_follows_its_task_to_another_runtime() {
+        let create_runtime = || runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let [mut writer, mut reader] = create_runtime().block_on(connect_pair());
+        create_runtime().block_on(async {
+            writer.write_u32(7).await.unwrap();
+            assert_eq!(reader.read_u32().await.unwrap(), 7);
+        });
     }
 }
