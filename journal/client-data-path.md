@@ -59,3 +59,32 @@ A stream checked its quota, hashed the request and only then charged it, so two 
 would explain a timeout of the flooding test, which counts refusals. The check and the charge are now one step. Alternating
 runs on a busy machine gave only weak evidence: 2 of 60 exceeded a limit of 6 or 7 s before and none of 62 after, apart from 4
 and 5 that did so in bursts of load.
+
+## Second pass
+
+A live subscriber cost the node 3.4 µs per message. Of that, 45% was the kernel (zeroing the socket's pages and waking the client),
+16% copies, 7% decoding and 6% encryption. In the testbed, the allocator and wake-ups between workers took 11% each.
+
+The changes' own figures are from two profiles each, beside compilers, and are near the noise:
+
+| Change | Gain |
+|---|---|
+| The node encodes a response from undecoded fields, where it decoded each message twice | None measurable: 8,611 and 8,728 samples against 8,427 and 8,814. The cost is probably the first cache miss on each message |
+| A live response ends at 192 KiB instead of 2 MiB | 6% of the node's gRPC time: 8,026 and 8,269 |
+| A small response counts as stalled at once, and needs no timer | 2% of the gRPC time with 1,000 publishers, relative to the publishers' own time |
+| A task that wakes itself keeps its turn | 4% more, by the same measure |
+| The checker's causal past has a fixed width instead of varints; cursors allocate once | 9% of the subscribers' time: 4,819 and 4,908 against 5,259 and 5,448 |
+| A delivered message's names share the response's buffer; the testbed's clients have single-threaded runtimes | The testbed took 0.90 cores instead of 1.18, in one run each |
+| Not kept: Reno instead of BBR on client sockets, to avoid pacing timers | 7% of the gRPC time on loopback, but a distant client needs BBR |
+
+All together, in three alternating runs of `sustained-4` on an idle machine: the testbed took 1.47, 1.24 and 1.25 cores instead of 1.71,
+1.67 and 1.57. A node's gRPC threads took 0.35, 0.30 and 0.30 instead of 0.32, 0.34 and 0.32, which is no clear gain.
+
+Not built: passing payloads to TLS without the copy into the response. h2 writes 64 slices at a time, which would take four times the
+system calls. The client's four copies are in the read-ahead buffer's consumers (rustls twice, h2 and tonic), and take 14% of a subscriber's time.
+
+## Idle latency
+
+A trace of context switches shows no timer on a message's path. It is a chain of about 15 hand-overs between threads, each followed
+by 0.1 to 0.6 ms of cold code on a busy machine. With the log on tmpfs, completion p50 was still 5.6 ms there. Latency also counts from the
+intended send time, and the testbed's timer fires about 1 ms late.

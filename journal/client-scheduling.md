@@ -85,3 +85,49 @@ disk reads 8 MiB ahead; one that does not was not measured. A stalled subscripti
 
 The batch cache also counted a lagging subscriber's reads as uses, so it evicted what that subscriber needed next. It now evicts
 in the order of the log. This came from reading the code, and has no measurement.
+
+## Where the 911 ms came from
+
+In that cluster run, the subscriber's socket held up to 5 MB of unread data for 7 s, and afterwards the subscriber lagged by at most 45 ms.
+So the client process was late, and only after the start. Its one runtime gave the subscriber one turn per round of 3,000 clients.
+These changes have no measurement of their own:
+
+| Cause | Change |
+|---|---|
+| The library queued two responses per turn, whatever their size | It queues 4 MiB |
+| The testbed ran all applications on one runtime | Subscribers, publishers and filters have separate threads, as separate processes would |
+| After 500 ms without a receipt, each producer requested the status of all 64 members, and 798 failed over when that was slow too | `availability_only`. A unary call also keeps its priority until it responds |
+| Light streams shared a queue with handshakes, whose first step and periodic verification bypassed it | Public-key operations have their own queue, and enter one at a time |
+
+## More threads
+
+One thread limited 10 subscribers to about 35,000 messages/s. It also saturates at about 11,000 requests a second from 1,000 connections
+on a busy machine, because each connection's state is cold. **Many** is 8 nodes and all clients on 8 cores at 24,000 messages/s, with
+30 ms intervals. The 3,000 clients start at node 0 after 4 s.
+
+| Option | Result |
+|---|---|
+| Tokio's work-stealing runtime with 4 workers | The gRPC threads of node 0 took 40% more CPU time in Many, and 23% more with one heavy publisher. One profile each, beside compilers |
+| Every connection above 1 MB/s goes to one of 4 further threads | 10 subscribers: 49,000 to 56,200/s against 31,700 to 37,400. But `sustained-4` took 20.2 to 21.6 µs per message and node, against 17.7 to 19.1 |
+| Such a connection moves only off a saturated thread | Many beside compilers: p99 1,032 and 721 ms, with 301 and 189 failovers. The light connections saturated their thread |
+| **Any connection moves off a saturated thread, and back when two threads fit in one** | 433 and 338 ms without a failover, alternating with those runs |
+
+I landed the second option after reading profiles, and believed that it saved CPU time. Alternating runs on an idle machine showed
+the opposite: a busy thread handles several events per wake-up, and in a virtual machine a wake-up costs more than most events.
+Four threads for the testbed's publishers likewise cancelled its other gains.
+
+The earlier objection to further threads does not hold. A future can continue on another runtime, and its socket follows by
+registering a duplicate of its descriptor there.
+
+Three alternating runs on 8 cores of an idle machine, before and after all of the above and the
+[second pass over the data path](client-data-path.md#second-pass), with nothing else changed:
+
+| Figure, in the order of the runs | Before | After |
+|---|---|---|
+| Many, p99 before the clients start, ms | 99, 98, 90 | 85, 87, 90 |
+| In their first 3 s | 285, 262, 212 | 190, 137, 113 |
+| In the next 5 s | 296, 163, 93 | 120, 80, 73 |
+| 10 subscribers, thousands of messages/s | 32.2, 40.0, 38.8 | 50.2, 57.8, 62.0 |
+| `local-throughput`, thousands/s | 98.6, 107.3, 132.0 | 152.3, 138.9, 142.8 |
+
+The 10 `subscribe` processes now take half of the 8 cores, and the machine is saturated.
