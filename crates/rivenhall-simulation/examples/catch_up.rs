@@ -1,4 +1,4 @@
-//! Prints, for each simulated second, the lag and the work of one node of 64 that was paused or
+//! Prints, for each simulated second, the lag and the work of one node that was paused or
 //! stopped under the reference load. `docs/relays.md` has the command.
 
 use std::time::Duration;
@@ -17,6 +17,11 @@ const FAULT_START: Duration = Duration::from_secs(4);
 struct Arguments {
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(5..))]
     seconds: u64,
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(16..=1024))]
+    nodes: u16,
+    /// How long a peer takes to answer a request
+    #[arg(long, default_value_t = 10)]
+    service_ms: u64,
     /// How long the node does nothing, after 4 s
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..))]
     fault_ms: u64,
@@ -49,7 +54,8 @@ fn main() {
     round_trip_ms.rotate_left(arguments.region.into());
     round_trip_ms.iter_mut().for_each(|row| row.rotate_left(arguments.region.into()));
     let run = CatchUpRun {
-        node_count: 64,
+        node_count: arguments.nodes,
+        service_time: Duration::from_millis(arguments.service_ms),
         round_trip_ms,
         max_payload_bytes: 650_000,
         range_bytes: Limits::default().range_bytes,

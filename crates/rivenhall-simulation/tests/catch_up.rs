@@ -19,6 +19,7 @@ fn create_run(absence_seconds: u64, catch_up_seconds: u64, cpu_factor: f64) -> C
         round_trip_ms: (0..4).map(list_round_trips).collect(),
         max_payload_bytes: 66_000,
         range_bytes: 1 << 20,
+        service_time: Duration::from_millis(10),
         core_count: LIVE_CORES * cpu_factor,
         fault_period: Duration::from_secs(STOP_SECOND)..returns_at,
         is_restarted: true,
@@ -78,4 +79,10 @@ fn r5_batches_of_a_range_are_stored_shortly_before_their_delivery() {
     let sizes =
         Vec::from_iter(measure_catch_up(&run)[3..7].iter().map(|it| it.pending_bytes as f64));
     assert!(sizes.iter().all(|&size_bytes| size_bytes < run.get_load_bytes()), "{sizes:?}");
+}
+
+#[test]
+fn r5_slow_peers_do_not_reduce_a_follower_to_one_request_at_a_time() {
+    let service_time = Duration::from_millis(350);
+    measure_catch_up(&CatchUpRun { service_time, ..create_run(8, 9, 3.0) });
 }

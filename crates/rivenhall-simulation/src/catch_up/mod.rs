@@ -36,6 +36,8 @@ pub struct CatchUpRun {
     /// Node `i` publishes this size divided by `i`, every 30 ms.
     pub max_payload_bytes: usize,
     pub range_bytes: usize,
+    /// How long a peer takes to answer a request.
+    pub service_time: Duration,
     pub core_count: f64,
     /// The node does nothing during this time.
     pub fault_period: Range<Duration>,

@@ -15,8 +15,6 @@ const TCP_MODEL: TcpModel =
     TcpModel { packet_bytes: 60_000, loss_probability: 0.0, uses_parity: false };
 /// The socket buffers, and what a send queue finds in the cache. Beyond this, pushed batches are dropped.
 const MAX_QUEUED_BYTES: usize = 20 << 20;
-/// A response waits for a commit, and is loaded.
-const SERVICE_TIME: Duration = Duration::from_millis(10);
 const RECENT_BATCH_COUNT: u64 = 64;
 const ROUNDS_PER_DIRECT_ACK: u64 = 33;
 const ROUNDS_PER_FOLLOWER_ACK: u64 = 8;
@@ -59,7 +57,8 @@ impl<'a> ScriptedPeers<'a> {
     }
 
     pub(super) fn push_request(&mut self, peer: NodeId, message: PeerMessage) {
-        let arrives_at = self.now + self.run.get_round_trip(OWN_NODE, peer) / 2 + SERVICE_TIME;
+        let arrives_at =
+            self.now + self.run.get_round_trip(OWN_NODE, peer) / 2 + self.run.service_time;
         if let Some(connection) = self.connections.get_mut(&peer) {
             connection.requests.push_back((arrives_at, message));
         }

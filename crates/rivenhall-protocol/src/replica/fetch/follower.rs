@@ -27,8 +27,8 @@ const MIN_ABSENCE_COUNT: usize = 200;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer lag stretches the interval, so that the samples grow only with its logarithm.
 const SAMPLES_PER_LAG: u32 = 64;
-/// The least data per request and chain: above the longest round trip. A longer lag allows an
-/// eighth of itself.
+/// The least data per request and chain: above the longest round trip. Slow scans add to it, and a
+/// longer lag allows an eighth of itself.
 const MIN_STEP: Duration = Duration::from_millis(500);
 
 /// The position that `f + 1` peers had delivered at some time.
@@ -145,12 +145,13 @@ impl Follower {
         };
     }
 
-    fn plan_steps(&self, View { now, peers, .. }: View) -> Vec<Step> {
+    fn plan_steps(&self, View { now, peers, state, .. }: View) -> Vec<Step> {
         let lag = self.get_lag(now);
         // At first, pushed batches are still queued for this node.
         let queue_delay = peers.input_delay() * u32::from(now < self.changed_at + MAX_INPUT_DELAY);
+        let step = (MIN_STEP + 4 * state.committee().scan_interval()).max(lag / 8);
         let positions = [0, 1, 2].map(|step_count| {
-            let age = lag.saturating_sub(MIN_STEP.max(lag / 8) * step_count).max(queue_delay);
+            let age = lag.saturating_sub(step * step_count).max(queue_delay);
             let count = self.samples.partition_point(|sample| sample.time + age <= now);
             count.checked_sub(1).map(|index| &self.samples[index].position)
         });

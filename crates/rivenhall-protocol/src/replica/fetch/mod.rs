@@ -12,8 +12,7 @@ mod refetch;
 mod response;
 mod scheduler;
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::follower::Follower;
@@ -40,6 +39,8 @@ pub(super) struct Fetcher {
     scheduler: Scheduler,
     follower: Follower,
     gaps: BTreeMap<(NodeId, FetchKind), GapFetcher>,
+    /// Those that should not wait for the next scan.
+    unchecked_gaps: VecDeque<(NodeId, FetchKind)>,
     pub(super) ranges: RangeFetcher,
     pub(super) refetcher: Refetcher,
     min_scan_interval: Duration,
@@ -56,6 +57,7 @@ impl Fetcher {
             scheduler: Scheduler::new(committee),
             follower: Follower::new(committee.size()),
             gaps: keys.map(|key| (key, GapFetcher::new(key.0, key.1))).collect(),
+            unchecked_gaps: VecDeque::new(),
             ranges: RangeFetcher::default(),
             refetcher: Refetcher::default(),
             min_scan_interval: committee.scan_interval().max(MIN_STALL_TIMEOUT / 4),
@@ -133,15 +135,20 @@ impl Fetcher {
                 }
             }
             self.is_active = follower.is_active() || ranges.is_active() || scheduler.has_requests();
-            let first_key = (scheduler.certificate_budget.renew(), FetchKind::Batches);
-            for keys in [(Included(first_key), Unbounded), (Unbounded, Excluded(first_key))] {
-                for (&(chain, _), gap) in self.gaps.range_mut(keys) {
-                    let is_covered = ranges.is_covering_gap(chain, view);
-                    asked_peer =
-                        asked_peer.or(gap.advance(is_covered, follower, scheduler, view, outbox));
-                    self.is_active |= gap.is_active();
-                }
-            }
+            self.unchecked_gaps = self.gaps.keys().copied().collect();
+            self.unchecked_gaps.rotate_left(2 * scheduler.certificate_budget.renew().index());
+        }
+        // What a scan finds without a budget is checked again as responses return some.
+        let mut forced_count = usize::from(is_scan_due) * self.gaps.len();
+        while (forced_count > 0 || scheduler.has_capacity())
+            && let Some(key) = self.unchecked_gaps.pop_front()
+            && let Some(gap) = self.gaps.get_mut(&key)
+        {
+            forced_count = forced_count.saturating_sub(1);
+            self.unchecked_gaps.extend((!scheduler.has_capacity()).then_some(key));
+            let is_covered = ranges.is_covering_gap(key.0, view);
+            asked_peer = asked_peer.or(gap.advance(is_covered, follower, scheduler, view, outbox));
+            self.is_active |= gap.is_active();
         }
         if is_scan_due || ranges.has_input {
             ranges.advance(follower, scheduler, view, outbox);
@@ -160,6 +167,9 @@ impl Fetcher {
         let Self { scheduler, follower, ranges, .. } = self;
         let Some(gap) = self.gaps.get_mut(&(fetch.chain, fetch.kind)) else { return };
         let Some(has_progressed) = gap.handle_done(peer, fetch, scheduler, view) else { return };
+        if follower.is_following() && fetch.kind == FetchKind::Batches {
+            self.unchecked_gaps.push_front((fetch.chain, FetchKind::Certificate));
+        }
         // G2: an honest peer sends nothing of what it has delivered if it holds only a shard.
         let claim = view.tally.get_claims(fetch.chain).delivered[peer.index()];
         ranges.start_stream(fetch.chain, !has_progressed && claim >= fetch.first, follower, view);

@@ -35,6 +35,10 @@ const MAX_LOAD_DELAY: Duration = Duration::from_millis(700);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// At 200 ms per response, this allows 320 MB/s.
 const MAX_BUDGET_BYTES: usize = 64 << 20;
+/// While responses are slow but in time. Their peers may be busy, which a smaller budget cannot cure.
+const BUSY_BUDGET_BYTES: usize = 48 << 20;
+/// Lets many small requests share their round trips. It takes a link of 10 Mbit/s half of the timeout.
+const MIN_BUDGET_BYTES: usize = 1 << 20;
 
 /// What a request asks for. A peer has at most one request per subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -218,11 +222,14 @@ impl Scheduler {
             self.record_delay(peer, delay, view.now);
         }
         self.outstanding_bytes -= size_bytes;
-        self.budget_bytes = if view.now < sent_at + MAX_QUEUE_DELAY + 3 * round_trip {
-            MAX_BUDGET_BYTES.min(self.budget_bytes + size_bytes / 2)
-        } else {
-            self.budget_bytes.saturating_sub(size_bytes / 2)
+        let limit_bytes = match view.now - sent_at {
+            duration if duration < MAX_QUEUE_DELAY + 3 * round_trip => MAX_BUDGET_BYTES,
+            duration if duration < get_timeout(peer, view) / 2 => BUSY_BUDGET_BYTES,
+            _ => MIN_BUDGET_BYTES,
         };
+        let (budget_bytes, step_bytes) = (self.budget_bytes, size_bytes / 2);
+        self.budget_bytes =
+            limit_bytes.clamp(budget_bytes.saturating_sub(step_bytes), budget_bytes + step_bytes);
     }
 
     pub(super) fn record_delay(&mut self, peer: NodeId, delay: Duration, now: Duration) {

@@ -21,11 +21,11 @@ use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 
 /// An own ack goes to every peer this often, so that no relay can hide what exists. In a larger
 /// committee it goes to 64 of them in turn.
-/// R5: acks are cumulative, so these certify what a follower fetches, at an eighth of the cost.
-const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
 const MIN_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// Intervals stretch for lack of CPU time, and direct acks would then be a quarter of all packets.
 const ACKS_PER_DIRECT_ACK: u32 = 32;
+/// R5: acks are cumulative, so these certify what a follower fetches, at an eighth of the cost.
+const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
 /// Below the interval at which an idle node repeats its ack.
 const MAX_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(4);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
