@@ -84,5 +84,7 @@ fn r5_batches_of_a_range_are_stored_shortly_before_their_delivery() {
 #[test]
 fn r5_slow_peers_do_not_reduce_a_follower_to_one_request_at_a_time() {
     let service_time = Duration::from_millis(350);
-    measure_catch_up(&CatchUpRun { service_time, ..create_run(8, 9, 3.0) });
+    let samples = CatchUpRun { service_time, ..create_run(16, 14, 3.0) }.measure_seconds();
+    let lag = samples[samples.len() - 1].lag;
+    assert!(lag < Duration::from_secs(4), "{lag:?}");
 }

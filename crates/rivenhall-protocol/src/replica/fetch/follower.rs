@@ -30,6 +30,9 @@ const SAMPLES_PER_LAG: u32 = 64;
 /// The least data per request and chain: above the longest round trip. Slow scans add to it, and a
 /// longer lag allows an eighth of itself.
 const MIN_STEP: Duration = Duration::from_millis(500);
+/// With more undelivered bytes, a step has at most the batches of `MIN_STEP` at 64 nodes.
+const MAX_PENDING_BYTES: usize = 64 << 20;
+const MIN_STEP_COUNT: usize = 18;
 
 /// The position that `f + 1` peers had delivered at some time.
 #[derive(Clone, Debug)]
@@ -46,6 +49,8 @@ pub(super) struct Step {
     /// A request for batches is due while the chain is below this.
     pub(super) due_height: Height,
     pub(super) last_height: Height,
+    /// The ranges that start up to this are due.
+    pub(super) range_height: Height,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -155,12 +160,18 @@ impl Follower {
             let count = self.samples.partition_point(|sample| sample.time + age <= now);
             count.checked_sub(1).map(|index| &self.samples[index].position)
         });
-        let create_step = |index| {
-            let [blocking_height, due_height, last_height] =
+        // One sample may span a whole absence, and then orders nothing.
+        let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
+        let max_count =
+            if pending_bytes < MAX_PENDING_BYTES { u16::MAX.into() } else { MIN_STEP_COUNT };
+        let create_step = |(index, height): (usize, Height)| {
+            let [blocking_height, due_height, range_height] =
                 positions.map(|it| it.map_or(Height(0), |it| it[index]));
-            Step { blocking_height, due_height, last_height }
+            let due_height = due_height.min(height + max_count);
+            let last_height = range_height.min(height + 2 * max_count);
+            Step { blocking_height, due_height, last_height, range_height }
         };
-        (0..self.known_position.len()).map(create_step).collect()
+        state.delivered_heights().enumerate().map(create_step).collect()
     }
 
     fn update_samples(&mut self, View { now, state, tally, .. }: View) {

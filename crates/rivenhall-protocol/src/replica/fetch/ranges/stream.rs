@@ -111,7 +111,7 @@ impl Stream {
         let is_useful = self.may_be_compacted || !has_overlap;
         self.target_height = if is_useful { known_height } else { Height(0) };
         self.max_first_height =
-            follower.get_step(self.chain).map_or(Height(u64::MAX), |step| step.last_height);
+            follower.get_step(self.chain).map_or(Height(u64::MAX), |step| step.range_height);
         self.is_proven = missing_count > 0;
 
         let first_number = self.get_first_number(view);
