@@ -99,7 +99,13 @@ In a profile, what remains is reading bodies (three tenths), outlines (a seventh
 | Postponing on a node that is short of CPU | The lower priority already does, for 1/32 of the capacity. Steal time lasts far longer than any reserve. |
 
 On 64 machines, the median node's maintenance took 0.143 to 0.155 cores while compacting, against 0.274 to 0.302 before and 0.020 with no
-member away. Of that, 0.06 to 0.08 was system time.
+member away. A second run, with a 3 GiB budget, gave 0.134 to 0.162 against 0.025. So an absence costs 0.11 to 0.14 cores, and the target of
+0.1 is still missed. The profile there is flat: the largest symbol, the kernel's copy out of the page cache, has 8%.
+
+Half of the time is the kernel's, and the guess was the allocation of page cache for new files. Dropping shard and outline files from the
+cache after each sync was built (92040fc) and removed. A bare write and sync took 0.75, 0.83 and 0.88 ms per MiB with it, and 0.72, 0.84
+and 0.79 without. Clearing pages has only 2% of that profile, and a returning member would have been served from the disk. It never ran on the
+64 machines. Recycled files for shards were not built for the same reason.
 
 ## The log's write path
 

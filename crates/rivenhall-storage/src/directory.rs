@@ -148,14 +148,13 @@ impl Directory {
     pub(crate) fn replace_file(&self, name: FileName, parts: &[&[u8]]) -> Result<u64> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
         let file = self.create_file(&temporary_name)?;
-        if let Err(error) = file.write_gradually(parts, name) {
+        if let Err(error) = file.write_gradually(parts) {
             if error.is_disk_full() {
                 self.remove_file(&temporary_name)?;
             }
             return Err(error);
         }
         file.sync_data()?;
-        file.evict_if_rarely_read(name);
         self.rename_file(&temporary_name, name)?;
         self.sync_entries()?;
         Ok(parts.iter().map(|part| part.len() as u64).sum())
@@ -211,27 +210,18 @@ impl NamedFile {
     }
 
     /// Writes `parts` from the start, and syncs before more than [`MAX_SYNC_BYTES`] are unsynced.
-    fn write_gradually(&self, parts: &[&[u8]], name: FileName) -> Result<()> {
+    fn write_gradually(&self, parts: &[&[u8]]) -> Result<()> {
         let (mut group, mut group_bytes, mut offset) = (Vec::new(), 0, 0);
         for chunk in parts.iter().flat_map(|part| part.chunks(MAX_SYNC_BYTES / 4)) {
             if group_bytes + chunk.len() > MAX_SYNC_BYTES {
                 self.write_at(group.drain(..), offset)?;
                 self.sync_data()?;
-                self.evict_if_rarely_read(name);
                 offset += std::mem::take(&mut group_bytes) as u64;
             }
             group.push(chunk);
             group_bytes += chunk.len();
         }
         self.write_at(group, offset)
-    }
-
-    /// Compaction's files are needed only when a member returns. So each write reuses the pages of
-    /// the last one, which in a virtual machine costs far less than touching new ones.
-    fn evict_if_rarely_read(&self, name: FileName) {
-        if matches!(name, FileName::Shards(_) | FileName::Outlines(_)) {
-            self.file.evict_pages();
-        }
     }
 
     pub(crate) fn truncate(&self, size_bytes: u64) -> Result<()> {

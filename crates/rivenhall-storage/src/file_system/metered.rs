@@ -178,8 +178,4 @@ impl File for MeteredFile {
     fn sync_data(&self) -> io::Result<()> {
         self.inner.sync_data()
     }
-
-    fn evict_pages(&self) {
-        self.inner.evict_pages();
-    }
 }

@@ -57,6 +57,4 @@ pub trait File: Send + Sync {
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
     fn truncate(&self, size_bytes: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
-    /// Advises the page cache to drop the file's synced content.
-    fn evict_pages(&self) {}
 }

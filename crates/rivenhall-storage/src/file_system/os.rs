@@ -163,9 +163,4 @@ impl File for OsFile {
     fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()
     }
-
-    fn evict_pages(&self) {
-        // After a failure, the pages only stay cached.
-        let _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed);
-    }
 }

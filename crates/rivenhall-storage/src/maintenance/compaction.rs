@@ -29,8 +29,6 @@ const MAX_MISSING_PER_CHAIN: usize = 4;
 /// The pause after each scrubbed file, and how long downloaded ranges wait to share a file.
 const BACKGROUND_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_BYTES_PER_SECOND: u64 = 4 << 20;
-/// The scrub reads from the disk, and is this much slower while compaction writes to it.
-const BUSY_SCRUB_DIVISOR: u64 = 16;
 
 pub(super) enum Progress {
     Done,
@@ -54,7 +52,6 @@ pub(super) struct Compaction {
     is_missing_shards: bool,
     scrubbed_file_number: u64,
     scrub_due_at: Duration,
-    has_written_since_scrub: bool,
 }
 
 impl Maintainer {
@@ -188,7 +185,6 @@ impl Maintainer {
         {}
         self.store.shards.write_file(&self.store.directory, &self.compaction.unwritten)?;
         self.compaction.unwritten.clear();
-        self.compaction.has_written_since_scrub = true;
         self.compaction.reserved_bytes = 0;
         Ok(progress)
     }
@@ -214,17 +210,14 @@ impl Maintainer {
                 _ => {}
             }
         }
-        let Compaction { scrubbed_file_number, scrub_due_at, has_written_since_scrub, .. } =
-            &mut self.compaction;
+        let Compaction { scrubbed_file_number, scrub_due_at, .. } = &mut self.compaction;
         if now >= *scrub_due_at {
             let size_bytes;
             (*scrubbed_file_number, size_bytes) =
                 self.store.shards.scrub_file(&self.store.directory, *scrubbed_file_number)?;
-            let divisor =
-                if std::mem::take(has_written_since_scrub) { BUSY_SCRUB_DIVISOR } else { 1 };
             *scrub_due_at = now
                 + BACKGROUND_INTERVAL
-                + Duration::from_secs(divisor * size_bytes / SCRUB_BYTES_PER_SECOND);
+                + Duration::from_secs(size_bytes / SCRUB_BYTES_PER_SECOND);
         }
         Ok(())
     }
