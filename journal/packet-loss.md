@@ -134,7 +134,8 @@ times those without loss.
 
 **Subtracting the retransmissions that the peer reports as duplicates was assumed to leave only losses.** Without injected loss, parity started on 14 and 27 of 64 nodes in
 two runs with overloaded machines, and on all of 1,000 in a third. Now a second's retransmissions do not count if it or the next has a timeout, a duplicate or 25 ms of
-queueing. And parity needs four separate seconds with a loss instead of four packets.
+queueing. And parity needs four separate seconds with a loss instead of four packets. In a network namespace that dropped 0.1% or 1% of all packets, all 16 nodes
+then started it. On 2 cores without loss, none did, despite 5,157 retransmissions. These three runs had no violation, and missed the scenario's latency limits.
 
 Not measured: bursts of loss, which a block's parity does not cover, and the cost of one system call per 1,500-byte datagram, which
 `UDP_SEGMENT` would lower.
