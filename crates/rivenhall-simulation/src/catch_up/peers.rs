@@ -127,7 +127,8 @@ impl<'a> ScriptedPeers<'a> {
                 if connection.queued_bytes < MAX_QUEUED_BYTES {
                     frames.extend(self.encode_pushed_batch(signer, *round, *lanes));
                 }
-                let is_direct_round = (*round + u64::from(peer.0)).is_multiple_of(period);
+                let is_direct_round = (*round + u64::from(peer.0))
+                    .is_multiple_of(period * u64::from(self.run.node_count.div_ceil(64)));
                 if lanes.contains(Lane::Acks) || (signer == peer && is_direct_round) {
                     frames.push(encode_ack(&self.script.create_ack(signer, *round)));
                 }

@@ -22,7 +22,7 @@ const END_LAG: Duration = Duration::from_millis(750);
 const TRANSITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Per chain, on average: `START_LAG` at the longest sustained batch interval.
 const MIN_BACKLOG_COUNT: usize = 50;
-/// A node that lacks this many was away, and has no sample that is as old as its lag.
+/// A node that lacks this many on each of up to 100 chains was away, and has no sample as old as its lag.
 const MIN_ABSENCE_COUNT: usize = 200;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer lag stretches the interval, so that the samples grow only with its logarithm.
@@ -112,12 +112,11 @@ impl Follower {
     pub(super) fn advance(&mut self, is_fetching: bool, view: View, outbox: &mut Outbox) {
         let now = view.now;
         self.update_samples(view);
-        let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len();
+        let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len().min(100);
+        let chains = self.known_position.iter().zip(view.state.chains());
+        let distance = chains.map(|(it, chain)| it.count_above(chain.stored_height())).max();
         // The intake drops pushed batches that are this far ahead.
-        let is_beyond_buffer =
-            self.known_position.iter().zip(view.state.chains()).any(|(&height, chain)| {
-                height > chain.stored_height() + view.state.committee().max_pending_batches()
-            });
+        let is_beyond_buffer = distance > Some(view.state.committee().max_pending_batches());
         // In a large committee, scans and a follower's acks are rarer. With the same lags, one slow relay
         // would make its whole region follow, and no follower could get back.
         let [start_lag, end_lag] =
@@ -128,7 +127,9 @@ impl Follower {
             was_away || is_beyond_buffer || (lag >= end_lag && lag.max(input_delay) >= start_lag);
         // So does the first sample after an absence.
         let elapsed = now - self.changed_at;
-        let is_near = lag < end_lag.min(elapsed) && input_delay < start_lag;
+        // Feeds restart with a limited number of delivered batches.
+        let is_replayable = lag < END_LAG || distance < Some(MIN_STEP_COUNT);
+        let is_near = is_replayable && lag < end_lag.min(elapsed) && input_delay < start_lag;
         let mode = match self.mode {
             _ if is_far => Mode::Following,
             Mode::Following if is_near => Mode::Draining,
@@ -162,8 +163,11 @@ impl Follower {
         });
         // One sample may span a whole absence, and then orders nothing.
         let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
-        let max_count =
-            if pending_bytes < MAX_PENDING_BYTES { u16::MAX.into() } else { MIN_STEP_COUNT };
+        let max_count = if pending_bytes < MAX_PENDING_BYTES {
+            u16::MAX.into()
+        } else {
+            MIN_STEP_COUNT * state.committee().period_factor().isqrt() as usize
+        };
         let create_step = |(index, height): (usize, Height)| {
             let [blocking_height, due_height, range_height] =
                 positions.map(|it| it.map_or(Height(0), |it| it[index]));

@@ -99,20 +99,23 @@ impl Stream {
     pub(super) fn update(&mut self, follower: &Follower, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
         let known_height = follower.get_known_height(self.chain);
-        let missing_count = known_height.count_above(chain.complete_height());
+        let first_buffered =
+            view.intake.list_buffered(self.chain).next().filter(|_| !self.may_be_compacted);
+        let last_height =
+            first_buffered.map_or(known_height, |it| it.header().height.min(known_height));
+        let missing_count = last_height.count_above(chain.complete_height());
         let repeated_count = self.count_held_batches(view);
         // A range would repeat batches that this node holds, or that are queued for it. A fetch can
         // leave those out.
         let has_overlap = (view.peers.is_congested() && !follower.is_following())
             || (self.downloads.is_empty()
                 && missing_count < repeated_count * MIN_MISSING_PER_REPEATED)
-            || view.intake.find_last_missing(self.chain, view.state).is_some()
             || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
         let is_useful = self.may_be_compacted || !has_overlap;
-        self.target_height = if is_useful { known_height } else { Height(0) };
+        self.target_height = if is_useful { last_height } else { Height(0) };
         self.max_first_height =
             follower.get_step(self.chain).map_or(Height(u64::MAX), |step| step.range_height);
-        self.is_proven = missing_count > 0;
+        self.is_proven = known_height > chain.complete_height();
 
         let first_number = self.get_first_number(view);
         self.downloads.retain(|download| download.id.number >= first_number);
