@@ -63,10 +63,34 @@ back after 0.7 and 1.8 s. So a lower threshold for following would only add its 
 
 Reading connections oldest frame first was considered. It would gain little: the seven busy ones carry equal rates within 10%.
 
+## The returning machine
+
+With the changes above, a node on 64 machines was current after 56 s, with load for 55. It had no idle start, plateau or tail, and ran
+at 2.15 times the load on 3 cores. Its records led to these changes:
+
+| Change | Evidence | Result by itself |
+|---|---|---|
+| Batches share their range's buffer, shards their frame's, and two rebuilds run at a time | 40 threads; page faults took about 3% of the machine | 10 local nodes, 4 alternating runs: the returning node took 6.3 CPU seconds (5.5 to 6.4) against 6.6 (6.4 to 10.6), which is within the noise. Its peak memory was 433 to 469 MiB against 485 to 708. |
+| A range stays in memory until its batches are nearly deliverable | Maintenance took 0.3 to 0.5 cores against 0.02 when live. By reading, it copies each batch that is delivered two segments later. | Simulated: 20 to 60 MB undelivered in most seconds, against up to 200. The case from shards takes 24 s instead of 20, because fewer ranges are in flight. |
+| Above 64 MB undelivered, a step is limited by count | The first sample after an absence orders nothing | Simulated slow case: at most 142 MB undelivered instead of 255 |
+
+The second had first been rejected, because only its gain in cache hits was considered.
+
+## Slow peers and 256 chains
+
+The shorter queue of responses was itself a cliff. Every response that took over 300 ms shrank the budget, also if its peer was the
+cause, and only a scan reused the budget of a plain fetch. At 256 nodes, a third of the committee followed at 10 MB/s on idle machines.
+`--nodes 256 --restart --fault-ms 5000 --cpu-percent 350 --service-ms 350` gave 8 to 13 MB/s too.
+
+A response that is slow but in time now moves the budget towards 48 MB, and a freed budget is reused at once. That run then holds a lag of
+9 s under the full load, and with quick peers it is live after 9 s. At 64 nodes, a follower of such slow peers gains 0.2 s per second
+instead of losing 1. Two other faults showed at 256 nodes: a backlog of 5 s started no following, and following ended at a lag of
+3 s, which feeds could not replay.
+
 ## Not done
 
 | Option | Reason |
 |---|---|
 | No signature check on a range's batches | A liar could plant a wrong signature, for which the next peer would blame this node. All signatures took about 2% of the returning machine. |
 | Fewer steps per batch in the replica | It takes 0.1 to 0.15 cores at three times the load, and no function stands out. |
-| Storing a range's batches only when they are deliverable | More would be in the cache for subscribers, but 64 ranges would stay in memory. |
+| Decoding shards with GFNI | Decoding takes 7% of the returning machine while it lasts, but that phase is also bound by its 48 ranges in flight. |
