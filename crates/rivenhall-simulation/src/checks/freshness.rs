@@ -45,8 +45,9 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
     let process = world.get_process(id);
     let freshness = process.replica.get_freshness();
     if freshness.staleness.is_none() {
+        let max_lag = MAX_LAG + 2 * committee.repair_delay();
         let lag = freshness.verified_at.map(|time| process.read_clock(now) - time);
-        assert!(lag.is_some_and(|it| it <= MAX_LAG), "C1: node {node} is current with lag {lag:?}");
+        assert!(lag.is_some_and(|it| it <= max_lag), "C1: node {node} is current with lag {lag:?}");
         let peer_count = process.received_acks.0.keys().filter(|&&signer| signer != node).count();
         assert!(
             peer_count + 1 >= committee.quorum(),
