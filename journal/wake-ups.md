@@ -107,3 +107,15 @@ that stays busy does not sleep.
 
 Remote nodes, followers and congested nodes do not moderate. Nor does a node that receives datagrams, whose buffer can be as small as
 416 KiB. The simulator does not model the sleeps.
+
+The commit against its parent, in four alternating runs on an idle 32-core machine, with two workers per node:
+
+| Measure | Without | With |
+|---|---|---|
+| `node_cost` at 64 nodes and 50,000/s: cores of the whole process | 0.68, 0.69, 0.66, 0.70 | 0.58, 0.57, 0.62, 0.65 |
+| 32 nodes in 8 regions at 8,000/s: cores of the median node | 0.37, 0.31, 0.31, 0.32 | 0.27, 0.27, 0.27, 0.26 |
+| ... completion p50, ms | 290, 290, 290, 290 | 296, 296, 297, 296 |
+| ... completion p99, ms | 321, 322, 323, 322 | 331, 331, 333, 334 |
+
+I had estimated a cost of 4 ms, and it is 10. Moderation stays, because machines that are short of CPU add hundreds. On machines that
+lose no CPU, the better choice is to remove the `on_thread_park` hook in `main.rs`.
