@@ -17,6 +17,11 @@ const MAX_BLOCK_LOSS_PROBABILITY: f64 = 3e-7;
 const MAX_EXTRA_PARITY_COUNT: u16 = 3;
 /// Blocks are sent one after another, so only reordering leaves several incomplete.
 const MAX_OPEN_BLOCK_COUNT: usize = 4;
+/// A decoding from parity takes 0.45 ms however small the block is, so a sender gets one for this
+/// many bytes. Its datagrams then cost about as much CPU time per byte as its signatures do.
+const BYTES_PER_DECODING: usize = 4 << 10;
+/// How many decodings a sender gets in advance.
+const MAX_DECODING_BURST: usize = 32;
 
 /// How one block is divided. All of its fragments have the same size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +93,7 @@ impl BlockLayout {
             && (1..=self.max_parity_count()).contains(&self.parity_count)
     }
 
-    /// `fragments` has `data_count` entries.
+    /// `fragments` has at least `data_count` entries.
     fn restore_block(self, mut fragments: Fragments) -> Vec<u8> {
         let (data_count, parity_count) = (self.data_count.into(), self.parity_count.into());
         let parity = fragments.split_off(&data_count);
@@ -109,6 +114,8 @@ impl BlockLayout {
 pub struct BlockDecoder {
     /// The newest blocks, by number. A restored one has no fragments.
     blocks: BTreeMap<u64, (BlockLayout, Option<Fragments>)>,
+    /// [`BYTES_PER_DECODING`] for each decoding, less the bytes that have arrived since.
+    debt_bytes: usize,
 }
 
 /// By index.
@@ -134,10 +141,17 @@ impl BlockDecoder {
             && fragment.len() == layout.fragment_bytes();
         ensure(is_valid, PeerFault::Datagram)?;
         let Some((_, fragments)) = self.blocks.get_mut(&block_number) else { return Ok(None) };
+        self.debt_bytes = self.debt_bytes.saturating_sub(fragment.len());
+        let may_decode = self.debt_bytes <= (MAX_DECODING_BURST - 1) * BYTES_PER_DECODING;
+        let data_count = usize::from(layout.data_count);
+        let lacks_data = |fragments: &Fragments| fragments.range(..data_count).count() < data_count;
         let complete = fragments.take_if(|fragments| {
             fragments.insert(index.into(), fragment);
-            fragments.len() == usize::from(layout.data_count)
+            fragments.len() >= data_count && (may_decode || !lacks_data(fragments))
         });
+        if complete.as_ref().is_some_and(lacks_data) {
+            self.debt_bytes += BYTES_PER_DECODING;
+        }
         Ok(complete.map(|fragments| layout.restore_block(fragments)))
     }
 }
@@ -172,6 +186,29 @@ mod tests {
             }
             assert!(decoder.blocks.len() <= MAX_OPEN_BLOCK_COUNT);
         }
+    }
+
+    #[test]
+    fn decodings_are_limited_by_the_received_bytes() {
+        let (mut decoder, mut numbers) = (BlockDecoder::default(), 0..);
+        let mut count_restored = |size_bytes, indexes: &[u16]| {
+            let layout = BlockLayout::new(size_bytes, BYTES_PER_DECODING, 0.0);
+            let (expected, fragments) = encode_block(size_bytes, layout);
+            let mut blocks = Vec::new();
+            for number in numbers.by_ref().take(50) {
+                for &index in indexes {
+                    let fragment = fragments[usize::from(index)].clone();
+                    blocks
+                        .extend(decoder.insert_fragment(number, layout, index, fragment).unwrap());
+                }
+            }
+            assert!(blocks.iter().all(|block| *block == expected));
+            blocks.len()
+        };
+        // Index 0 is the data, and index 1 the parity.
+        assert_eq!(count_restored(4, &[1]), MAX_DECODING_BURST);
+        assert_eq!(count_restored(4, &[1, 0]), 50);
+        assert_eq!(count_restored(BYTES_PER_DECODING, &[1]), 50);
     }
 
     #[test]
