@@ -156,3 +156,35 @@ impl Rebuild {
         RebuildOutcome { id, range: range.map(Arc::new), liars, is_corrected: false }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Member, SigningKey};
+
+    /// A reader cannot choose its shards, so more right ones or fewer wrong ones must do no harm.
+    #[test]
+    fn g2_correction_quorum_suffices_at_every_committee_size() {
+        let members = Vec::from_iter((0..Committee::MAX_SIZE).map(|index| Member {
+            firm: format!("firm-{index}"),
+            public_key:
+                SigningKey::from_seed(blake3::hash(&index.to_le_bytes()).into()).public_key(),
+        }));
+        for node_count in 4..=Committee::MAX_SIZE {
+            let committee =
+                Committee::new(members[..node_count].to_vec(), Limits::default()).unwrap();
+            let (decoder, quorum) =
+                (create_decoder(&committee), compute_correction_quorum(&committee));
+            assert!((committee.quorum()..=node_count).contains(&quorum), "{node_count} nodes");
+            let min_right_count = committee.shard_threshold() + quorum - committee.quorum();
+            for shard_count in min_right_count..=node_count {
+                let right_count = min_right_count.max(shard_count - committee.max_faulty());
+                let min_agreement = decoder.compute_min_agreement(shard_count);
+                assert!(min_agreement <= right_count, "{shard_count} shards of {node_count}");
+            }
+            // Otherwise the library lays the codeword out differently from `erasure::get_point`.
+            let threshold = committee.shard_threshold();
+            assert!(threshold.next_power_of_two() < (node_count - threshold).next_power_of_two());
+        }
+    }
+}
