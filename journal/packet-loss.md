@@ -167,3 +167,13 @@ The first test of a slow disk had one sender of 20 MB/s in São Paulo, among 12 
 after 8 s made it 3,964 ms. The disk was not the cause: without any fault, that load needs from 7 s to over 18 s to settle after a cold start, at a
 p99 of 2 to 11 s (four seeds each, with and without detours around cuts). It fills half of a connection's 4 MiB window; the reference load fills
 about a quarter. That is not fixed. The test now spreads the same 20 MB/s over all senders, where three seeds give 344 ms, and 341 without the fault.
+
+## What a liar could do with datagrams
+
+| Fault | Fix |
+|---|---|
+| A report needed no knowledge of its probe. A liar with a host name could point it at a third party, report blindly, and have every node send its feeds there. | A report repeats a random token of the probes, and is never larger than a probe. |
+| The library's decoder transforms 65,536 points for any block. A 43-byte parity fragment took 455 µs, so 2,200 a second would occupy a worker. | One decoding per 4 KiB received, after a burst of 32. A limit per second would still give 21 liars two cores at honest rates. A block without one waits for further fragments. |
+| Any datagram, also a stranger's, suspended wake-up moderation for a second. | Only an authentic one does. |
+
+One liar can still turn a node's parity on, by reporting losses or by dropping TCP packets. That costs only the parity's bytes and CPU time.

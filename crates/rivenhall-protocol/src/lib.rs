@@ -68,6 +68,7 @@ pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
 pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;
+pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 pub use wire::number_check::{CheckRound, NumberCheck};
 pub use wire::parity::{BlockDecoder, BlockLayout};

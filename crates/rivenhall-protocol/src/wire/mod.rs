@@ -2,6 +2,7 @@
 //! is a batch, and by the data if it is a range or a shard.
 
 pub(crate) mod codec;
+pub(crate) mod datagram;
 pub(crate) mod feed;
 pub(crate) mod number_check;
 pub(crate) mod parity;

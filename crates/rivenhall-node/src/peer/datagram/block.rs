@@ -3,7 +3,7 @@
 //!
 //! A block can be lost, so its acks do not use the connection's tip dictionary.
 
-use bytes::{Buf, BufMut};
+use bytes::BufMut;
 use rivenhall_protocol::{BlockLayout, Outgoing, PeerMessage};
 use rivenhall_storage::StoreReader;
 
@@ -45,10 +45,4 @@ impl Block {
     pub(super) fn has_messages(&self) -> bool {
         self.bytes.len() > size_of::<u32>()
     }
-}
-
-/// Removes the first message from `messages`, which is a block after its timestamp.
-pub(super) fn split_message<'a>(messages: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let size_bytes = messages.try_get_u32().ok()? as usize;
-    messages.split_off(..size_bytes)
 }

@@ -26,7 +26,6 @@ pub(super) use self::path::Path;
 use self::policy::{LossMeter, PacketCounts};
 use crate::config::NodeConfig;
 use crate::listener::Listener;
-use crate::moderation::suspend_moderation;
 
 /// The kernel doubles this, which then holds a pause of 300 ms at the reference load. The sysctls
 /// `net.core.rmem_max` and `wmem_max` limit it.
@@ -101,7 +100,6 @@ impl Endpoint {
         let mut buffer = vec![0; u16::MAX.into()];
         loop {
             if let Ok(size_bytes) = socket.recv(&mut buffer).await {
-                suspend_moderation();
                 self.enqueue_datagram(&buffer[..size_bytes]);
             }
         }

@@ -1,95 +1,19 @@
-//! The format and encryption of a datagram. Integers are big-endian.
+//! The encryption of a [`Packet`].
 //!
-//! The sender's ID (`u32`) and a packet number (`u64`) are in the clear, and form the nonce. The
-//! rest is encrypted, with a key for each direction that is exported from the TLS connection.
-//!
-//! | First byte | Packet   | Followed by                                                            |
-//! |------------|----------|------------------------------------------------------------------------|
-//! | 0          | fragment | `u32` block size, `u16` data count, parity count and index, its bytes  |
-//! | 1          | probe    | 1 if the sender measures loss, or else 0; padding                      |
-//! | 2          | report   | `u64` packet number of the probe, `u64` count of packets that preceded |
+//! The sender's ID (`u32`) and a packet number (`u64`) are in the clear, big-endian, and form the
+//! nonce. The rest is encrypted, with a key for each direction that is exported from the TLS connection.
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
-use rivenhall_protocol::{BlockLayout, NodeId};
+use rivenhall_protocol::{NodeId, Packet};
 use tokio_rustls::TlsStream;
 
 use crate::peer::tls::PeerStream;
 
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL rivenhall datagram";
 const TAG_BYTES: usize = 16;
-const FRAGMENT_HEADER_BYTES: usize = 11;
 /// What a datagram adds to its fragment.
-pub(super) const OVERHEAD_BYTES: usize = NONCE_LEN + FRAGMENT_HEADER_BYTES + TAG_BYTES;
-
-#[derive(Debug, PartialEq)]
-pub(super) enum Packet {
-    /// The fragments of a block have consecutive packet numbers.
-    Fragment {
-        layout: BlockLayout,
-        index: u16,
-        bytes: Bytes,
-    },
-    /// As large as a packet with a fragment of this size.
-    Probe {
-        fragment_bytes: usize,
-        has_loss: bool,
-    },
-    Report {
-        probe_number: u64,
-        received_count: u64,
-    },
-}
-
-impl Packet {
-    pub(super) fn decode(mut bytes: Bytes) -> Option<Self> {
-        match (bytes.try_get_u8().ok()?, bytes.len() + 1) {
-            (0, FRAGMENT_HEADER_BYTES..) => {
-                let layout = BlockLayout {
-                    size_bytes: bytes.get_u32(),
-                    data_count: bytes.get_u16(),
-                    parity_count: bytes.get_u16(),
-                };
-                Some(Self::Fragment { layout, index: bytes.get_u16(), bytes })
-            }
-            (1, size_bytes @ FRAGMENT_HEADER_BYTES..) => Some(Self::Probe {
-                fragment_bytes: size_bytes - FRAGMENT_HEADER_BYTES,
-                has_loss: bytes.get_u8() != 0,
-            }),
-            (2, 17) => Some(Self::Report {
-                probe_number: bytes.get_u64(),
-                received_count: bytes.get_u64(),
-            }),
-            _ => None,
-        }
-    }
-
-    pub(super) fn is_data(&self) -> bool {
-        matches!(self, Self::Fragment { layout, index, .. } if *index < layout.data_count)
-    }
-
-    fn encode(&self, output: &mut Vec<u8>) {
-        match *self {
-            Self::Fragment { layout, index, ref bytes } => {
-                output.put_u8(0);
-                output.put_u32(layout.size_bytes);
-                for value in [layout.data_count, layout.parity_count, index] {
-                    output.put_u16(value);
-                }
-                output.put_slice(bytes);
-            }
-            Self::Probe { fragment_bytes, has_loss } => {
-                output.put_slice(&[1, has_loss.into()]);
-                output.put_bytes(0, FRAGMENT_HEADER_BYTES - 2 + fragment_bytes);
-            }
-            Self::Report { probe_number, received_count } => {
-                output.put_u8(2);
-                output.put_u64(probe_number);
-                output.put_u64(received_count);
-            }
-        }
-    }
-}
+pub(super) const OVERHEAD_BYTES: usize = NONCE_LEN + Packet::HEADER_BYTES + TAG_BYTES;
 
 /// The index of the node that `datagram` claims to come from.
 pub(super) fn read_sender_index(mut datagram: &[u8]) -> Option<usize> {
@@ -147,6 +71,8 @@ impl PacketKey {
 
 #[cfg(test)]
 mod tests {
+    use rivenhall_protocol::BlockLayout;
+
     use super::*;
 
     #[test]
@@ -155,8 +81,8 @@ mod tests {
         let (layout, bytes) = (BlockLayout::new(8, 1400, 0.0), Bytes::from_static(b"transfer"));
         for (packet, size_bytes) in [
             (Packet::Fragment { layout, index: 1, bytes }, OVERHEAD_BYTES + 8),
-            (Packet::Probe { fragment_bytes: 8, has_loss: true }, OVERHEAD_BYTES + 8),
-            (Packet::Report { probe_number: 5, received_count: 4 }, 45),
+            (Packet::Probe { token: 6, fragment_bytes: 80, has_loss: true }, OVERHEAD_BYTES + 80),
+            (Packet::Report { token: 6, probe_number: 5, received_count: 4 }, 53),
         ] {
             let mut datagram = Vec::new();
             key.seal_packet(7, &packet, &mut datagram);
@@ -170,7 +96,7 @@ mod tests {
                 assert_eq!(key.open_packet(datagram[..index].to_vec()), None);
             }
             let (number, plaintext) = key.open_packet(datagram).unwrap();
-            assert_eq!(Packet::decode(plaintext.slice(..FRAGMENT_HEADER_BYTES - 1)), None);
+            assert_eq!(Packet::decode(plaintext.slice(..Packet::HEADER_BYTES - 1)), None);
             assert_eq!((number, Packet::decode(plaintext)), (7, Some(packet)));
         }
     }

@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use rivenhall_protocol::{BlockDecoder, BlockLayout, NodeId, PeerFault, UnverifiedMessage};
+use rivenhall_protocol::{
+    BlockDecoder, BlockLayout, NodeId, Packet, PeerFault, UnverifiedMessage, split_block_frame,
+};
 use tokio::net::lookup_host;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::block::{Block, split_message};
-use super::packet::{OVERHEAD_BYTES, Packet, PacketKey};
+use super::block::Block;
+use super::packet::{OVERHEAD_BYTES, PacketKey};
 use super::policy::{CircuitBreaker, RetransmissionFilter};
 use super::{Endpoint, PeerQueue, QUEUE_LENGTH};
+use crate::moderation::suspend_moderation;
 use crate::peer::arrival::ArrivalEstimator;
 use crate::peer::connection::Connection;
 use crate::peer::error::ConnectionError;
@@ -30,6 +33,9 @@ pub(in crate::peer) struct Path {
     endpoint: Arc<Endpoint>,
     queue: Arc<PeerQueue>,
     created_at: Instant,
+    /// Random, and sent only in probes. A report must repeat it, or a liar could point its host name
+    /// at a third party, report without receiving, and have its feeds sent there.
+    token: u64,
     breaker: Mutex<CircuitBreaker>,
     /// Locked for a whole block, so that packets leave in the order of their numbers.
     sender: tokio::sync::Mutex<Sender>,
@@ -79,6 +85,7 @@ impl Path {
             endpoint: config.endpoint.clone(),
             queue,
             created_at: Instant::now(),
+            token: rand::random(),
             breaker: Mutex::default(),
             sender: Sender { key, next_number: 0, address: None, max_fragment_bytes: 0 }.into(),
             receive_key: PacketKey::export(stream, peer),
@@ -138,8 +145,8 @@ impl Path {
                 let fragment_bytes = current.segment_bytes.saturating_sub(OVERHEAD_BYTES);
                 self.sender.lock().await.max_fragment_bytes = fragment_bytes;
                 let has_loss = self.endpoint.loss_meter.lock().is_lossy;
-                self.send_control_packet(connection, Packet::Probe { fragment_bytes, has_loss })
-                    .await;
+                let probe = Packet::Probe { token: self.token, fragment_bytes, has_loss };
+                self.send_control_packet(connection, probe).await;
                 if self.breaker.lock().count_probe() == BLOCKED_PROBE_COUNT {
                     tracing::warn!(
                         peer = %connection.peer,
@@ -185,6 +192,7 @@ impl Path {
             let Some((number, plaintext)) = self.receive_key.open_packet(datagram) else {
                 continue;
             };
+            suspend_moderation();
             let packet = Packet::decode(plaintext).ok_or(PeerFault::Datagram)?;
             overhead_bytes += if packet.is_data() { OVERHEAD_BYTES as u64 } else { size_bytes };
             match packet {
@@ -198,7 +206,7 @@ impl Path {
                 }
                 // A duplicate, or one that a later one has overtaken.
                 _ if number < next_control_number => {}
-                Packet::Probe { has_loss, .. } => {
+                Packet::Probe { token, has_loss, .. } => {
                     if has_loss {
                         self.endpoint
                             .loss_meter
@@ -206,23 +214,28 @@ impl Path {
                             .handle_peer_loss(Instant::now(), connection.peer);
                     }
                     next_control_number = number.saturating_add(1);
-                    let report = Packet::Report { probe_number: number, received_count };
+                    let report = Packet::Report { token, probe_number: number, received_count };
                     self.send_control_packet(connection, report).await;
                     let size_bytes = std::mem::take(&mut overhead_bytes);
                     let event = PeerEvent::Overhead { peer: connection.peer, size_bytes };
                     connection.transport.send_event(event).await;
                 }
-                Packet::Report { probe_number, received_count } => {
+                Packet::Report { token, probe_number, received_count } => {
                     next_control_number = number.saturating_add(1);
-                    self.handle_report(probe_number, received_count).await?;
+                    self.handle_report(token, probe_number, received_count).await?;
                 }
             }
             received_count += 1;
         }
     }
 
-    async fn handle_report(&self, probe_number: u64, received_count: u64) -> Result<(), PeerFault> {
-        if probe_number >= self.sender.lock().await.next_number {
+    async fn handle_report(
+        &self,
+        token: u64,
+        probe_number: u64,
+        received_count: u64,
+    ) -> Result<(), PeerFault> {
+        if token != self.token || probe_number >= self.sender.lock().await.next_number {
             return Err(PeerFault::Datagram);
         }
         let counts = self.breaker.lock().handle_report(probe_number, received_count);
@@ -241,7 +254,7 @@ async fn pass_block(
     arrival.handle_timestamp(Instant::now(), block.try_get_u32().or(Err(PeerFault::Datagram))?);
     let mut frames = Vec::new();
     while !block.is_empty() {
-        let message = split_message(&mut block).ok_or(PeerFault::Datagram)?;
+        let message = split_block_frame(&mut block).ok_or(PeerFault::Datagram)?;
         let acquisition = byte_share.clone().acquire_many_owned(message.len() as u32);
         let permit = acquisition.await.or(Err(ConnectionError::Stopping))?;
         // Caches retain a batch, which must not pin the whole block.
