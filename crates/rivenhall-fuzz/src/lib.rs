@@ -1,6 +1,7 @@
 //! Fuzz targets for the decoders, and their seed corpora. `journal/verification.md` lists them.
 
 mod draft;
+mod erasure;
 mod files;
 mod node;
 mod sample;

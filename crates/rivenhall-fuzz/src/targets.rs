@@ -10,6 +10,7 @@ use rivenhall_storage::MemoryFileSystem;
 use serde::Serialize;
 
 use crate::draft::{Draft, Signer};
+use crate::erasure::*;
 use crate::files::*;
 use crate::node::{COMMITTEE, Node, list_peers};
 use crate::sample::{LIAR, RECEIVER, SAMPLE};
@@ -40,6 +41,8 @@ pub const TARGETS: &[Target] = &[
         list_seeds: || encode_seeds(SAMPLE.frames.iter().map(|it| Draft::from_frame(&it.frame))),
     },
     Target { name: "compact_acks", run_input: decode_compact_acks, list_seeds: list_ack_seeds },
+    Target { name: "datagrams", run_input: decode_datagrams, list_seeds: list_datagram_seeds },
+    Target { name: "rebuild", run_input: rebuild_range, list_seeds: list_rebuild_seeds },
     Target { name: "replica", run_input: run_replica, list_seeds: list_replica_seeds },
     Target {
         name: "log_record",
@@ -94,12 +97,12 @@ pub const TARGETS: &[Target] = &[
     },
 ];
 
-fn encode_seeds(values: impl Iterator<Item = impl Serialize>) -> Seeds {
+pub(crate) fn encode_seeds(values: impl Iterator<Item = impl Serialize>) -> Seeds {
     values.map(|value| postcard::to_stdvec(&value).unwrap()).collect()
 }
 
 /// What a node forwards must decode at its peers.
-fn decode_frame(frame: Bytes) -> Option<()> {
+pub(crate) fn decode_frame(frame: Bytes) -> Option<()> {
     let forwarded = PeerMessage::decode(frame, &COMMITTEE).ok()?.encode();
     assert_eq!(PeerMessage::decode(forwarded.to_frame(), &COMMITTEE).unwrap().encode(), forwarded);
     Some(())
