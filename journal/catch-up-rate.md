@@ -74,7 +74,8 @@ at 2.15 times the load on 3 cores. Its records led to these changes:
 | A range stays in memory until its batches are nearly deliverable | Maintenance took 0.3 to 0.5 cores against 0.02 when live. By reading, it copies each batch that is delivered two segments later. | Simulated: 20 to 60 MB undelivered in most seconds, against up to 200. The case from shards takes 24 s instead of 20, because fewer ranges are in flight. |
 | Above 64 MB undelivered, a step is limited by count | The first sample after an absence orders nothing | Simulated slow case: at most 142 MB undelivered instead of 255 |
 
-The second had first been rejected, because only its gain in cache hits was considered.
+The second had first been rejected, because only its gain in cache hits was considered. With the first two, at 00f613c, a node on
+64 machines was current 32 s after 45 s away, with a 3 GiB budget.
 
 ## Slow peers and 256 chains
 
