@@ -181,3 +181,8 @@ The redesign in [following](following.md) had changed the limits of three fault 
 | `r4_unanswered_first_range…` | From 8 ranges to 16 | 8 until a first range has arrived on any chain. Counting per chain slowed ten simulated catch-ups from 14.4 s to 16.0 s on average; this gives 14.1 s. |
 | `r6_node_requests_no_new_batches…` | From 10 batches to 40 | 10. A node also follows once pushed batches would exceed its reorder buffer. |
 | `r6_relay_that_fails_again…` | An outage of 40 batches instead of 20, and a return after 110 instead of 80 | 20 and 80, with a ninth node and known round trips. With 8 nodes, only `f` claims reach the region during the second outage, and R3 forbids acting on those. The test had changed together with the removal of suspensions, so those, and not the backoff, probably made it pass. The 8-node case remains as a second test. |
+
+That last row was wrong: the released test had found a regression. R3 allows one request for an unproven claim, and only R1's extra second
+delayed it. Without the batch, a node cannot see that its relay lags, so every outage of up to a second stalled the region for its whole duration,
+and the backoff never grew. R1 now skips that second if the relay has sent nothing since the gap opened. With known round trips, the region's
+highest lag in three successive outages was 3, 19 and 18 batches; it is now 3, 3 and 0. The released test passes with its 8 nodes and its limits.

@@ -144,7 +144,7 @@ fn assert_second_backoff_is_longer(
 
 /// The acks of `f + 1` nodes reach the second region through other relays, and prove the gap.
 #[test]
-fn r6_relay_that_fails_again_returns_later() {
+fn r6_relay_that_fails_again_returns_later_after_a_proven_gap() {
     let mut load = Load::with_region_sizes([4, 5]);
     for node in &mut load.cluster.nodes {
         (0..9).for_each(|peer| node.replica.handle_round_trip(NodeId(peer), 20 * MILLISECOND));
@@ -152,11 +152,10 @@ fn r6_relay_that_fails_again_returns_later() {
     assert_second_backoff_is_longer(load, 4, 20, 80);
 }
 
-/// R3: the claims of `f` nodes prove nothing, so only the sender's direct ack reveals the failure.
-/// The relay misses the end of its subscriptions, which are repeated after 100 batches.
+/// R1: the acks of only `f` nodes reach the second region.
 #[test]
-fn r6_relay_that_fails_again_returns_later_if_only_direct_acks_reveal_it() {
-    assert_second_backoff_is_longer(Load::with_region_sizes([3, 5]), 3, 40, 110);
+fn r6_relay_that_fails_again_returns_later() {
+    assert_second_backoff_is_longer(Load::with_region_sizes([3, 5]), 3, 20, 80);
 }
 
 /// Node 3 acks only its own batch, which node 2 does not get. Node 0 needs the acks of node 2.

@@ -15,6 +15,7 @@ use crate::replica::view::View;
 use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
 use crate::types::output::FetchResponse;
+use crate::wire::feed::Lane;
 use crate::wire::{Fetch, FetchKind, HeightMask, PeerMessage};
 
 /// How much longer a gap waits if nothing depends on it yet: three of the longest round trips.
@@ -263,6 +264,7 @@ impl GapFetcher {
         // it. What a peer has delivered, its next batch depends on.
         let is_urgent = is_proven
             || self.find_last_missing(view).is_some()
+            || self.is_relay_suspect(gap, view)
             || view.tally.get_claims(self.chain).delivered.iter().any(|&it| it > gap.height);
         let start = if is_urgent && !self.is_awaiting_batches(view) {
             gap.progressed_at.min(gap.opened_at + view.peers.get_lateness_timeout())
@@ -270,6 +272,14 @@ impl GapFetcher {
             gap.opened_at + AGE_TIMEOUT
         };
         start + compute_wait_time(self.estimate_response_bytes(1, view), view)
+    }
+
+    /// Whether the chain's relay counts as healthy, and has sent nothing since `gap` opened. Behind a
+    /// failed relay, a large region can leave fewer than `f + 1` nodes to prove the gap.
+    fn is_relay_suspect(&self, gap: Gap, View { peers, .. }: View) -> bool {
+        let mut relays = peers.topology.list_relays(self.chain, Lane::Acks);
+        let relay = relays.find(|&relay| peers.can_relay(relay));
+        relay.is_some_and(|relay| peers.get_last_received_time(relay) < gap.opened_at)
     }
 
     /// Whether the next batch is missing, and this node has its certificate or the acks for one.

@@ -144,6 +144,10 @@ impl Peers {
         self[peer].health.is_silent
     }
 
+    pub(super) fn get_last_received_time(&self, peer: NodeId) -> Duration {
+        self[peer].health.last_received_at
+    }
+
     pub(super) fn handle_queue_delay(&mut self, peer: NodeId, delay: Duration) {
         let increase = delay.saturating_sub(self.input_delay_meter.replace_delay(peer, delay));
         // With parity, only the connections without a feed stall, which delays nothing.
