@@ -64,8 +64,12 @@ fn s4_superseded_tip_behind_an_unackable_opening_is_covered_by_its_ancestor() {
     let fixture = Fixture::with_firms(7, 1);
     let chain = fixture.create_chain(LIAR, 2, "a");
     let opening = sign_dependent_opening(&fixture, &chain[0], 1);
-    for is_restarted in [false, true] {
+    for (is_certified, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
+    {
         let mut cluster = create_superseded_report(&fixture, 1, &chain);
+        for node in cluster.nodes[1..6].iter_mut().filter(|_| is_certified) {
+            node.receive_certified_batches(&chain[..1]);
+        }
         cluster.nodes[0].receive_batches([&chain[0], &opening]);
         if is_restarted {
             let record_count = cluster.nodes[0].log.records.len();
@@ -76,6 +80,9 @@ fn s4_superseded_tip_behind_an_unackable_opening_is_covered_by_its_ancestor() {
                 nodes[0].handle_frame(LIAR, &opening);
             }
         });
+        if is_certified {
+            assert_eq!(cluster.nodes[0].get_member(LIAR.into()).delivered_height, Height(1));
+        }
         for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
             let mut opening = fixture.create_opening(1, &chain[0], [&chain[0]; 5]);
             opening.acks[0] = prove_newest_tip(&mut node);

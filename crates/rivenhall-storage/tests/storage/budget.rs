@@ -65,6 +65,16 @@ fn ten_budgets_pass_through_and_a_restart_reads_less_than_one() {
     assert!(retained_count * PAYLOAD_BYTES > BUDGET_BYTES / 4, "{retained_count} are retained");
 }
 
+fn assert_refusal_names_holder(cluster: &mut Cluster, holder: Holder) {
+    let holders = vec![holder];
+    let expected = if cluster.is_charging_firms {
+        RefusalReason::ShareExceeded { holders }
+    } else {
+        RefusalReason::DiskFull { holders }
+    };
+    assert_eq!(cluster.run_until_refusal(), expected);
+}
+
 #[test]
 fn full_cluster_names_the_absent_node_and_resumes_when_it_returns_or_is_abandoned() {
     let holder = Holder::Node(NodeId(3));
@@ -73,13 +83,7 @@ fn full_cluster_names_the_absent_node_and_resumes_when_it_returns_or_is_abandone
         let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
         cluster.is_charging_firms = is_charging_firms;
         cluster.isolate_node(NodeId(3));
-        let holders = vec![holder.clone()];
-        let expected = if is_charging_firms {
-            RefusalReason::ShareExceeded { holders }
-        } else {
-            RefusalReason::DiskFull { holders }
-        };
-        assert_eq!(cluster.run_until_refusal(), expected);
+        assert_refusal_names_holder(&mut cluster, holder.clone());
         if is_abandoned {
             for node in &mut cluster.nodes[..3] {
                 node.replica.set_abandoned(CommitId(0), &holder, true).unwrap();
@@ -114,16 +118,18 @@ fn returning_node_delivers_a_backlog_larger_than_its_budget() {
 
 #[test]
 fn file_system_smaller_than_the_budget_acts_as_the_budget() {
-    let mut cluster = Cluster::new(StoreOptions::default());
-    cluster.is_charging_firms = false;
-    cluster.nodes[0].file_system.set_capacity_bytes(BUDGET_BYTES);
-    cluster.run_rounds_within_budget(2 * ROUNDS_PER_BUDGET);
+    for is_charging_firms in [false, true] {
+        let mut cluster = Cluster::new(StoreOptions::default());
+        cluster.is_charging_firms = is_charging_firms;
+        cluster.nodes[0].file_system.set_capacity_bytes(BUDGET_BYTES);
+        cluster.run_rounds_within_budget(2 * ROUNDS_PER_BUDGET);
 
-    cluster.isolate_node(NodeId(3));
-    assert!(matches!(cluster.run_until_refusal(), RefusalReason::DiskFull { .. }));
-    cluster.nodes[0].file_system.clear_faults();
-    cluster.run_idle_steps();
-    cluster.run_round();
+        cluster.isolate_node(NodeId(3));
+        assert_refusal_names_holder(&mut cluster, Holder::Node(NodeId(3)));
+        cluster.nodes[0].file_system.clear_faults();
+        cluster.run_idle_steps();
+        cluster.run_round();
+    }
 }
 
 #[test]
