@@ -52,7 +52,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [packet-loss](packet-loss.md) | Datagrams with parity, while links lose packets |
 | [allocator](allocator.md) | mimalloc with huge pages |
 | [client-scheduling](client-scheduling.md) | Priority paid in bytes, and one scan for many filters |
-| [wake-ups](wake-ups.md) | Two workers and no moderation; where the node's CPU time goes |
+| [wake-ups](wake-ups.md) | Two workers, which sleep between polls under load; where the node's CPU time goes |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |

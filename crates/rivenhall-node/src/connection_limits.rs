@@ -4,7 +4,7 @@
 use rivenhall_protocol::InvalidInput;
 use rustix::process::{Resource, getrlimit};
 
-/// The socket, its duplicate for restarting BBR, and the handshake that replaces it.
+/// The socket, its duplicate for options and statistics, and the handshake that replaces it.
 const DESCRIPTORS_PER_PEER: usize = 3;
 
 /// Two files for each of the blocking pool's 512 threads, and 256 for the log, the archive and the

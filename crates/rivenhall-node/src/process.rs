@@ -54,8 +54,8 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Starts `binary_path node run` and appends its output to `log_path`. `http_address` is where the
-    /// configuration makes the node serve `/readyz`, and `local_node_count` nodes share this machine. Must be called
-    /// within a Tokio runtime.
+    /// configuration makes the node serve `/readyz`, and `local_node_count` nodes share this machine.
+    /// Must be called within a Tokio runtime.
     pub fn spawn(
         binary_path: &Path,
         config_path: &Path,

@@ -1,7 +1,7 @@
 //! The TCP congestion control, receive window and statistics of peer connections.
 //!
-//! Both are set before a connection is established. A socket that starts with BBR keeps pacing its
-//! packets on some kernels, whatever replaces it.
+//! The options are set before a connection is established. A socket that starts with BBR keeps
+//! pacing its packets on some kernels, whatever replaces it.
 
 use std::convert::Infallible;
 use std::fmt::Display;

@@ -24,14 +24,15 @@ use crate::wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 const MIN_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// Intervals stretch for lack of CPU time, and direct acks would then be a quarter of all packets.
 const ACKS_PER_DIRECT_ACK: u32 = 32;
-/// R5: acks are cumulative, so these certify what a follower fetches, at an eighth of the cost.
-const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
 /// Below the interval at which an idle node repeats its ack.
 const MAX_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(4);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.
 const MAX_ACK_COUNT: usize = 64;
+/// R5: how often a follower gets an ack, per 64 nodes. Acks are cumulative, so this certifies what
+/// it fetches at an eighth of the cost.
+const FOLLOWER_ACK_INTERVAL: Duration = Duration::from_millis(230);
 
 /// The feeds of one signer.
 #[derive(Clone, Debug, Default)]

@@ -31,7 +31,7 @@ pub(super) struct Load {
     pub(super) has_lag: bool,
 }
 
-/// Of one firm.
+/// One firm's usual rate, and its limit during a flood.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct FloodLimit {
     pub(super) usual_rate: f64,

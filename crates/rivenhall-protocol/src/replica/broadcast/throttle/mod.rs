@@ -164,7 +164,7 @@ impl Throttle {
         self.flows.iter_mut().for_each(|flow| flow.add_tokens(elapsed, max_batch_cost));
     }
 
-    /// Returns their sum.
+    /// Returns the total rate of all chains.
     fn measure_rates(&mut self, elapsed: Duration, state: &DurableState) -> f64 {
         for (flow, node) in self.flows.iter_mut().zip(state.committee().node_ids()) {
             let chain = state.get_chain(node);
