@@ -165,7 +165,7 @@ fn run_replica(input: &[u8]) -> Option<()> {
     node.run_step(STEP_DURATION).unwrap();
     assert_ne!(node.replica.phase(), Phase::Halted);
     let list_chains = |node: &Node| {
-        let members = node.replica.get_status().members.into_iter();
+        let members = node.replica.status_view().get_status().members.into_iter();
         Vec::from_iter(members.map(|it| (it.stored_height, it.acked_height, it.delivered_height)))
     };
     assert_eq!(list_chains(&Node::start(RECEIVER, node.disk.clone()).unwrap()), list_chains(&node));

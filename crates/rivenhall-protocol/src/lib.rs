@@ -18,7 +18,7 @@ pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
-    Staleness, format_nodes,
+    Staleness, StatusView, format_nodes,
 };
 pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};

@@ -221,7 +221,7 @@ fn get_consumer_name() -> ConsumerName {
 }
 
 fn commit_deliveries(replica: &mut Replica) {
-    let members = replica.get_status().members.into_iter();
+    let members = replica.status_view().get_status().members.into_iter();
     let cursor = members.map(|it| MessageId { sender: it.node, sequence: it.delivered_sequence });
     let result = replica.commit_cursor(CommitId(0), get_consumer_name(), cursor.collect());
     result.expect("the consumer is declared");

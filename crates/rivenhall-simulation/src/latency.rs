@@ -256,10 +256,9 @@ impl Publisher {
         self.publish_times.extend(is_measured.then_some(world.now));
         let size_bytes = run.payload_sizes.get(self.node.index()).unwrap_or(&1);
         let has_capacity = || {
-            machine
-                .process
-                .as_ref()
-                .is_some_and(|it| it.replica.get_status().queued_bytes < FLOOD_QUEUE_BYTES)
+            machine.process.as_ref().is_some_and(|it| {
+                it.replica.status_view().get_status().queued_bytes < FLOOD_QUEUE_BYTES
+            })
         };
         let is_bursting = run.burst_period.contains(&(world.now - LOAD_START))
             && run.flooding_node.is_none_or(|node| node == self.node && has_capacity());
@@ -275,7 +274,7 @@ impl Publisher {
     /// C2 refuses a backlog, which leaves the node with nothing queued or undelivered.
     fn retry_refused_messages(&self, world: &mut World) {
         let process = world.machines[self.node.index()].process_id().expect("no process stops");
-        let status = world.get_process(process).replica.get_status();
+        let status = world.get_process(process).replica.status_view().get_status();
         let chain = &status.members[self.node.index()];
         let indexes = chain.delivered_sequence.0 as usize..self.payload_sizes.len();
         if status.queued_bytes == 0

@@ -171,7 +171,7 @@ pub(crate) fn stop_process(world: &mut World, index: usize) {
     if let Some(process) = world.machines[index].process.take() {
         trace!(world, "machine {index} stops");
         if !world.machines[index].is_faulty {
-            world.coverage.add_counters(process.replica.counters());
+            world.coverage.add_counters(process.replica.status_view().counters());
         }
         network::schedule_reconnection(world, index, SECOND);
     }

@@ -41,7 +41,8 @@ pub(crate) enum Readiness {
 
 impl Readiness {
     pub(super) fn from_replica(replica: &Replica) -> Self {
-        match (replica.find_outage(), replica.get_freshness().staleness) {
+        match (replica.status_view().find_outage(), replica.status_view().get_freshness().staleness)
+        {
             // Each cause precedes its effect: a full file system stalls the log, and a node with a
             // stalled log loses its peers.
             (Some(reason @ RefusalReason::DiskFull { .. }), _) => Self::Refusing(reason),
@@ -176,14 +177,15 @@ impl EngineHandle {
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status, EngineStopped> {
-        self.inspect_replica(Replica::get_status).await
+        self.inspect_replica(|replica| replica.status_view().get_status()).await
     }
 
     /// C1: why the node is not current, and the age of the peers' reports that it has caught up with.
     pub(crate) async fn get_freshness(
         &self,
     ) -> Result<(Option<Staleness>, Option<Duration>), EngineStopped> {
-        let freshness = self.inspect_replica(Replica::get_freshness).await?;
+        let freshness =
+            self.inspect_replica(|replica| replica.status_view().get_freshness()).await?;
         let lag = freshness.verified_at.map(|time| (self.clock_origin + time).elapsed());
         Ok((freshness.staleness, lag))
     }
@@ -191,11 +193,11 @@ impl EngineHandle {
     pub(crate) async fn get_dissemination_status(
         &self,
     ) -> Result<DisseminationStatus, EngineStopped> {
-        self.inspect_replica(Replica::get_dissemination_status).await
+        self.inspect_replica(|replica| replica.status_view().get_dissemination_status()).await
     }
 
     pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {
-        self.inspect_replica(Replica::diagnose_members).await
+        self.inspect_replica(|replica| replica.status_view().diagnose_members()).await
     }
 
     /// `node` is any node of the producer's firm.
@@ -204,7 +206,10 @@ impl EngineHandle {
         node: NodeId,
         producer: ProducerName,
     ) -> Result<ProducerProgress, EngineStopped> {
-        self.inspect_replica(move |replica| replica.get_producer_progress(node, &producer)).await
+        self.inspect_replica(move |replica| {
+            replica.status_view().get_producer_progress(node, &producer)
+        })
+        .await
     }
 
     async fn inspect_replica<T: Send + 'static>(

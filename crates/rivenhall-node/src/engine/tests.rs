@@ -236,7 +236,7 @@ async fn checkpoints_written_under_load_restore_the_state() {
     let (state, ..) =
         open_store(fixture.disk, fixture.committee, NODE, StoreOptions::default()).unwrap();
     let replica = Replica::new(state, SigningKey::from_seed([0; 32]), Settings::default(), 0);
-    assert_eq!(replica.get_status().members[0].stored_height, height);
+    assert_eq!(replica.status_view().get_status().members[0].stored_height, height);
 }
 
 #[tokio::test]

@@ -42,7 +42,7 @@ use self::relay::{Forwarder, Router};
 use self::retention::{Retention, holders};
 pub use self::settings::Settings;
 use self::snapshots::Snapshots;
-pub use self::status::BufferUsage;
+pub use self::status::{BufferUsage, StatusView};
 use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
@@ -55,7 +55,7 @@ use crate::types::expiry_clock::ExpiryClock;
 use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
-use crate::types::output::{Outgoing, Output, SessionId};
+use crate::types::output::{Outgoing, Output, Phase, SessionId};
 use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
@@ -506,7 +506,7 @@ impl Replica {
 
     /// Returns whether it signed an ack.
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
-        let outage = self.find_outage();
+        let outage = self.status_view().find_outage();
         let Self { key, state, outbox, pacer, tally, .. } = self;
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
@@ -560,6 +560,14 @@ impl Replica {
     /// peer, so that one flooding chain cannot make the log backlogged for all.
     pub fn is_log_busy(&self) -> bool {
         self.outbox.unsynced_bytes() >= outbox::CHAIN_UNSYNCED_BYTES
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.recovery.get_phase(&self.state)
+    }
+
+    pub fn status_view(&self) -> StatusView<'_> {
+        StatusView(self)
     }
 
     /// The state after every record so far, including those that are not yet durable.

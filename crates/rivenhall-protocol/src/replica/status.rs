@@ -24,41 +24,44 @@ pub struct BufferUsage {
     pub ack_count: usize,
 }
 
-impl Replica {
-    pub fn has_quorum(&self) -> bool {
-        self.peers.count_reachable() >= self.state.committee().quorum()
+/// The result of [`Replica::status_view`].
+#[derive(Clone, Copy)]
+pub struct StatusView<'a>(pub(super) &'a Replica);
+
+impl<'a> StatusView<'a> {
+    fn has_quorum(self) -> bool {
+        let Replica { peers, state, .. } = self.0;
+        peers.count_reachable() >= state.committee().quorum()
     }
 
     /// Why the node refuses every new message now, if it does.
-    pub fn find_outage(&self) -> Option<RefusalReason> {
+    pub fn find_outage(self) -> Option<RefusalReason> {
+        let Replica { state, peers, retention, .. } = self.0;
         if !self.has_quorum() {
-            let quorum = self.state.committee().quorum();
-            Some(RefusalReason::NoQuorum { reachable_count: self.peers.count_reachable(), quorum })
-        } else if self.phase() != Phase::Active {
-            Some(RefusalReason::Recovering(self.phase()))
-        } else if self.state.own_chain().evidence.is_some() {
+            let quorum = state.committee().quorum();
+            Some(RefusalReason::NoQuorum { reachable_count: peers.count_reachable(), quorum })
+        } else if self.0.phase() != Phase::Active {
+            Some(RefusalReason::Recovering(self.0.phase()))
+        } else if state.own_chain().evidence.is_some() {
             Some(RefusalReason::Equivocated)
         } else if self.is_disk_full() {
             Some(RefusalReason::DiskFull { holders: self.list_holders() })
-        } else if self.retention.shares.is_own_firm_refused(&self.peers, &self.state) {
+        } else if retention.shares.is_own_firm_refused(peers, state) {
             Some(RefusalReason::ShareExceeded { holders: self.list_holders() })
         } else {
-            self.retention.find_digest_limit(&self.state).map(RefusalReason::LimitReached)
+            retention.find_digest_limit(state).map(RefusalReason::LimitReached)
         }
     }
 
-    pub fn phase(&self) -> Phase {
-        self.recovery.get_phase(&self.state)
-    }
-
-    pub fn get_status(&self) -> Status {
+    pub fn get_status(self) -> Status {
+        let Replica { peers, state, retention, batcher, .. } = self.0;
         let get_member_status = |node| {
-            let (peer, chain) = (&self.peers[node], self.state.get_chain(node));
+            let (peer, chain) = (&peers[node], state.get_chain(node));
             MemberStatus {
                 node,
-                is_connected: peer.is_connected || node == self.state.node(),
+                is_connected: peer.is_connected || node == state.node(),
                 round_trip: peer.round_trip,
-                incarnation: self.state.get_incarnation(node),
+                incarnation: state.get_incarnation(node),
                 stored_height: chain.stored_height(),
                 acked_height: chain.acked_tip().height,
                 delivered_height: chain.delivered_height(),
@@ -69,75 +72,82 @@ impl Replica {
             }
         };
         Status {
-            node: self.state.node(),
-            phase: self.phase(),
-            reachable_count: self.peers.count_reachable(),
+            node: state.node(),
+            phase: self.0.phase(),
+            reachable_count: peers.count_reachable(),
             has_quorum: self.has_quorum(),
             is_disk_full: self.is_disk_full(),
-            retention: self.retention.get_status(self.list_holders(), &self.state),
-            queued_bytes: self.batcher.queued_bytes(),
+            retention: retention.get_status(self.list_holders(), state),
+            queued_bytes: batcher.queued_bytes(),
             warnings: self.list_warnings(),
-            members: self.state.committee().node_ids().map(get_member_status).collect(),
+            members: state.committee().node_ids().map(get_member_status).collect(),
         }
     }
 
     /// C1, as of the last call of [`Self::advance`].
-    pub fn get_freshness(&self) -> Freshness {
-        self.freshness.get_freshness(self.state.committee().quorum())
+    pub fn get_freshness(self) -> Freshness {
+        let Replica { freshness, state, .. } = self.0;
+        freshness.get_freshness(state.committee().quorum())
     }
 
-    pub fn get_dissemination_status(&self) -> DisseminationStatus {
+    pub fn get_dissemination_status(self) -> DisseminationStatus {
+        let Replica { fetcher, peers, state, outbox, .. } = self.0;
         DisseminationStatus {
-            is_following: self.fetcher.is_following(),
-            overload_level: self.peers[self.state.node()].overload_level,
-            counters: self.outbox.counters.clone(),
+            is_following: fetcher.is_following(),
+            overload_level: peers[state.node()].overload_level,
+            counters: outbox.counters.clone(),
         }
     }
 
-    pub fn counters(&self) -> &Counters {
-        &self.outbox.counters
+    pub fn counters(self) -> &'a Counters {
+        &self.0.outbox.counters
     }
 
     /// Indexed by node. It takes time quadratic in the committee's size.
-    pub fn diagnose_members(&self) -> Vec<MemberDiagnosis> {
-        diagnose_members(&self.peers, &self.tally, &self.state)
+    pub fn diagnose_members(self) -> Vec<MemberDiagnosis> {
+        let Replica { peers, tally, state, .. } = self.0;
+        diagnose_members(peers, tally, state)
     }
 
     /// `node` is any node of the producer's firm.
-    pub fn get_producer_progress(&self, node: NodeId, producer: &ProducerName) -> ProducerProgress {
-        ProducerProgress::new(node, producer, &self.state)
+    pub fn get_producer_progress(self, node: NodeId, producer: &ProducerName) -> ProducerProgress {
+        ProducerProgress::new(node, producer, &self.0.state)
     }
 
-    pub fn get_buffer_usage(&self, member: NodeId) -> BufferUsage {
-        let chain = self.state.get_chain(member);
+    pub fn get_buffer_usage(self, member: NodeId) -> BufferUsage {
+        let Replica { state, intake, tally, .. } = self.0;
+        let chain = state.get_chain(member);
         BufferUsage {
             pending_count: chain.pending_count(),
             pending_bytes: chain.pending_bytes(),
-            reordered_count: self.intake.count_buffered(member),
-            ack_count: self.tally.count_acks(member),
+            reordered_count: intake.count_buffered(member),
+            ack_count: tally.count_acks(member),
         }
     }
 
-    fn is_disk_full(&self) -> bool {
-        self.retention.is_disk_full(&self.outbox.space, &self.state)
+    fn is_disk_full(self) -> bool {
+        let Replica { retention, outbox, state, .. } = self.0;
+        retention.is_disk_full(&outbox.space, state)
     }
 
-    fn list_holders(&self) -> Vec<Holder> {
-        self.retention.list_holders(&self.recovery, &self.tally, &self.state)
+    fn list_holders(self) -> Vec<Holder> {
+        let Replica { retention, recovery, tally, state, .. } = self.0;
+        retention.list_holders(recovery, tally, state)
     }
 
-    fn list_warnings(&self) -> Vec<Warning> {
-        let chains = self.state.committee().node_ids();
-        let limits = chains.flat_map(|chain| self.state.list_limit_usage(chain, WARNING_PERCENT));
-        let rejoin = self.snapshots.is_rejoin_needed().then_some(Warning::RejoinNeeded);
-        let floor = self.retention.report.snapshot_floor.as_deref().unwrap_or_default();
-        let holders = self.state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
-        let shards = self.retention.report.is_missing_shards.then_some(Warning::MissingShards);
+    fn list_warnings(self) -> Vec<Warning> {
+        let Replica { state, snapshots, retention, pacer, .. } = self.0;
+        let chains = state.committee().node_ids();
+        let limits = chains.flat_map(|chain| state.list_limit_usage(chain, WARNING_PERCENT));
+        let rejoin = snapshots.is_rejoin_needed().then_some(Warning::RejoinNeeded);
+        let floor = retention.report.snapshot_floor.as_deref().unwrap_or_default();
+        let holders = state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
+        let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
         (rejoin.into_iter().chain(shards).chain(holders))
-            .chain(self.state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
+            .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(limits.map(Warning::Limit))
-            .chain(self.retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))
-            .chain(self.pacer.throttle.get_cause().map(Warning::Throttled))
+            .chain(retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))
+            .chain(pacer.throttle.get_cause().map(Warning::Throttled))
             .collect()
     }
 }

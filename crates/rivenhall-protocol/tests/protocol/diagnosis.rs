@@ -5,7 +5,7 @@ use rivenhall_protocol::{Blocker, Requirement};
 use crate::harness::*;
 
 fn find_blocker(node: &Node, chain: usize) -> Option<Blocker> {
-    node.replica.diagnose_members().remove(chain).blocker
+    node.replica.status_view().diagnose_members().remove(chain).blocker
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn r3_one_claim_causes_neither_lag_nor_a_blocker() {
     let mut node = Node::new(&fixture, 0);
     for (signer, lags, blocker) in [(1, [0; 4], None), (2, [5, 0, 0, 5], Some(Blocker::Body))] {
         node.receive_frame(signer, &fixture.sign_ack(signer, 1, &[tip], &[tip]));
-        let members = node.replica.diagnose_members();
+        let members = node.replica.status_view().diagnose_members();
         assert_eq!(Vec::from_iter(members.iter().map(|member| member.lag_batch_count)), lags);
         assert_eq!(members[1].blocker, blocker);
     }

@@ -10,7 +10,7 @@ const CHECK_DURATION: Duration = Duration::from_millis(400);
 
 fn find_staleness_after(node: &mut Node, duration: Duration) -> Option<Staleness> {
     node.run_for(duration);
-    node.replica.get_freshness().staleness
+    node.replica.status_view().get_freshness().staleness
 }
 
 /// Each of `peers` reports that it has delivered `batches`.
@@ -120,7 +120,7 @@ fn c1_hung_sync_is_blamed_on_the_disk_and_verifies_nothing() {
     report_batches(&fixture, &mut node, &[1, 2, 3], &chain);
     assert_eq!(find_staleness_after(&mut node, 2 * SECOND), None);
     assert_eq!(find_staleness_after(&mut node, 2 * SECOND), Some(Staleness::DiskStalled));
-    assert!(node.replica.get_freshness().verified_at <= Some(stalled_at));
+    assert!(node.replica.status_view().get_freshness().verified_at <= Some(stalled_at));
     node.resume_disk();
     assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
 }

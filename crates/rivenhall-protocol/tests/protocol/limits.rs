@@ -117,7 +117,7 @@ fn d4_sender_warns_and_then_refuses_until_its_silent_sibling_returns() {
         cluster.run_with_links(3 * SECOND, |source, destination| source != 1 && destination != 1);
         assert_eq!(cluster.list_sequences(0), [count, 0, count, count]);
         assert_eq!(
-            cluster.nodes[3].replica.get_status().warnings,
+            cluster.nodes[3].replica.status_view().get_status().warnings,
             [Warning::Limit(create_usage(count))]
         );
     }
@@ -129,7 +129,7 @@ fn d4_sender_warns_and_then_refuses_until_its_silent_sibling_returns() {
     cluster.nodes[0].submit_numbers(4, 65..=65, "a");
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_sequences(0), [65; 4]);
-    assert_eq!(cluster.nodes[3].replica.get_status().warnings, []);
+    assert_eq!(cluster.nodes[3].replica.status_view().get_status().warnings, []);
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn sign_dependent_opening(fixture: &Fixture, parent: &Batch, chain: usize) -> Ba
 /// Runs nodes 0 to 5, of which node 0 recovers, until it must have finished.
 fn assert_recovery_ends(cluster: &mut Cluster, send_lies: impl FnMut(&mut [Node], u64)) {
     run_with_lies(cluster, 6, 4 * SECOND, send_lies);
-    let status = cluster.nodes[0].replica.get_status();
+    let status = cluster.nodes[0].replica.status_view().get_status();
     assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }
 

@@ -33,7 +33,7 @@ fn decode_frame(fixture: &Fixture, encoded: Encoded) -> Result<PeerMessage, Peer
 }
 
 fn count_decodings(node: &Node) -> usize {
-    let counters = node.replica.counters();
+    let counters = node.replica.status_view().counters();
     (counters.get(Counter::RangeRebuilt) + counters.get(Counter::RebuildFailed)) as usize
 }
 

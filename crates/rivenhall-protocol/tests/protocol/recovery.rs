@@ -260,7 +260,7 @@ fn s4_node_waits_for_q_reports_of_every_chain_however_late_they_are() {
     let phase = Phase::Recovering { covered_count: 6, required_count: 7 };
     assert_eq!(cluster.nodes[0].replica.phase(), phase);
     run_without(&mut cluster, &[5, 6]);
-    let status = cluster.nodes[0].replica.get_status();
+    let status = cluster.nodes[0].replica.status_view().get_status();
     assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }
 

@@ -181,7 +181,7 @@ fn r3_claim_of_the_maximum_height_blocks_neither_publishing_nor_repair() {
         node.receive_frame(3, &sign_maximum_claim(&fixture, 3));
         node.run_for(100 * MILLISECOND);
         retract_claim(&mut node);
-        assert_eq!(node.replica.find_outage(), None);
+        assert_eq!(node.replica.status_view().find_outage(), None);
         node.submit_numbers(1, 1..=1, "a");
         node.receive_acks([1, 2], &node.list_sent_batches(None)[0]);
         assert_eq!(node.list_delivered(), [(0, 1)]);
@@ -378,7 +378,7 @@ fn r4_paused_peers_and_a_paused_consumer_hold_no_memory_and_stall_nobody() {
         assert_eq!(cluster.list_sequences(0)[..5], [number; 5]);
     }
     for Node { replica, .. } in &cluster.nodes[..5] {
-        let usage = replica.get_buffer_usage(NodeId(0));
+        let usage = replica.status_view().get_buffer_usage(NodeId(0));
         assert_eq!((usage.pending_count, usage.reordered_count), (0, 0));
         assert!(usage.ack_count <= 256, "{} acks", usage.ack_count);
         let state_bytes = replica.durable_state().encode().len();

@@ -69,7 +69,7 @@ fn stability_needs_every_node_that_is_not_abandoned_whatever_one_claims() {
     assert_eq!(get_heights(&mut node), (3, 4));
     receive_release(&mut node, &fixture, 3, 2, 1);
     assert_eq!(get_heights(&mut node).0, 1);
-    assert_eq!(node.replica.find_outage(), None);
+    assert_eq!(node.replica.status_view().find_outage(), None);
 
     node.replica.set_abandoned(CommitId(7), &Holder::Node(NodeId(3)), true).unwrap();
     assert_eq!(get_heights(&mut node).0, 3);
@@ -412,11 +412,14 @@ fn g6_notices_refuse_publishes_only_while_no_quorum_is_left_without_them() {
         [(1, true, false), (1, true, false), (2, true, true), (2, false, false), (3, true, true)]
     {
         node.receive_frame(peer, &PeerMessage::ShareExceeded(is_exceeded));
-        assert_eq!(node.replica.find_outage(), expected.clone().filter(|_| is_refused));
+        assert_eq!(
+            node.replica.status_view().find_outage(),
+            expected.clone().filter(|_| is_refused)
+        );
     }
     node.run_for(6000 * MILLISECOND);
     report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES, None);
-    assert_eq!(node.replica.find_outage(), None);
+    assert_eq!(node.replica.status_view().find_outage(), None);
 }
 
 /// Chain 1 holds all but `free_bytes` of the disk.

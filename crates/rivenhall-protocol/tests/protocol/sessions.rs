@@ -198,7 +198,10 @@ fn full_queue_refuses_only_the_overflow() {
     node.queue_messages(1, &[create_message("p", 1, "a")], Cursor::default());
     node.submit_numbers(1, 2..=3, "a");
     assert_eq!(node.take_events(1), create_refusal(2, 2, RefusalReason::Overloaded));
-    assert_eq!((count_sent_messages(&node), node.replica.get_status().queued_bytes), (1, 0));
+    assert_eq!(
+        (count_sent_messages(&node), node.replica.status_view().get_status().queued_bytes),
+        (1, 0)
+    );
 }
 
 #[test]
@@ -220,5 +223,8 @@ fn closed_session_drops_queued_messages_but_not_sent_ones() {
     node.replica.close_session(SessionId(1));
     certify_own_batches(&mut node);
     assert_eq!((node.list_delivered(), node.take_events(1)), (vec![(0, 1)], vec![]));
-    assert_eq!((count_sent_messages(&node), node.replica.get_status().queued_bytes), (2, 0));
+    assert_eq!(
+        (count_sent_messages(&node), node.replica.status_view().get_status().queued_bytes),
+        (2, 0)
+    );
 }

@@ -104,14 +104,14 @@ fn c2_acks_hold_a_lying_firm_to_what_the_others_leave_until_the_lag_ends() {
     let share = (GUARANTEED_RATE - LIGHT_RATE) / 2;
     assert_rates(load.run_second(rates, 60 * SECOND), [share, share, LIGHT_RATE]);
     assert_eq!(
-        load.cluster.nodes[3].replica.get_status().warnings,
+        load.cluster.nodes[3].replica.status_view().get_status().warnings,
         [Warning::Throttled(NodeId(6))]
     );
 
     load.cluster.run_for(3 * SECOND);
     assert_eq!(load.cluster.list_sequences(0), [load.submitted_counts[0]; 7]);
     load.cluster.run_for(2 * SECOND);
-    assert_eq!(load.cluster.nodes[3].replica.get_status().warnings, []);
+    assert_eq!(load.cluster.nodes[3].replica.status_view().get_status().warnings, []);
 }
 
 #[test]
@@ -134,7 +134,10 @@ fn c2_false_report_slows_nobody_below_the_guaranteed_rate() {
         }
         assert_rates(load.run_second(rates, Duration::ZERO), rates);
     }
-    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+    assert_eq!(
+        load.cluster.nodes[0].replica.status_view().counters().get(Counter::ChainThrottled),
+        0
+    );
 }
 
 /// The guaranteed rate would leave the flood 150 messages/s.
@@ -160,7 +163,10 @@ fn c2_small_lag_of_one_node_does_not_slow_growth_of_all_firms() {
     for _ in 0..3 {
         assert_rates(load.run_second(rates, SMALL_LAG), rates);
     }
-    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+    assert_eq!(
+        load.cluster.nodes[0].replica.status_view().counters().get(Counter::ChainThrottled),
+        0
+    );
 }
 
 #[test]
@@ -198,7 +204,10 @@ fn c2_follower_leaves_the_limit_of_its_chain_to_its_peers() {
         load.run_second(rates, 60 * SECOND),
         [GUARANTEED_RATE - LIGHT_RATE, 0, LIGHT_RATE],
     );
-    assert_eq!(load.cluster.nodes[0].replica.counters().get(Counter::ChainThrottled), 0);
+    assert_eq!(
+        load.cluster.nodes[0].replica.status_view().counters().get(Counter::ChainThrottled),
+        0
+    );
 }
 
 #[test]

@@ -213,12 +213,13 @@ impl Driver<'_> {
     fn take_sample(&mut self) -> CatchUpSample {
         let (state, committee) = (self.replica.durable_state(), &self.peers.script.committee);
         let height = state.delivered_heights().skip(1).min().unwrap_or_default();
-        let usages = committee.node_ids().map(|chain| self.replica.get_buffer_usage(chain));
+        let usages =
+            committee.node_ids().map(|chain| self.replica.status_view().get_buffer_usage(chain));
         CatchUpSample {
             lag: INTERVAL * self.peers.get_delivered_height().saturating_sub(height.0) as u32,
             pending_bytes: usages.map(|usage| usage.pending_bytes).sum(),
             signature_count: committee.count_verified_signatures(),
-            following_count: self.replica.counters().get(Counter::FollowingStarted),
+            following_count: self.replica.status_view().counters().get(Counter::FollowingStarted),
             ..std::mem::take(&mut self.sample)
         }
     }

@@ -43,7 +43,7 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
     let (now, committee) = (world.now, world.committee.clone());
     let node = world.machines[id.machine].node;
     let process = world.get_process(id);
-    let freshness = process.replica.get_freshness();
+    let freshness = process.replica.status_view().get_freshness();
     if freshness.staleness.is_none() {
         let max_lag = MAX_LAG + 2 * committee.repair_delay();
         let lag = freshness.verified_at.map(|time| process.read_clock(now) - time);

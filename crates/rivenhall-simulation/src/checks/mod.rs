@@ -94,7 +94,7 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
     if world.random.random_ratio(1, 8)
         && let Some(process) = &world.machines[id.machine].process
     {
-        let status = process.replica.get_status();
+        let status = process.replica.status_view().get_status();
         memory::check_memory(world, &process.replica, &status);
         statements::check_accusations(world, &status);
         freshness::check_freshness(world, id);

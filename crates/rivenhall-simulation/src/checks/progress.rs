@@ -44,7 +44,12 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
     };
     if world.now > world.faults_end_at + PROGRESS_TIMEOUT {
         for process in world.machines.iter().filter_map(|machine| machine.process.as_ref()) {
-            trace!(world, "machine {}: {:?}", process.id.machine, process.replica.get_status());
+            trace!(
+                world,
+                "machine {}: {:?}",
+                process.id.machine,
+                process.replica.status_view().get_status()
+            );
         }
         panic!("{obstacle}, {PROGRESS_TIMEOUT:?} after the last fault");
     }
@@ -94,7 +99,7 @@ fn find_lagging_node(world: &World, target: &[Height]) -> Option<String> {
 
 fn find_stale_node(world: &World) -> Option<String> {
     world.list_honest_machines().find_map(|machine| {
-        let staleness = machine.process.as_ref()?.replica.get_freshness().staleness?;
+        let staleness = machine.process.as_ref()?.replica.status_view().get_freshness().staleness?;
         Some(format!("C1: node {} is not current: {staleness}", machine.node))
     })
 }

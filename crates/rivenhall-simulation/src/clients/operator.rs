@@ -39,7 +39,7 @@ fn commit_cursor(world: &mut World, name: ConsumerName) {
 /// Once the faults have ended, only a faulty node that a node without space names is abandoned.
 fn inspect_nodes(world: &mut World) {
     for id in list_processes(world) {
-        let status = world.get_process(id).replica.get_status().retention;
+        let status = world.get_process(id).replica.status_view().get_status().retention;
         let is_short_of_space = status.disk.is_under_pressure()
             || status.shares.list_exceeding_firms().next().is_some();
         for holder in status.holders.into_iter().filter(|_| is_short_of_space) {

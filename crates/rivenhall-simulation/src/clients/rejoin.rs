@@ -24,7 +24,7 @@ pub(crate) fn abandon_honest_node(world: &mut World, node: NodeId) {
 fn inspect_abandoned_node(world: &mut World, node: NodeId) {
     let machine = &mut world.machines[node.index()];
     if let Some(process) = &machine.process
-        && process.replica.get_status().warnings.contains(&Warning::RejoinNeeded)
+        && process.replica.status_view().get_status().warnings.contains(&Warning::RejoinNeeded)
     {
         machine.is_rejoin_requested = true;
         trace!(world, "machine {node} is restarted with --rejoin");

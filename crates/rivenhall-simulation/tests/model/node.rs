@@ -165,7 +165,7 @@ impl Node {
         let Self { replica, disk, unsynced, delivered, now, .. } = self;
         let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
         let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
-        let mut text = text.replace(&format!("{:?}", replica.counters()), "");
+        let mut text = text.replace(&format!("{:?}", replica.status_view().counters()), "");
         IGNORED_COMPONENTS.iter().for_each(|name| remove_struct(&mut text, name));
         blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()
     }

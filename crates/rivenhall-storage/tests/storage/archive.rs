@@ -40,7 +40,13 @@ impl Cluster {
     }
 
     fn get_archive_status(&self, node_index: usize) -> ArchiveStatus {
-        self.nodes[node_index].replica.get_status().retention.archive.unwrap_or_default()
+        self.nodes[node_index]
+            .replica
+            .status_view()
+            .get_status()
+            .retention
+            .archive
+            .unwrap_or_default()
     }
 
     /// Adds traffic until no node's log has any of the messages so far.

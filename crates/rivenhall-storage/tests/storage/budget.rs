@@ -37,7 +37,9 @@ impl Cluster {
         for _ in 0..10 * ROUNDS_PER_BUDGET {
             self.run_rounds_within_budget(1);
             self.run_idle_steps();
-            if let Some(reason) = self.nodes[..3].iter().find_map(|it| it.replica.find_outage()) {
+            if let Some(reason) =
+                self.nodes[..3].iter().find_map(|it| it.replica.status_view().find_outage())
+            {
                 return reason;
             }
         }
@@ -139,7 +141,7 @@ fn volume_budget_leaves_a_fifth_of_the_file_system_and_follows_its_size() {
         cluster.nodes[0].file_system.set_capacity_bytes(capacity_bytes);
         cluster.run_idle_steps();
         (0..2 * ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
-        let disk = cluster.nodes[0].replica.get_status().retention.disk;
+        let disk = cluster.nodes[0].replica.status_view().get_status().retention.disk;
         assert_eq!(disk.budget_bytes, capacity_bytes / 5 * 4);
         assert!(cluster.nodes[0].file_system.get_peak_used_bytes() <= disk.budget_bytes);
     }
@@ -161,7 +163,7 @@ fn carry_file_of_a_batch_above_the_segment_size_fits_beside_a_full_log() {
     let limits = Limits::default();
     let mut cluster = Cluster::new(create_options(COMMITTEE.get_min_disk_budget_bytes()));
     cluster.run_idle_steps();
-    let disk = cluster.nodes[0].replica.get_status().retention.disk;
+    let disk = cluster.nodes[0].replica.status_view().get_status().retention.disk;
     assert!(disk.capacity_bytes + (limits.max_batch_bytes as u64) < disk.budget_bytes, "{disk:?}");
 }
 
@@ -178,7 +180,7 @@ fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
     let reason = (0..BUDGET_BYTES / 32).step_by(BATCH_MESSAGES as usize).find_map(|last| {
         cluster.publish(sender, "payments", last + 1..=last + BATCH_MESSAGES, |_| Vec::new());
         cluster.run_until_delivered();
-        cluster.nodes[0].replica.find_outage()
+        cluster.nodes[0].replica.status_view().find_outage()
     });
     let Some(RefusalReason::LimitReached(usage)) = reason else { panic!("{reason:?}") };
     assert_eq!((usage.kind, usage.holder), (LimitKind::DigestBytes, Some(sibling)));

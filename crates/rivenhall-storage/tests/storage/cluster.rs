@@ -131,7 +131,9 @@ impl Cluster {
     }
 
     pub(crate) fn run_until_ready(&mut self) {
-        self.run_until(|it| it.nodes.iter().all(|node| node.replica.find_outage().is_none()));
+        self.run_until(|it| {
+            it.nodes.iter().all(|node| node.replica.status_view().find_outage().is_none())
+        });
     }
 
     pub(crate) fn publish_rounds(&mut self, round_count: u64) {

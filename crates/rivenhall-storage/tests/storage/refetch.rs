@@ -16,7 +16,7 @@ const LENGTH_OFFSET: u64 = 16;
 
 impl Cluster {
     pub(crate) fn get_damage_status(&self) -> DamageStatus {
-        self.nodes[0].replica.get_status().retention.damage
+        self.nodes[0].replica.status_view().get_status().retention.damage
     }
 
     /// Nothing but the scrub reads the log meanwhile. Returns the number of repaired batches.

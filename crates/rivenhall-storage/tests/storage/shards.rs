@@ -91,7 +91,7 @@ fn restart_node(cluster: &mut Cluster, node: NodeId, file_system: MemoryFileSyst
 }
 
 fn is_missing_shards(cluster: &Cluster) -> bool {
-    cluster.nodes[HOLDER.index()].replica.get_status().retention.is_missing_shards
+    cluster.nodes[HOLDER.index()].replica.status_view().get_status().retention.is_missing_shards
 }
 
 /// Waits until `HOLDER` has noticed its loss and made up for it.
@@ -140,7 +140,7 @@ fn assert_absent_node_catches_up(mut cluster: Cluster) {
 
     let returned = &cluster.nodes[ABSENT.index()];
     assert!(collect_batches(returned) == expected);
-    assert!(returned.replica.counters().get(Counter::RangeRebuilt) > 10);
+    assert!(returned.replica.status_view().counters().get(Counter::RangeRebuilt) > 10);
     cluster.run_until(|cluster| {
         cluster.committee.node_ids().all(|node| list_shard_files(cluster, node).is_empty())
     });
@@ -198,10 +198,10 @@ fn only_an_archives_owner_keeps_no_shard_and_it_repairs_objects_from_the_shards_
     let parts = archive.list_keys().into_iter().filter(|key| key.contains("/parts/"));
     parts.for_each(|key| archive.remove_object(&key));
     cluster.run_until(|cluster| {
-        let damage = cluster.nodes[4].replica.get_status().retention.damage;
+        let damage = cluster.nodes[4].replica.status_view().get_status().retention.damage;
         damage.scrub_pass_count > 2 && damage.damaged_count == 0
     });
-    assert!(cluster.nodes[4].replica.counters().get(Counter::RangeRebuilt) > 0);
+    assert!(cluster.nodes[4].replica.status_view().counters().get(Counter::RangeRebuilt) > 0);
     assert_eq!(read_messages(&cluster), expected);
 }
 

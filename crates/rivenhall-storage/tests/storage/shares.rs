@@ -45,7 +45,7 @@ impl Cluster {
     }
 
     fn get_retention_status(&self) -> RetentionStatus {
-        self.nodes[0].replica.get_status().retention
+        self.nodes[0].replica.status_view().get_status().retention
     }
 
     fn list_exceeding_firms(&self) -> Vec<String> {
@@ -55,7 +55,11 @@ impl Cluster {
     /// Node 0 publishes a tenth of the budget.
     fn assert_other_firm_continues(&mut self) {
         for number in 1..=BUDGET_BYTES / 10 / PAYLOAD_BYTES {
-            assert_eq!(self.nodes[0].replica.find_outage(), None, "at number {number}");
+            assert_eq!(
+                self.nodes[0].replica.status_view().find_outage(),
+                None,
+                "at number {number}"
+            );
             self.publish_next(NodeId(0));
             self.run_until(|it| it.count_delivered(NodeId(0)) == number);
         }
@@ -73,9 +77,11 @@ fn g6_liar_that_holds_its_own_flood_stops_no_other_firm() {
         cluster.assert_other_firm_continues();
 
         cluster.nodes[FLOODER.index()].replica.declare_consumers([].into());
-        let signed_height = cluster.nodes[3].replica.get_status().members[3].stored_height;
-        let get_height =
-            |it: &Cluster| it.nodes[0].replica.get_status().members[3].delivered_height;
+        let signed_height =
+            cluster.nodes[3].replica.status_view().get_status().members[3].stored_height;
+        let get_height = |it: &Cluster| {
+            it.nodes[0].replica.status_view().get_status().members[3].delivered_height
+        };
         assert!(get_height(&cluster) < signed_height);
         cluster.run_until(|it| get_height(it) >= signed_height);
         cluster.run_until(|it| it.get_retention_status().held_bytes == 0);
@@ -97,12 +103,13 @@ fn g6_abandoned_liar_stops_no_firm_through_an_honest_consumer() {
 fn g6_honest_firm_is_refused_before_its_acks_are_delayed_whatever_its_own_budget() {
     let mut cluster = create_cluster(4);
     cluster.declare_idle_consumer(NodeId(1));
-    while cluster.nodes[FLOODER.index()].replica.find_outage().is_none() {
+    while cluster.nodes[FLOODER.index()].replica.status_view().find_outage().is_none() {
         cluster.publish_next(FLOODER);
         cluster.run_until_delivered();
     }
     let expected = Some(RefusalReason::ShareExceeded { holders: vec![Holder::Node(NodeId(1))] });
-    cluster.run_until(|it| it.nodes[FLOODER.index()].replica.find_outage() == expected);
+    cluster
+        .run_until(|it| it.nodes[FLOODER.index()].replica.status_view().find_outage() == expected);
     cluster.assert_other_firm_continues();
 
     cluster.nodes[1].replica.declare_consumers([].into());

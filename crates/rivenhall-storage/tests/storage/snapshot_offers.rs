@@ -36,7 +36,12 @@ fn raise_liar_floor(sender: NodeId, offer: &mut SnapshotOffer) {
 }
 
 fn is_missing_shards(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.nodes[node.index()].replica.get_status().warnings.contains(&Warning::MissingShards)
+    cluster.nodes[node.index()]
+        .replica
+        .status_view()
+        .get_status()
+        .warnings
+        .contains(&Warning::MissingShards)
 }
 
 fn abandon_absent_node(cluster: &mut Cluster) {
@@ -217,7 +222,8 @@ fn assert_rejoin_succeeds_with_two_offers(cluster: &mut Cluster, node: NodeId) {
         offer.floor[0] = Height(if sender == NodeId(0) { 30 } else { 29 });
         offer.stable.clone_from(&offer.floor);
     };
-    let list_warnings = |it: &Cluster| it.nodes[node.index()].replica.get_status().warnings;
+    let list_warnings =
+        |it: &Cluster| it.nodes[node.index()].replica.status_view().get_status().warnings;
     cluster.run_until(|it| list_warnings(it).contains(&Warning::RejoinNeeded));
     let settings = Settings { is_rejoining: true, ..Settings::default() };
     cluster.restart_node(node, cluster.nodes[node.index()].file_system.clone(), settings);

@@ -73,7 +73,10 @@ fn create_cluster_with_late_copy() -> Cluster {
     }
     publish_batches(&mut cluster, 1..=30);
     assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
-    assert_eq!(cluster.nodes[3].replica.get_status().warnings, [Warning::DigestsHeld(SIBLING)]);
+    assert_eq!(
+        cluster.nodes[3].replica.status_view().get_status().warnings,
+        [Warning::DigestsHeld(SIBLING)]
+    );
     cluster.published.merge(&copies);
     cluster
 }
@@ -93,7 +96,7 @@ fn g5_empty_disk_continues_its_producers_from_a_snapshot() {
     cluster.restart_node(SENDER, format_node(SENDER), Settings::default());
     run_for(&mut cluster, 10);
     let node = &cluster.nodes[SENDER.index()];
-    assert_eq!(node.replica.find_outage(), None);
+    assert_eq!(node.replica.status_view().find_outage(), None);
     assert!(matches!(node.reader.subscribe(Cursor::default()), Err(StorageError::Deleted)));
 
     publish_batches(&mut cluster, 31..=60);
@@ -165,7 +168,7 @@ fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_messa
     }
     assert_late_copy_is_linked(&mut cluster);
     let node = &cluster.nodes[SIBLING.index()];
-    assert_eq!(node.replica.get_status().warnings, [Warning::RejoinNeeded]);
+    assert_eq!(node.replica.status_view().get_status().warnings, [Warning::RejoinNeeded]);
     let mut subscription = node.reader.subscribe(Cursor::default()).unwrap().unwrap();
     assert_eq!(read_visible_ids(&mut subscription).unwrap(), [create_id(2, 1), create_id(2, 2)]);
 
@@ -176,7 +179,7 @@ fn g5_abandoned_node_skips_only_on_command_and_hides_its_copy_of_a_skipped_messa
     assert!(!node.reader.get_earliest_cursor().covers(create_id(2, 1)));
     assert!(retained.iter().all(|id| id.sender == SENDER), "{retained:?}");
     assert_eq!(retained.last(), Some(&create_id(0, 31)));
-    assert_eq!(node.replica.get_status().warnings, []);
+    assert_eq!(node.replica.status_view().get_status().warnings, []);
 }
 
 /// Returns whether `SIBLING` skips to floors that cover its own delivered copy. The peers confirm
@@ -210,7 +213,10 @@ fn skip_past_unconfirmed_release(settings: Settings) -> bool {
     run_for(&mut cluster, 15);
     let node = &cluster.nodes[SIBLING.index()];
     let has_skipped = node.reader.get_earliest_cursor().covers(create_id(0, 30));
-    assert_eq!(node.replica.get_status().warnings.contains(&Warning::RejoinNeeded), !has_skipped);
+    assert_eq!(
+        node.replica.status_view().get_status().warnings.contains(&Warning::RejoinNeeded),
+        !has_skipped
+    );
     has_skipped
 }
 

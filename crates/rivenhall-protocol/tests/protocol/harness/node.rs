@@ -304,7 +304,7 @@ impl Node {
     }
 
     pub(crate) fn get_member(&self, chain: usize) -> MemberStatus {
-        self.replica.get_status().members.swap_remove(chain)
+        self.replica.status_view().get_status().members.swap_remove(chain)
     }
 
     /// The chain and height of each durable delivery, in order.
