@@ -1,30 +1,46 @@
-//! The socket under a client connection's TLS. rustls reads 4 KiB at a time, which would be one
-//! system call for every two messages.
+//! The socket under the TLS of clients and peers. rustls reads 4 to 18 KiB at a time, which would be
+//! one system call for every few messages.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 
-const READ_AHEAD_BYTES: usize = 64 << 10;
+const DEFAULT_CAPACITY_BYTES: usize = 64 << 10;
 
-/// Unlike a `BufReader`, it has a buffer only while that holds unread data, so thousands of idle
-/// connections take no memory.
+thread_local! {
+    /// Empty, and without capacity while a connection holds it.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Unlike a `BufReader`, it has a buffer only while that holds unread data. So one thread's
+/// connections use the same memory in turn, and idle ones take none (`journal/peer-transport.md`).
 pub struct ReadAheadSocket {
     socket: TcpStream,
     /// The runtime that `socket` is registered with.
     runtime_id: runtime::Id,
-    unread: BytesMut,
+    capacity_bytes: usize,
+    buffer: Vec<u8>,
+    consumed_bytes: usize,
 }
 
 impl ReadAheadSocket {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, runtime_id: Handle::current().id(), unread: BytesMut::new() }
+        Self::with_capacity(DEFAULT_CAPACITY_BYTES, socket)
+    }
+
+    pub fn with_capacity(capacity_bytes: usize, socket: TcpStream) -> Self {
+        let runtime_id = Handle::current().id();
+        Self { socket, runtime_id, capacity_bytes, buffer: Vec::new(), consumed_bytes: 0 }
+    }
+
+    pub fn get_ref(&self) -> &TcpStream {
+        &self.socket
     }
 
     /// A node moves connections between runtimes. The socket follows, or else each of its events
@@ -44,19 +60,23 @@ impl AsyncRead for ReadAheadSocket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut unread = std::mem::take(&mut self.unread);
-        if unread.is_empty() {
-            ready!(self.register_with_current_runtime()?.poll_read_ready(context))?;
-            unread.reserve(READ_AHEAD_BYTES);
-            ready!(pin!(self.socket.read_buf(&mut unread)).poll(context))?;
+        self.register_with_current_runtime()?;
+        let Self { socket, capacity_bytes, buffer, consumed_bytes, .. } = self.get_mut();
+        let mut result = Poll::Ready(Ok(()));
+        if buffer.is_empty() {
+            *buffer = SPARE_BUFFER.take();
+            buffer.reserve_exact(*capacity_bytes);
+            result = pin!(socket.read_buf(buffer)).poll(context).map_ok(drop);
         }
-        let count = unread.len().min(output.remaining());
-        output.put_slice(&unread[..count]);
-        if count < unread.len() {
-            unread.advance(count);
-            self.unread = unread;
+        let size_bytes = output.remaining().min(buffer.len() - *consumed_bytes);
+        output.put_slice(&buffer[*consumed_bytes..][..size_bytes]);
+        *consumed_bytes += size_bytes;
+        if *consumed_bytes == buffer.len() {
+            buffer.clear();
+            *consumed_bytes = 0;
+            SPARE_BUFFER.set(std::mem::take(buffer));
         }
-        Poll::Ready(Ok(()))
+        result
     }
 }
 
@@ -106,14 +126,27 @@ mod tests {
     #[tokio::test]
     async fn small_reads_return_every_byte_and_leave_no_buffer() {
         let [mut writer, mut reader] = connect_pair().await;
-        let values = 0..READ_AHEAD_BYTES as u32;
+        let values = 0..DEFAULT_CAPACITY_BYTES as u32;
         let data: Vec<u8> = values.clone().flat_map(u32::to_be_bytes).collect();
         tokio::spawn(async move { writer.write_all(&data).await });
         for expected in values {
             assert_eq!(reader.read_u32().await.unwrap(), expected);
         }
-        assert_eq!(reader.unread.capacity(), 0);
+        assert_eq!(reader.buffer.capacity(), 0);
         assert_eq!(reader.read(&mut [0]).await.unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn interleaved_connections_keep_their_bytes() {
+        let mut readers = Vec::new();
+        for bytes in [b"ace", b"bdf"] {
+            let [mut writer, reader] = connect_pair().await;
+            writer.write_all(bytes).await.unwrap();
+            readers.push(reader);
+        }
+        for (index, &expected) in b"abcdef".iter().enumerate() {
+            assert_eq!(readers[index % 2].read_u8().await.unwrap(), expected);
+        }
     }
 
     #[test]

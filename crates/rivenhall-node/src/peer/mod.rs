@@ -5,7 +5,6 @@
 //! module. The transport may drop any message; the protocol's repair fetches it again (R4).
 
 mod arrival;
-mod buffered_socket;
 mod connection;
 mod datagram;
 mod error;

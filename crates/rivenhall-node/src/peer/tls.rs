@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use rivenhall_api::ReadAheadSocket;
 use rivenhall_api::tls::{create_config_builder, create_crypto_provider, get_node_server_name};
 use rivenhall_protocol::{Committee, NodeId};
 use rustls::client::Resumption;
@@ -13,14 +14,15 @@ use rustls::{ClientConfig, Error, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::buffered_socket::BufferedSocket;
 use super::frame::MAX_WRITE_BYTES;
 use super::verifier::NodeVerifier;
 
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
-pub(super) type PeerStream = TlsStream<BufferedSocket>;
+const READ_BUFFER_BYTES: usize = 128 << 10;
+
+pub(super) type PeerStream = TlsStream<ReadAheadSocket>;
 
 pub(crate) struct PeerTls {
     committee: Arc<Committee>,
@@ -86,9 +88,9 @@ impl PeerTls {
     }
 }
 
-fn prepare_socket(socket: TcpStream) -> std::io::Result<BufferedSocket> {
+fn prepare_socket(socket: TcpStream) -> std::io::Result<ReadAheadSocket> {
     socket.set_nodelay(true)?;
-    Ok(BufferedSocket::new(socket))
+    Ok(ReadAheadSocket::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
 #[cfg(test)]
