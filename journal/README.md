@@ -21,7 +21,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |
 | [signature-verification](signature-verification.md) | Tables in SIMD lanes against the library's batches, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
-| [scale](scale.md) | Compressed acks in the log, a failed trial with 1,000 nodes, and the limits at 10,000 |
+| [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
+| [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [number-checks](number-checks.md) | A quorum check per stream, then a lease, and a delayed receipt at a handover |

@@ -117,3 +117,82 @@ At 2,000 messages/s for 10 s every message now completes, with a p99 of 3.0 and 
 whose other cores were busy, and a profiler. Signatures are 2% of the profile and the state machine 5%. The kernel takes 47%, of which
 15 points are the first touch of huge pages, and the testbed takes 1.4 cores. So no cheaper ack can reach 600 ms here. An idle node
 took 1.2% of a core on that machine, with a flat profile in which the kernel has 40%.
+
+## One real node of 1,000
+
+`replica_cost` had suggested 0.6 cores. `node_cost` runs the real process against 999 mock peers, and found twice that. These are single
+runs at 5,000 messages/s on a machine with a load average of 50 to 120, where one build measured from 0.67 to 1.03 cores. So
+the shares of the profile say more than the totals, and no change was timed by itself.
+
+| State | Interval | Cores | Memory, MiB |
+|---|---|---|---|
+| `6fd038e` | 400 ms | 1.29, 1.35 | 1,070 |
+| With the first five changes below | 500 ms | 1.13 | 751 |
+| With all but the last | 600 ms | 0.71 | 726 |
+
+| Change | Share of the profile before | After |
+|---|---|---|
+| Maintenance reads the peers' releases once per scan interval, and shares them instead of copying 8 MB twice a step | 25% | 2% |
+| Freshness checks at most twice per scan interval | 1.2% | Under 0.4% |
+| The fork check skips tips that the tally has compared | 0.6-2.0% | 0.6% |
+| Read buffers share the memory of 64 (since replaced by one per thread) | 250 MiB | 16 MiB |
+| Claims in one matrix, with rows of an odd number of cache lines | 9.0% | 8.6%. I had expected much more from avoiding conflict misses. |
+| Two dictionary slots per chain on a connection, instead of four | 9.1% | 6.4% |
+| Allowances are followed only for chains on the work list | 2.1% | Under 0.6% |
+| One worker thread: context switches and wake-ups of the workers | 5.2% | 3.7% |
+| A throttle without a limit ticks less often | 2.3% | Under 0.8% |
+
+What remains is flat: Merkle trees 7%, the tally 14%, mostly cache misses, and the kernel 20%. Logged acks (2.1 MB/s, 1.6%) and the
+dependencies in headers (under 2 MB/s) were not worth a new format.
+
+Reading found three more things that reach all peers. A lagging node polled them twice a second, and each answered with a 36 KB ack. A
+sibling with a round trip above 333 ms made every renewal of a lease a broadcast. And a round trip that varies with CPU load kept every
+connection at a ping per tick. The pacer also measured its peers over less than one interval, so 1,000 nodes could never stretch.
+
+## The trials on 128 machines at `942e986`: both collapsed
+
+| | 256 nodes | 1,000 nodes, 1 s intervals |
+|---|---|---|
+| Start | No failure | Connected within 17 s |
+| Before the collapse | 10,000/s: p50 495 ms, 0.82 cores | 1,000/s for 6 s: receipts after 2.5 s, 0.30 cores, 3.6 of a machine's 8 |
+| After it | At 50,000/s: a stall at 0.5 cores | 333 GiB across regions for 17,000 messages; 3.1 GiB a node |
+
+The runs have no protocol counters, so the cause is inferred from the code, the profile and the bytes. I had scaled the periods, and
+not the thresholds that are compared with them.
+
+- A node followed at 1.5 s of lag, and repairing one slow relay takes 5 s at 1,000 nodes. With 125 relays per region one is always
+  slow. So a whole region followed, stopped relaying, and received uncompressed acks from every signer: 10 MB/s a node, which matches the bytes.
+- A follower returned below 750 ms of lag, but got acks only every 0.9 s at 256 nodes and 3.7 s at 1,000.
+- Lagging nodes fetched certificates of 667 signatures for up to 1,000 chains, and stale nodes sent their clients to siblings.
+
+The lags now grow with the period factor, and certificate fetches, ack leases and snapshot offers have bounds. The price is that a current
+node of 1,000 may be 22 s behind instead of 6.
+
+To test the cause, I forced the periods of 1,000 nodes on 48 simulated ones (`relay_latency`, 600 ms intervals), and made four nodes
+slow for 10 s:
+
+| CPU of the four | Old lags | New lags |
+|---|---|---|
+| 0.005 cores | p99 is 37 s when the load ends, 16 s later | Back at 1.4 s as soon as the nodes are |
+| 0.001 cores | Never drains | Back at 1.4 s after 8 s |
+
+With 64 such nodes, p99 is 1,345 ms without faults. Stopping `f` of them gives 5.4 s, and then 1.5 s.
+
+## 64 nodes on one machine, a third time: not reached
+
+Completion at 2,000 messages/s, one run each on 8 cores of an idle machine, with one worker thread per node and a batch cache of 8 MiB:
+
+| Intervals | With huge pages: p50; p99, ms | Without |
+|---|---|---|
+| Adaptive | 2,891; 4,553 | **1,461; 2,304** |
+| 130 ms | 1,951; 3,400 | 1,487; 2,543 |
+| 200 ms | | 1,459; 2,233 |
+
+Local clusters with four or more nodes per core now run without huge pages. On a busy machine, direct I/O gave a p99 of 11 s, and
+a memory file system 2.6 to 3.4 s, so the disk is not the limit. The scrub took 8.6% of the machine, and now yields at lower loads.
+
+600 ms needs intervals of about 150 ms. Scaled from the reference load, a node then takes 0.09 cores with warm caches. It has 0.1
+beside the testbed's 1.6 cores, and a message waits for a core at about ten steps. Only half the cost per packet and batch would do.
+
+An idle node went from 1.12 and 1.16% of a core to 0.92 and 0.96% in alternating runs, which include all changes since `6fd038e`.
+Repeated acks had kept it scanning for gaps. It still wakes 80 times a second, down from 110.
