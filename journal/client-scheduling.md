@@ -131,3 +131,7 @@ Three alternating runs on 8 cores of an idle machine, before and after all of th
 | `local-throughput`, thousands/s | 98.6, 107.3, 132.0 | 152.3, 138.9, 142.8 |
 
 The 10 `subscribe` processes now take half of the 8 cores, and the machine is saturated.
+
+One run of `00f613c` on 64 machines then had a p99 of 540 ms in the clients' first 5 s and 455 ms in the next 15, without a failover.
+It had 534 ms in the 5 s after they left, because other machines' steal time set all three figures. Node 0's subscriber lagged by at most
+21 ms. Its gRPC threads took 0.77 cores instead of about 0.34.
