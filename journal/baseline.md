@@ -96,3 +96,50 @@ One run of `clients/python/benchmarks/throughput.py` at `6fe94f2`, in messages/s
 | 2 KiB | asyncio | 67,356 | 253,901 | 54,943 |
 | 1 MiB | blocking | 360 | 637 | 304 |
 | 1 MiB | asyncio | 341 | 855 | 347 |
+
+## Commit `044a6a0` against the baseline
+
+The same method, the baseline first. Every scenario passed the check. The host delayed the machine's cores by 15 s in total during
+the first round of `044a6a0`, and by 26 s during the second of the baseline.
+
+| Figure, in the order of the runs | Baseline | `044a6a0` |
+|---|---|---|
+| `local-throughput`, messages/s | 92,549, 62,837, 102,797 | 149,160, 113,377, 131,297 |
+| CPU per message and node, µs | 14.4, 16.1, 11.7 | 8.5, 8.9, 9.6 |
+| Completion p99, ms | 522, 2,879, 1,903 | 330, 419, 378 |
+| `local-throughput-16`, messages/s | 28,342, 21,252, 31,739 | 33,748, 38,385, 34,735 |
+| CPU per message and node, µs | 12.8, 15.8, 11.2 | 13.4, 10.5, 10.3 |
+| Completion p99, ms | 3,059, 5,139, 2,896 | 1,774, 1,390, 1,862 |
+| `sustained-4`, completion p99, ms | 100, 134, 45 | 94, 21, 76 |
+| CPU per message and node, µs | 25.6, 22.3, 24.2 | 17.7, 16.8, 17.6 |
+| `idle-latency`, receipt p50, ms | 4.49, 3.91, 4.50 | 4.20, 4.32, 4.15 |
+| Disk: 4 KiB overwrite, ms | 0.14, 0.12, 0.13 | 0.15, 0.18, 0.15 |
+| Disk: appends, MB/s | 1,994, 2,009, 1,324 | 2,009, 1,609, 1,398 |
+| 2 KiB, 8 connections, thousands/s | | 125, 102, 128 |
+| 2 KiB, 1 connection | | 140, 134, 147 |
+| 100 B, 8 connections | | 559, 568, 690 |
+| 1 MiB, 8 connections, messages/s | | 302, 309, 278 |
+| 20,000/s on 8 connections, p99, ms | | 17, 21, 66 |
+| The same on 1,000 connections | | 21, 23, 29 |
+| `publish --lines`, 100 B, thousands/s | | 736, 761, 742 |
+| Their replay | | 1,045, 1,045, 757 |
+| `publish --lines`, 2 KiB | | 132, 179, 155 |
+| Their replay | | 225, 341, 313 |
+| The same lines to 10 subscribers | | 33.8, 60.2, 55.9 |
+
+Both throughput ranges now lie above the baseline's. Two runs of `sustained-4` have three times the p99 of earlier series, and the
+cause is unknown. The rates with 100 B and 1 MiB payloads are below the single run of `3fced27` on another machine (675,000 and 369).
+
+In a profile of `local-throughput` at `702ff11`, a message cost each node 4.1 µs in the peers' tasks and the engine, 3.8 in gRPC, 1.6 in the log
+and 0.6 in maintenance. The testbed took 16 µs for all four. That is 57 µs in all, and at 160,000 messages/s, 8 cores have 50.
+
+One run of `clients/python/benchmarks/throughput.py --scale 0.5`, in messages/s:
+
+| Payload | Interface | Publish | Replay | Publish and receive at once |
+|---|---|---|---|---|
+| 100 B | blocking | 156,211 | 807,582 | 139,475 |
+| 100 B | asyncio | 107,945 | 394,827 | 76,547 |
+| 2 KiB | blocking | 143,603 | 352,085 | 104,298 |
+| 2 KiB | asyncio | 73,325 | 269,015 | 58,649 |
+| 1 MiB | blocking | 352 | 821 | 361 |
+| 1 MiB | asyncio | 337 | 794 | 382 |
