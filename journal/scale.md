@@ -191,6 +191,10 @@ Completion at 2,000 messages/s, one run each on 8 cores of an idle machine, with
 Local clusters with four or more nodes per core now run without huge pages. On a busy machine, direct I/O gave a p99 of 11 s, and
 a memory file system 2.6 to 3.4 s, so the disk is not the limit. The scrub took 8.6% of the machine, and now yields at lower loads.
 
+Stretched intervals trap followers as a large committee does, so their lags now also grow with the interval. In two runs before
+and two after, not alternating and on a busy machine, p99 was 3.4 and 4.9 s against 2.4 and 3.1 s before the faults. From 10 s after the
+restarts on, it was 13 and 21 s against 1.7 and 1.8 s.
+
 600 ms needs intervals of about 150 ms. Scaled from the reference load, a node then takes 0.09 cores with warm caches. It has 0.1
 beside the testbed's 1.6 cores, and a message waits for a core at about ten steps. Only half the cost per packet and batch would do.
 

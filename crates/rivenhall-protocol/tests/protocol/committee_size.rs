@@ -51,15 +51,20 @@ fn lagging_node_polls_256_peers_every_two_seconds() {
 }
 
 #[test]
-fn r5_node_of_256_keeps_its_feeds_for_six_seconds_of_lag() {
-    let fixture = Fixture::with_firms(NODE_COUNT, 1);
-    let mut node = Node::new(&fixture, 0);
-    receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
-    let is_following = [5, 2].map(|seconds| {
-        node.run_for(Duration::from_secs(seconds));
-        node.sent.iter().any(|it| matches!(&it.1, PeerMessage::RelayRequest(it) if it.is_following))
-    });
-    assert_eq!(is_following, [false, true]);
+fn r5_node_keeps_its_feeds_for_six_seconds_of_lag_at_256_nodes_or_long_intervals() {
+    for (node_count, ack_interval) in [(NODE_COUNT, None), (16, Some(Duration::from_millis(240)))] {
+        let fixture = Fixture::with_firms(node_count, 1);
+        let mut node =
+            Node::with_settings(&fixture, 0, Settings { ack_interval, ..Settings::default() });
+        receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
+        let is_following = [5, 2].map(|seconds| {
+            node.run_for(Duration::from_secs(seconds));
+            node.sent
+                .iter()
+                .any(|it| matches!(&it.1, PeerMessage::RelayRequest(it) if it.is_following))
+        });
+        assert_eq!(is_following, [false, true]);
+    }
 }
 
 #[test]

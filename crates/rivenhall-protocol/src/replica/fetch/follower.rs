@@ -18,6 +18,8 @@ use crate::types::position::{compute_intersection, is_within};
 const START_LAG: Duration = Duration::from_millis(1500);
 /// Above the longest round trip and the interval of a follower's acks, so that it can get there.
 const END_LAG: Duration = Duration::from_millis(750);
+/// The sustained interval at 256 nodes.
+const INTERVAL_PER_LAG_FACTOR: Duration = Duration::from_millis(58);
 /// Above the longest round trip.
 const TRANSITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Per chain, on average: `START_LAG` at the longest sustained batch interval.
@@ -119,8 +121,10 @@ impl Follower {
         let is_beyond_buffer = distance > Some(view.state.committee().max_pending_batches());
         // In a large committee, scans and a follower's acks are rarer. With the same lags, one slow relay
         // would make its whole region follow, and no follower could get back.
-        let [start_lag, end_lag] =
-            [START_LAG, END_LAG].map(|lag| lag * view.state.committee().period_factor());
+        // Intervals that have stretched far have the same effect.
+        let stretch = view.ack_interval.div_duration_f64(INTERVAL_PER_LAG_FACTOR) as u32;
+        let factor = view.state.committee().period_factor().max(stretch);
+        let [start_lag, end_lag] = [START_LAG, END_LAG].map(|lag| lag * factor);
         let (lag, input_delay) = (self.get_lag(now), view.peers.input_delay());
         // Claims can wait in the same queues as batches, and then understate the lag.
         let is_far =
