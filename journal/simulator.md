@@ -175,6 +175,9 @@ take 15 s with 8 jobs, after a build of about 23 CPU-minutes.
 
 12,000 fresh seeds from 31000000000 passed at 33fdf09. At f86c69b all 69 mutants are detected.
 
+With the two mutants of G2, a run detected 70 of 71. The survivor had a test, but the script selected storage tests by file and not by
+rule. It now does both, and detects that mutant.
+
 ## A seed that exhausted memory
 
 At f86c69b, 84,536 fresh seeds from 33000000000 took 11.4 core-hours, and none failed. At 64 nodes, 102 of 104 from 34000000000 passed.

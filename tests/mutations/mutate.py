@@ -34,7 +34,7 @@ SIMULATOR = "rivenhall-simulation --threads 1 --max-failures 1 --seeds 0..{seed_
 SYNC_DETECTORS = ["storage syncs::", "cli syncs::"]
 RULE_DETECTORS = [
     "protocol ::{rule}_",
-    "storage lookups:: subscriptions::",
+    "storage ::{rule}_ lookups:: subscriptions::",
     "protocol --skip encodings::",
     SIMULATOR,
 ]
