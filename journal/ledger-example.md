@@ -26,6 +26,10 @@ A run of three times the length failed for another reason: the liar forged 1,330
 nothing, so peers send it only 512 batches per chain. A slow machine would have reached that too. The lying firm now
 publishes a fixed number of messages per fault, 525 in all, and every assertion is unchanged.
 
+A busy machine later gave 506 of those 525. The liar's replica had become a [follower](following.md), which cancels its feeds and
+fetches only 256 batches per chain. A liar with a forged branch now keeps its feeds, so neither limit remains. Its copies also
+arrive before the next number, so each of the 105 iterations waits for a lease (D7), and the test takes two minutes.
+
 The test fails with each of four mutants: no epoch check, no transaction around the cursor and the effects, a late limit
 that accepts no order, and a late order that ignores its cancellation.
 

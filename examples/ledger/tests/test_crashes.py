@@ -28,7 +28,6 @@ LYING_FIRM, LYING_FIRM_PROFILE, LYING_NODE = "firm-2", "node-4", 5
 ACCOUNTS = ["bonds", "fx", "repo"]
 FAULTS = [*SERVICES, "second consumer", "database", "node", "node"]
 ROUND_COUNT = 3
-# A count and not a rate: the lying node delivers nothing, so it is sent only 512 batches per chain.
 LYING_ITERATIONS_PER_FAULT = 5
 
 

@@ -153,6 +153,9 @@ impl Liar {
             PeerMessage::Ack(ack) if ack.signer() == context.node => {
                 acks.handle_own_ack(peer, ack, chain, context);
             }
+            // R5: the replica would follow forever, and without feeds the liar could react to nothing.
+            PeerMessage::RelayRequest(request)
+                if request.is_following && chain.has_forged_branch() => {}
             PeerMessage::Batch(_) | PeerMessage::Ack(_)
                 if context.should_lie_to(peer, Behavior::SelectiveRelay)
                     || context.draw_lie(Behavior::LossyRelay, 0.5) => {}

@@ -1,6 +1,6 @@
 use rivenhall_protocol::{
     Ack, Batch, BatchBuilder, Certificate, HeaderFields, Height, Knowledge, Limits, Member,
-    Message, Progress, Tip, encode_batch, encode_certificate,
+    Message, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
 };
 
 use super::*;
@@ -42,9 +42,8 @@ fn sign_certificate(batch: &Batch, committee: &Committee) -> PeerMessage {
     decode_frame(&encode_certificate(&certificate), committee)
 }
 
-/// S2: the replica would halt, because its log lacks that batch.
-#[test]
-fn certificate_of_the_victims_branch_does_not_reach_the_replica() {
+/// Returns the liar, its victim and the batch that it has forged for that victim.
+fn start_equivocation() -> (Liar, NodeId, Batch) {
     let create_member = |node| Member {
         firm: format!("firm-{node}"),
         public_key: create_key(NodeId(node)).public_key(),
@@ -60,6 +59,25 @@ fn certificate_of_the_victims_branch_does_not_reach_the_replica() {
     let PeerMessage::Batch(forged) = decode_frame(&liar.poll_frame().unwrap().1, &committee) else {
         panic!("the first frame is not a batch");
     };
-    let certificate = sign_certificate(&copy_batch(&forged), &committee);
+    (liar, victim, copy_batch(&forged))
+}
+
+#[test]
+fn liar_keeps_its_feeds_when_its_replica_follows() {
+    let (mut liar, victim, _) = start_equivocation();
+    let frame_counts = [false, true].map(|is_following| {
+        while liar.poll_frame().is_some() {}
+        let request = RelayRequest { is_following, ..Vec::new().into() };
+        liar.handle_outgoing(Duration::ZERO, victim, PeerMessage::RelayRequest(request));
+        std::iter::from_fn(|| liar.poll_frame()).count()
+    });
+    assert_eq!(frame_counts, [1, 0]);
+}
+
+/// S2: the replica would halt, because its log lacks that batch.
+#[test]
+fn certificate_of_the_victims_branch_does_not_reach_the_replica() {
+    let (mut liar, victim, forged) = start_equivocation();
+    let certificate = sign_certificate(&forged, &liar.context.committee);
     assert!(liar.filter_incoming(Duration::ZERO, victim, certificate).is_none());
 }
