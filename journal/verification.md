@@ -64,6 +64,8 @@ and files of a recorded run of seven nodes with a disk loss.
 | `peer_frame` | A peer frame of any kind | It can be forwarded | 28 million |
 | `signed_frame` | The same, hashed and signed after the mutation | It can be forwarded | 12 million |
 | `compact_acks` | The compact acks of one connection | They pass through another connection unchanged | 25 million |
+| `datagrams` | The decrypted datagrams of one connection | A packet's encoding is stable, and its frames can be forwarded | 2.7 million |
+| `rebuild` | Shards of one range, at 7 nodes | No right shard is accused, and enough right ones always rebuild the range | 0.05 million |
 | `replica` | A sequence of frames that one liar signs, to an active or recovering node with a store | The node does not halt, and restarts at the same heights | 0.2 million |
 | `log_record` | A record, behind its checksum | Its encoding is stable | 49 million |
 | `checkpoint` | A checkpoint, behind its checksum | Its encoding is stable | 24 million |
@@ -76,5 +78,6 @@ and files of a recorded run of seven nodes with a disk loss.
 | `certificate_json` | The same as JSON | It certifies no other content | 32 million |
 | `evidence_json` | Exported evidence | It accuses no other node | 37 million |
 
-No input failed. Inputs have at most 32 KiB. Segment indexes and the manifest are fuzzed only in front of their checksums.
+No input failed, also in a second run of 600 s per target after shards had lost their paths.
+Inputs have at most 32 KiB. Segment indexes and the manifest are fuzzed only in front of their checksums.
 An archive's parts are not fuzzed; their BLAKE3 hash is verified before they are decompressed.
