@@ -53,6 +53,7 @@ impl DeliveredBatch {
 /// A batch that the node verified before it stored it.
 #[derive(Clone, Debug)]
 pub enum StoredBatch {
+    /// From the cache, or from the archive and verified again.
     Cached(Arc<VerifiedBatch>),
     /// Read back under its record's checksums, and not hashed again.
     Replayed(Arc<Batch>),

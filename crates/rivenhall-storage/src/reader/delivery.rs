@@ -89,10 +89,11 @@ impl StoredDelivery<'_> {
         self.apply_patch(result, |patch| patch.batch().clone())
     }
 
-    /// Like [`Self::load_raw_batch`], through the caches.
+    /// Reads through the caches. Only a body from the archive is verified again.
     pub(super) fn load_stored_batch(&self) -> Result<StoredBatch> {
         if self.chunk.is_some() {
-            return Ok(StoredBatch::Replayed(self.load_raw_batch()?.into()));
+            // Whoever can write to the archive can also recompute its checksums.
+            return self.load_batch().map(StoredBatch::Cached);
         }
         if let Some(batch) = self.reader.get_cached_batch(self.batch) {
             return Ok(StoredBatch::Cached(batch));

@@ -9,10 +9,10 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem,
-    StorageError, StoreOptions, StoreReader, Subscription,
+    StorageError, StoreOptions, StoreReader, Subscription, update_checksums,
 };
 
-use crate::cluster::{Cluster, Node, create_payload};
+use crate::cluster::{COMMITTEE, Cluster, Node, create_payload};
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
     audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
@@ -379,6 +379,51 @@ fn part_with_a_damaged_size_prefix_is_reported_as_damage() {
     list_keys(&archive, "/parts/").iter().for_each(|key| archive.flip_bit(key, 31));
     cluster.reopen_node(NODE, Some(&archive));
     assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+}
+
+/// Makes `text` invalid UTF-8 in every part, and keeps all hashes and checksums valid.
+fn corrupt_text(archive: &MemoryArchive, text: &[u8]) {
+    /// Adding it to a record leaves the record's checksum unchanged.
+    const CRC32C_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let read_object = |key: &str| archive.get_objects(&[key]).unwrap().remove(0).unwrap().to_vec();
+    for key in list_keys(archive, "/parts/") {
+        let mut part = lz4_flex::block::decompress_size_prepended(&read_object(&key)).unwrap();
+        let Some(offset) = part.windows(text.len()).rposition(|it| it == text) else { continue };
+        part[offset..].iter_mut().zip(CRC32C_POLYNOMIAL).for_each(|(byte, mask)| *byte ^= mask);
+        let part = lz4_flex::block::compress_prepend_size(&part);
+        let (old_hash, new_hash) = (blake3::hash(&read_object(&key)), blake3::hash(&part));
+        let new_key = key.replace(&*old_hash.to_hex(), &new_hash.to_hex());
+        archive.put_objects(&[(new_key, part.into())]).unwrap();
+        for key in list_keys(archive, "/chunks/") {
+            let mut index = read_object(&key);
+            if let Some(offset) = index.windows(32).position(|it| it == old_hash.as_bytes()) {
+                index[offset..][..32].copy_from_slice(new_hash.as_bytes());
+                update_checksums(&mut index, key.as_bytes());
+                archive.put_objects(&[(key, index.into())]).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn archived_batch_with_invalid_utf8_and_valid_checksums_is_an_error() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(2);
+    cluster.delete_history();
+    corrupt_text(&archive, b"producer-0");
+    cluster.reopen_node(NODE, Some(&archive));
+    let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
+    let error = loop {
+        let delivered = match subscription.read_next(1) {
+            Ok(mut batches) => batches.pop().expect("the subscription ended without an error"),
+            Err(error) => break error,
+        };
+        // A response with fingerprints makes this call, which requires a message that decodes.
+        for (index, message) in delivered.visible_messages() {
+            delivered.batch.get_fingerprint(index, &message, &COMMITTEE);
+        }
+    };
+    assert!(error.to_string().contains("a message does not decode"), "{error}");
 }
 
 #[test]
