@@ -177,3 +177,14 @@ about a quarter. That is not fixed. The test now spreads the same 20 MB/s over a
 | Any datagram, also a stranger's, suspended wake-up moderation for a second. | Only an authentic one does. |
 
 One liar can still turn a node's parity on, by reporting losses or by dropping TCP packets. That costs only the parity's bytes and CPU time.
+
+## Parity against TCP alone on 64 machines
+
+Loss was between regions only. Cells have the median subscriber's p99 in ms, which one slow machine does not decide.
+
+| Packet bytes; messages/s | 0.1%: parity; TCP | 1%: parity; TCP |
+|---|---|---|
+| 60,000; 50,000 (93c35bb, different machines) | 317; 599 | 356; 577 |
+| 1,500; 10,000 (00363cf, the same machines) | 414; 535 | 608; 1,723 |
+
+Parity stays the default. Without loss it started on no node in two reference runs, and on 2 of 64 in an overloaded run with small packets.

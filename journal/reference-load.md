@@ -194,6 +194,64 @@ after 43 s away; two regions cut off from each other gave 801 and then 489 ms, w
 Compaction had fallen behind on n6. Its free space fell from 1,993 to 1,094 MB, where it reached the limit for publishing.
 Commit 8f9c879 addresses that.
 
+## Fourth series
+
+Every set of machines is listed. Two of them had an older CPU and much more steal. All runs drained without a violation, unless the row says otherwise.
+Latencies are completion p99 in ms.
+
+| Set | Commit | Run | Result |
+|---|---|---|---|
+| A, older | 6fd038e | 184 s with 3 GiB; 30 s | Over 100 s and 16 s. 11 machines and one did not drain. Nodes took 1.1 to 1.4 cores. A plain TCP mesh gave seven machines 71 to 115 MB/s. |
+| B | 9322027 | Return | First 20 s 1,679; to 65 s 3,943; no fault 2,153; away 1,626; catch-up 7,834; current after 56 s |
+| B | 9322027 | Direct I/O | First 20 s 1,838; periods of 15 s after the wrap 536 to 1,016. The slowest mean commit in the first 20 s was 24 ms, against 150 ms buffered. |
+| B | 9322027 | Liars, 3 GiB | Collapsed to 20,000/s, and did not drain |
+| C | 9322027 | Host 0 missed the start, so 39,000/s | Flood 701; burst 8,404 |
+| C | 9322027 | Clients | Host 0's record was lost, so it is unchecked |
+| D | 00f613c | Mix | First 20 s 3,409; clients start 540, then 455; lying flood 640; 70,000/s 2,217; 80,000/s 1,663; 90,000/s 847 |
+| D | 00f613c | Liars | 11,230 |
+| D | 00f613c | 45 s away, 3 GiB | Away 782; catch-up 1,272; current after 32 s |
+| E, older | 00363cf | 1,500-byte packets | 5,000/s 1,077; 10,000/s 603; 15,000/s 3,900; 20,000/s 10,380 |
+| 1, 2, 3 | 93c35bb | Reference | 2,344; 1,720; 1,971, at 0.62 to 0.66 cores |
+| 1 | 93c35bb | | Absent 3,533 (5,738 before the fault); failure 1,562, 478 and 3,901; liars 1,433; burst 9,750 |
+| 2 | 93c35bb | | Return 3,835 and 4,747, current after 58 s; clients 566 (993 before them); flood 4,160, then 8,801 and 10,770; ramp 441 at 10,000/s to 29,270 at 100,000/s; slow link 1,367 |
+| 3 | 93c35bb | | Starvation 2,849, 2,834 and 1,137; shards 4,110 and 15,160, current after 64 s; lying flood 1,073; cut 525 |
+
+**The headline is worse than in the third series (634 to 900 ms), although a node takes 11% less CPU.** The median second is the same,
+404 to 442 against 415 to 433 ms. Each p99 comes from one or two episodes of 5 to 25 s on one machine. The machines differ, so these runs do not show
+whether the code or the hosts got worse. A node's lag, by its machine's steal over the preceding 5 s, in the three reference runs of each series:
+
+| Steal, cores | Third series: seconds; median lag in ms; seconds above 500 ms | Fourth series |
+|---|---|---|
+| 1 to 1.5 | 1,254; 28; 0 | 938; 30; 8 |
+| 1.5 to 2 | 600; 36; 0 | 355; 47; 11 |
+| Above 2 | 104; 53; 0 | 83; 90; 15 |
+
+That suggests a regression, but other runs of the third series had worse episodes, and fewer wake-ups lower the steal that the same host causes.
+Wake-up moderation is an unlikely cause, because it is off at a congested node.
+
+Stages of the second reference run, up to the last node's delivery:
+
+| Stage | p50, ms | p99, ms |
+|---|---|---|
+| Propagation | 236 | 266 |
+| Sender's commit | 1.4 | 11 |
+| Relaying the batch | 24 | 95 |
+| Waiting for the ack interval | 9 | 49 |
+| The ack's commit | 1.4 | 10 |
+| Relaying acks, and delivery | 46 | 1,487 |
+| The delivery's commit | 7 | 61 |
+| Total | 326 | 1,728 |
+
+The median node's workers take 0.40 cores, its clients' thread 0.14, its log 0.08 and maintenance 0.02. The tunnel causes about 17,000 wake-ups
+a second, and the node 3,400.
+
+Mistakes:
+
+- The disk of `reference-slow-node` was capped 20 s late, outside its declared outage, so that row has no completion figure.
+  The slowest other subscriber had a p99 of 958 ms meanwhile, and the median one 798.
+- In `reference-loss-silent`, the liars' time counts from the start of their process, so they were silent from the first second of load.
+  Certification took 2 to 5 s, and a 3 GiB budget lets a sender have only 12 MiB in flight.
+
 ## Untried
 
 Read-ahead for lagging subscribers with direct I/O; machines with 8 cores.

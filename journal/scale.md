@@ -200,3 +200,12 @@ beside the testbed's 1.6 cores, and a message waits for a core at about ten step
 
 An idle node went from 1.12 and 1.16% of a core to 0.92 and 0.96% in alternating runs, which include all changes since `6fd038e`.
 Repeated acks had kept it scanning for gaps. It still wakes 80 times a second, down from 110.
+
+## The trials at `f7cb327`
+
+| Nodes | Result |
+|---|---|
+| 256 | Drains without a violation, which the previous trial did not. p99 was 655 ms at 10,000/s, and 69 to 81 s at 50,000/s, with 63 times the payload across regions. The median machine used 5 of 8 cores, and the worst lost 4 to steal. |
+| 1,000, intervals of 1 s | Collapses at 5,000/s, with 6.4 of 8 cores in use. 71,559 of 129,000 messages were certified, and 22,692 had reached every subscriber 60 s after the load. 333 nodes were killed during the collapse. |
+
+The cause of neither is established. The bytes across regions suggest that relaying breaks down once many nodes lag.
