@@ -229,6 +229,19 @@ whether the code or the hosts got worse. A node's lag, by its machine's steal ov
 That suggests a regression, but other runs of the third series had worse episodes, and fewer wake-ups lower the steal that the same host causes.
 Wake-up moderation is an unlikely cause, because it is off at a congested node.
 
+Both builds then alternated on one more set, the new one first. Each run had a 3 GiB budget, a first pass of 25 s, and 30 s after it.
+
+| | 6fd038e | 93381a8 |
+|---|---|---|
+| Completion p99 after the first pass, ms | 499, 487, 1,412 | 473, 602, 408 |
+| Median second's p99, ms | 364, 365, 358 | 384, 387, 382 |
+| Node cores; machine cores | 0.73; 1.77 to 1.81 | 0.63 to 0.65; 1.59 to 1.65 |
+| First pass p99, ms | 610, 526, 710 | 4,083 on fresh disks, 854, 3,277 |
+| Highest steal in the first pass, cores | 1.3, 1.4, 1.5 | 2.1, 1.2, 2.0 |
+
+So the new build trades 20 ms in the median second for 12% of the CPU, and its tail after the first pass is no worse in these short runs.
+**Its first pass was worse in all three pairs,** twice with more steal. That is unexplained.
+
 Stages of the second reference run, up to the last node's delivery:
 
 | Stage | p50, ms | p99, ms |

@@ -198,3 +198,9 @@ in one run each on a busy machine.
 | 34000000081 | 2.6 GB | 627 s | Passes. It was not stalled: 21 liars sign about 1,000 acks a second each. |
 
 Both also pass at 35727ab, as do 1,724 fresh seeds from 35000000000.
+
+## The campaign at `93381a8`
+
+125,668 fresh seeds from 41000000000 passed in 9.2 core-hours, and none failed. At 64 nodes, 126 of the 128 seeds from 42000000000 passed,
+and 2 had not finished after 10 minutes. `power-loss-hosts.toml` passed at the same commit: 7 machines lost power
+together five times, and all 750,000 messages completed.
