@@ -2,8 +2,9 @@
 
     python3 tests/released/generate.py target/release tests/released/COMMIT.tar.xz
 
-The archive has two development clusters, each with its throwaway keys and an `expected` directory
-that holds the release's own answers. Never regenerate an archive: add one for each new format.
+The archive has several development clusters, each with its throwaway keys and an `expected`
+directory that holds the release's own answers. Never regenerate an archive: add one for each new
+format. This script suits the newest release's configuration.
 """
 
 import argparse
@@ -14,7 +15,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -53,6 +54,7 @@ class Cluster:
         )
         (directory / "expected").mkdir()
         self.edit_configs(range(node_count), "7days", "100years")
+        self.edit_configs(range(node_count), "messages = false", "messages = true")
 
     def close(self) -> None:
         for node in list(self.processes):
@@ -63,6 +65,23 @@ class Cluster:
             path = self.directory / f"node-{node}/node.toml"
             assert old in path.read_text(), f"{path} lacks {old!r}"
             path.write_text(path.read_text().replace(old, new))
+
+    def declare_consumer(self, nodes: Collection[int]) -> None:
+        self.edit_configs(nodes, "consumers = []", 'consumers = ["ledger"]')
+        self.edit_configs(nodes, "messages = true", "messages = false")
+
+    def configure_archive(self, node: int) -> None:
+        archive = f'[archive]\nurl = "file://{self.directory}/archive"\nflush_interval = "1s"\n'
+        self.edit_configs([node], "[network]", f"{archive}\n[network]")
+
+    def apply_small_limits(self, node_count: int) -> None:
+        committee = self.directory / "committee.toml"
+        for key, value in SMALL_LIMITS.items():
+            text = re.sub(rf"{key} = \d+", f"{key} = {value}", committee.read_text())
+            committee.write_text(text)
+        for node in range(node_count):
+            shutil.rmtree(self.directory / f"node-{node}/data")
+            self.run_command(f"node init --config node-{node}/node.toml")
 
     def run_command(self, arguments: str, stdin: str = "", check: bool = True) -> str:
         return subprocess.run(
@@ -130,7 +149,7 @@ class Cluster:
 
 def write_default_cluster(cluster: Cluster) -> None:
     """Default limits. Node 0 has a consumer, node 1 has lost a disk and node 3 has equivocated."""
-    cluster.edit_configs([0], "consumers = []", 'consumers = ["ledger"]')
+    cluster.declare_consumer([0])
     cluster.start_nodes(range(3))
     (cluster.directory / "node-3/liar.toml").write_text('behaviors.equivocate = "0s"')
     cluster.start_nodes([3], "rivenhall-testbed")
@@ -153,17 +172,11 @@ def write_default_cluster(cluster: Cluster) -> None:
 
 def write_compacted_cluster(cluster: Cluster) -> None:
     """Node 6 is absent. Node 0 has an archive, and nodes 1 to 5 have shards and a consumer."""
-    committee = cluster.directory / "committee.toml"
-    for key, value in SMALL_LIMITS.items():
-        committee.write_text(re.sub(rf"{key} = \d+", f"{key} = {value}", committee.read_text()))
     holders = range(1, 6)
     cluster.edit_configs(range(6), "20GiB", "4MiB")
-    cluster.edit_configs(holders, "consumers = []", 'consumers = ["ledger"]')
-    archive = f'[archive]\nurl = "file://{cluster.directory}/archive"\nflush_interval = "1s"\n'
-    cluster.edit_configs([0], "[network]", f"{archive}\n[network]")
-    for node in range(7):
-        shutil.rmtree(cluster.directory / f"node-{node}/data")
-        cluster.run_command(f"node init --config node-{node}/node.toml")
+    cluster.declare_consumer(holders)
+    cluster.configure_archive(0)
+    cluster.apply_small_limits(7)
     cluster.start_nodes(range(7))
     cluster.publish_round(range(7), 2, 100)
     cluster.kill_node(6)
@@ -181,6 +194,45 @@ def write_compacted_cluster(cluster: Cluster) -> None:
     cluster.edit_configs([0], str(cluster.directory), ROOT_PLACEHOLDER)
 
 
+def write_repaired_cluster(cluster: Cluster) -> None:
+    """Node 0's log and node 1's archive have a patch. Node 2 abandons its consumer and node 3."""
+    cluster.edit_configs([0, 1], "20GiB", "8MiB")
+    cluster.edit_configs([1], "100years", "1s")
+    cluster.configure_archive(1)
+    cluster.declare_consumer([2])
+    cluster.apply_small_limits(4)
+    cluster.start_nodes(range(4))
+    cluster.publish_round(range(4), 5, 100)
+    cluster.run_client(2, "subscribe --consumer ledger --count 12")
+    cluster.run_client(2, "retention abandon --consumer ledger")
+
+    def find_files(pattern: str) -> list[Path]:
+        return sorted(cluster.directory.glob(pattern))
+
+    wait_until(lambda: cluster.get_status(1)["archive"]["chunk_count"])
+    first_parts = find_files("archive/*/node-1/parts/*/*")
+    first_segments = [find_files(f"node-{node}/data/*.log")[0] for node in (0, 1)]
+    while first_segments[1].exists() or not find_files("node-0/data/checkpoint"):
+        cluster.publish_round(range(4), 2, 8000)
+        time.sleep(0.5)
+    for node in (0, 1):
+        cluster.kill_node(node)
+    content = bytearray(first_segments[0].read_bytes())
+    content[content.index(b"payments-1 number 1 ")] ^= 1
+    first_segments[0].write_bytes(content)
+    first_parts[0].unlink()
+    cluster.start_nodes([0, 1])
+    for node in (0, 1):
+        cluster.run_client(node, f"subscribe --count {cluster.message_count}")
+    wait_until(lambda: find_files("node-0/data/*.patch") and find_files("archive/*/*/patches/*"))
+
+    cluster.kill_node(3)
+    cluster.run_client(2, "retention abandon --node 3")
+    cluster.publish_round(range(3), 2, 100)
+    cluster.record_answers()
+    cluster.edit_configs([1], str(cluster.directory), ROOT_PLACEHOLDER)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary_directory", type=Path, help="has rivenhall and rivenhall-testbed")
@@ -194,6 +246,7 @@ def main() -> None:
         for name, node_count, write_cluster in [
             ("default", 4, write_default_cluster),
             ("compacted", 7, write_compacted_cluster),
+            ("repaired", 4, write_repaired_cluster),
         ]:
             directory = Path(root, name)
             # Every node ends by SIGKILL, so its next start also replays the log.

@@ -1,4 +1,4 @@
-//! Files that a release has written. `tests/released/generate.py` describes both clusters.
+//! Files that a release has written. `tests/released/generate.py` describes the clusters.
 
 use std::process::Command;
 
@@ -8,16 +8,16 @@ use serde_json::Value;
 use crate::cluster::Workspace;
 use crate::process::{FAILED, Process, REFUSED, get_column};
 
-const FIXTURE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/4ccb195.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 const FIXTURE_BASE_PORT: usize = 7400;
 
 /// Changes only the ports and the archive's path. The TLS certificates and the replay retention last
 /// until 2126.
-fn extract_cluster(name: &str, node_count: usize) -> Workspace {
+fn extract_cluster(release: &str, name: &str, node_count: usize) -> Workspace {
     let workspace = Workspace::with_node_count(node_count);
     let mut command = Command::new("tar");
-    command.args(["--extract", "--no-same-owner", "--strip-components=1", "--file", FIXTURE_PATH]);
+    command.args(["--extract", "--no-same-owner", "--strip-components=1", "--file"]);
+    command.arg(format!("{FIXTURE_DIRECTORY}/{release}.tar.xz"));
     assert!(command.arg(name).current_dir(workspace.get_path("")).status().unwrap().success());
     let node_files = (0..node_count)
         .flat_map(|node| ["node", "client"].map(|name| format!("node-{node}/{name}.toml")));
@@ -103,9 +103,8 @@ async fn assert_intact(workspace: &Workspace, node: usize, recovery_counts: &[u6
     }
 }
 
-#[tokio::test]
-async fn released_cluster_keeps_its_messages_consumer_producers_and_evidence() {
-    let workspace = &extract_cluster("default", 4);
+async fn released_cluster_keeps_its_messages_consumer_producers_and_evidence(release: &str) {
+    let workspace = &extract_cluster(release, "default", 4);
     let command = "evidence verify --committee committee.toml expected/evidence.json";
     workspace.run(command).await.expect_output(&["valid: node 3"]);
 
@@ -136,9 +135,8 @@ async fn released_cluster_keeps_its_messages_consumer_producers_and_evidence() {
     assert_eq!(delivered[messages.len()]["payload"], "next");
 }
 
-#[tokio::test]
-async fn absent_node_catches_up_from_released_shards() {
-    let workspace = &extract_cluster("compacted", 7);
+async fn absent_node_catches_up_from_released_shards(release: &str) {
+    let workspace = &extract_cluster(release, "compacted", 7);
     let messages = read_expected(workspace, "messages.jsonl");
     let (committed, uncommitted) = messages.split_at(messages.len() - 12);
     let holders = [1, 2, 3, 4, 5];
@@ -161,9 +159,8 @@ async fn absent_node_catches_up_from_released_shards() {
     workspace.publish("node-6", "", "next").await.expect_success();
 }
 
-#[tokio::test]
-async fn released_archive_serves_the_deleted_messages() {
-    let workspace = &extract_cluster("compacted", 7);
+async fn released_archive_serves_the_deleted_messages(release: &str) {
+    let workspace = &extract_cluster(release, "compacted", 7);
     assert!(!workspace.get_path(format!("node-0/data/{:020}.log", 1)).exists());
     let _nodes = start_nodes(workspace, &[0, 1, 2, 3, 4]).await;
     workspace.wait_until_status(0, |status| status["archive"]["owner"] == true).await;
@@ -175,3 +172,57 @@ async fn released_archive_serves_the_deleted_messages() {
     workspace.publish("node-0", "", "next").await.expect_success();
     workspace.wait_until_status(0, |status| get_chunk_count(status) > chunk_count).await;
 }
+
+async fn released_patches_need_no_peer(release: &str) {
+    let workspace = &extract_cluster(release, "repaired", 4);
+    for node in [0, 1] {
+        let _node = workspace.spawn_node(node);
+        workspace.wait_for_status(node, "connected_peer_count", 0).await;
+        assert_messages(workspace, node, "", &read_expected(workspace, "messages.jsonl")).await;
+    }
+}
+
+async fn released_abandonments_stay_in_effect(release: &str) {
+    let workspace = &extract_cluster(release, "repaired", 4);
+    let _nodes = start_nodes(workspace, &[0, 1, 2]).await;
+    let status = query_node(workspace, 2, "status --json").await;
+    assert_eq!(status["abandoned_nodes"], serde_json::json!([3]));
+    let consumer = query_node(workspace, 2, "consumer list --json").await;
+    assert_eq!(consumer["state"], "abandoned");
+    assert_eq!(consumer["cursor"], read_expected(workspace, "messages.jsonl")[11]["cursor"]);
+    assert_intact(workspace, 2, &[0; 4]).await;
+}
+
+/// Defines a module that runs each of `tests` on the files of `release`.
+macro_rules! test_release {
+    ($module:ident, $release:literal, [$($test:ident),+ $(,)?]) => {
+        mod $module {
+            $(#[tokio::test]
+            async fn $test() {
+                super::$test($release).await;
+            })+
+        }
+    };
+}
+
+test_release!(
+    release_4ccb195,
+    "4ccb195",
+    [
+        released_cluster_keeps_its_messages_consumer_producers_and_evidence,
+        absent_node_catches_up_from_released_shards,
+        released_archive_serves_the_deleted_messages,
+    ]
+);
+
+test_release!(
+    release_7fc9b6a,
+    "7fc9b6a",
+    [
+        released_cluster_keeps_its_messages_consumer_producers_and_evidence,
+        absent_node_catches_up_from_released_shards,
+        released_archive_serves_the_deleted_messages,
+        released_patches_need_no_peer,
+        released_abandonments_stay_in_effect,
+    ]
+);
