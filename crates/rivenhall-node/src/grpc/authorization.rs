@@ -123,12 +123,17 @@ impl Caller {
         Ok(requested)
     }
 
-    /// The client must be able to read the message, or to publish it. The error does not name the
-    /// subject.
-    pub(super) fn check_certificate(&self, certificate: &MessageCertificate) -> Result {
-        let MessageCertificate { id, subject, producer, .. } = certificate;
+    /// The client must be able to read the message, or to publish it through a node of `own_firm`:
+    /// a producer's name is unique only within its firm. The error does not name the subject.
+    pub(super) fn check_certificate(
+        &self,
+        certificate: &MessageCertificate,
+        own_firm: &str,
+    ) -> Result {
+        let MessageCertificate { id, firm, subject, producer, .. } = certificate;
         let may_read = self.permissions.subscribe.iter().any(|pattern| pattern.matches(subject));
-        let may_publish = self.may_publish(subject)
+        let may_publish = firm == own_firm
+            && self.may_publish(subject)
             && producer.parse().is_ok_and(|producer| self.may_use_producer(&producer));
         self.require_permission(
             may_read || may_publish,

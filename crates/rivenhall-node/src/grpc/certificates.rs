@@ -36,7 +36,7 @@ pub(super) async fn send_certificate(
             service.node, id.sender
         )));
     };
-    caller.check_certificate(&certificate)?;
+    caller.check_certificate(&certificate, service.committee.firm_name(service.node))?;
     let response = GetCertificateResponse {
         certificate: certificate.encode().into(),
         certificate_json: serde_json::to_string(&certificate)

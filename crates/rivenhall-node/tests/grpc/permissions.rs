@@ -13,7 +13,7 @@ use rivenhall_node::testing::{Cluster, assert_contains};
 use rivenhall_protocol::{NodeId, ProducerName};
 use tonic::{Code, Status};
 
-use crate::cluster::{get_status, start_quorum, start_quorum_in};
+use crate::cluster::{get_status, start_quorum, start_quorum_in, wait_for_status};
 use crate::streams::{SubscribeCall, create_id, create_request, list_numbers, publish_all};
 
 /// `permissions` is the client's table in `clients.toml`.
@@ -129,6 +129,18 @@ async fn certificate_needs_permission_for_its_message() {
     }
     let mut client = connect_with(&cluster, "other-writer", "publish = ['>']").await;
     assert_denied(client.get_certificate(create_certificate_request(1)).await, "0:1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn publish_permission_gives_no_certificate_of_another_firms_producer() {
+    let (cluster, client) = start_quorum().await;
+    publish_all(&cluster.connect_client(2).await, [create_request("orders", 1..=1)]).await;
+    wait_for_status(&client, |status| status.delivered == [create_id(2, 1)]).await;
+    let request = GetCertificateRequest { id: Some(create_id(2, 1)) };
+    let mut writer = connect_with(&cluster, "writer", "publish = ['>']\nproducers = ['*']").await;
+    assert_denied(writer.get_certificate(request).await, "2:1");
+    let mut reader = connect_with(&cluster, "reader", "subscribe = ['>']").await;
+    reader.get_certificate(request).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
