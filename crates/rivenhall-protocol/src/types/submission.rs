@@ -93,6 +93,11 @@ impl<'a> SubmissionBuilder<'a> {
         for (fingerprint, message) in batch.compute_fingerprints(self.firm).zip(messages) {
             message.fingerprint = fingerprint;
         }
+        // `size_bytes` counts no space that was reserved for invalid messages.
+        if self.encoding.capacity() > 2 * self.encoding.len() {
+            self.encoding = self.encoding.clone();
+        }
+        self.submission.messages.shrink_to_fit();
         let submission = Submission { encoding: self.encoding.into(), ..self.submission };
         (submission.message_count() > 0).then_some(submission)
     }
@@ -147,5 +152,27 @@ impl Submission {
         let fingerprints = self.messages.drain(..count).map(|message| message.fingerprint);
         self.first_number += count as u64;
         (self.encoding.split_to(size_bytes), fingerprints.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, SigningKey};
+
+    #[test]
+    fn submission_keeps_no_space_that_was_reserved_for_refused_messages() {
+        let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]).public_key());
+        let members = keys.map(|public_key| Member { firm: "firm".into(), public_key });
+        let committee = Committee::new(members.into(), Default::default()).unwrap();
+        let (producer, after) = ("orders".parse().unwrap(), Cursor::default());
+        let mut builder =
+            SubmissionBuilder::new(&committee, NodeId(0), producer, 1, after, Duration::ZERO)
+                .unwrap();
+        builder.reserve(60_000, 4 << 20);
+        builder.push("orders", Vec::new(), b"").unwrap();
+        let Submission { encoding, messages, .. } = builder.finish().unwrap();
+        assert!(encoding.try_into_mut().unwrap().capacity() < 1000);
+        assert!(messages.capacity() < 10);
     }
 }
