@@ -19,7 +19,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
@@ -29,10 +29,10 @@ use tracing::{debug, info, warn};
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
-use super::quota::NodeQuotas;
+use super::quota::{Charge, ClientQuotas, NodeQuotas};
 use super::requests::RequestReceiver;
 use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
-use super::router::Call;
+use super::router::{Call, select_request_limit};
 use super::scheduler::{GROUP_LENGTH, Scheduler, Task};
 use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
@@ -79,7 +79,6 @@ pub(super) struct ConnectionServer {
     max_request_bytes: usize,
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
-    connection_permits: Arc<Semaphore>,
     large_frame_permits: Semaphore,
     max_connections: usize,
 }
@@ -106,13 +105,12 @@ impl ConnectionServer {
             trust,
             http2,
             handler,
-            quotas: NodeQuotas::new(),
+            quotas: NodeQuotas::new(max_connections),
             scheduler,
             authentication_scheduler,
             max_request_bytes,
             supervisor,
             log_limiter: Mutex::default(),
-            connection_permits: Semaphore::new(max_connections).into(),
             large_frame_permits: Semaphore::new(MAX_LARGE_FRAME_CONNECTIONS),
             max_connections,
         })
@@ -139,7 +137,7 @@ impl ConnectionServer {
             Err(error) => return debug!(%address, %error, "a client abandoned its TLS handshake"),
         };
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-        let (caller, permit) = match self.admit_client(&chain) {
+        let (caller, quotas, charge) = match self.admit_client(&chain) {
             Ok(admission) => admission,
             Err(status) => {
                 self.log_rejection(address, status.message());
@@ -150,8 +148,12 @@ impl ConnectionServer {
         self.supervisor.clone().spawn_service("gRPC connection", async move {
             let (client, task) = (&caller.name, self.scheduler.create_task());
             let _certificate = self.trust.client_certificates.record_connection(client, &chain);
-            let serve =
-                self.clone().serve_connection(Box::new(stream), caller.clone(), task.clone());
+            let serve = self.clone().serve_connection(
+                Box::new(stream),
+                caller.clone(),
+                quotas,
+                task.clone(),
+            );
             tokio::select! {
                 result = task.run_on_assigned_thread(Box::pin(serve)) => {
                     debug!(%address, %client, ?result, "client disconnected");
@@ -160,7 +162,7 @@ impl ConnectionServer {
                     info!(%address, %client, %reason, "closed a client's connection");
                 }
             }
-            drop(permit);
+            drop(charge);
         });
     }
 
@@ -183,9 +185,9 @@ impl ConnectionServer {
         self: Arc<Self>,
         mut stream: Box<TlsStream<ReadAheadSocket>>,
         caller: Arc<Caller>,
+        client: Arc<ClientQuotas>,
         task: Arc<Task>,
     ) -> Result<(), ConnectionError> {
-        let client = self.quotas.get_client(caller.name.as_str());
         let mut http2 = self.http2.clone();
         let large_frame_permit = self.large_frame_permits.try_acquire();
         if large_frame_permit.is_ok() {
@@ -230,8 +232,8 @@ impl ConnectionServer {
         let (head, body) = request.into_parts();
         let account = responder.client.unread_bytes.open_subaccount();
         let task = responder.task.clone();
-        let (requests, reader) =
-            RequestReceiver::new(body, account, task.clone(), self.max_request_bytes);
+        let max_bytes = select_request_limit(head.uri.path(), self.max_request_bytes);
+        let (requests, reader) = RequestReceiver::new(body, account, task.clone(), max_bytes);
         let handler = (self.handler)(Call { head, requests, responder });
         let call = task.run_on_assigned_thread(handler).map(|()| drop(charge));
         self.supervisor.spawn_service("gRPC call", call);
@@ -265,17 +267,18 @@ impl ConnectionServer {
     fn admit_client(
         &self,
         chain: &[CertificateDer],
-    ) -> Result<(Arc<Caller>, OwnedSemaphorePermit), Status> {
+    ) -> Result<(Arc<Caller>, Arc<ClientQuotas>, Charge), Status> {
         let caller = self.trust.get_current().client_tls.authenticate_client(chain);
         let caller = caller.map_err(|error| Status::permission_denied(error.to_string()))?;
-        let permit = self.connection_permits.clone().try_acquire_owned().map_err(|_| {
+        let quotas = self.quotas.get_client(caller.name.as_str());
+        let charge = quotas.try_charge_connection().ok_or_else(|| {
             Status::resource_exhausted(format!(
-                "the node has reached its limit of {} client connections; share a connection \
-                 between producers and subscriptions, or use another node",
-                self.max_connections
+                "client {} has reached its share of the node's limit of {} client connections; \
+                 close some producers or subscriptions, or use another node",
+                caller.name, self.max_connections
             ))
         })?;
-        Ok((caller.into(), permit))
+        Ok((caller.into(), quotas, charge))
     }
 
     /// Answers every call with `status`, which unlike a TLS alert can name the cause.
@@ -315,13 +318,22 @@ mod tests {
 
     #[tokio::test]
     async fn connection_limit_counts_open_authenticated_connections() {
+        check_connection_limit(1, 1).await;
+    }
+
+    #[tokio::test]
+    async fn one_client_leaves_an_eighth_of_the_connections() {
+        check_connection_limit(16, 14).await;
+    }
+
+    async fn check_connection_limit(max_count: usize, expected_count: usize) {
         let (directory, node) = (tempfile::tempdir().unwrap(), NodeId(0));
         let plan = ClusterPlan::new_local(4, 1, 7000).unwrap();
         let layout = generate_cluster(&plan, directory.path()).unwrap();
         let config = NodeConfig::load(layout.node_config_path(node)).unwrap();
         let trust = SharedTrust::new(Identity::load(&config).unwrap().trust);
         let limits = ConnectionLimits {
-            client_count: 1,
+            client_count: max_count,
             handshake_count: 0,
             client_handshake_count: 256,
             http_count: 0,
@@ -335,7 +347,7 @@ mod tests {
             call.responder.reject_call(Status::unimplemented("admitted"));
             Box::pin(async {})
         });
-        let server = ConnectionServer::new(trust, handler, Vec::new(), supervisor, 1, 1024);
+        let server = ConnectionServer::new(trust, handler, Vec::new(), supervisor, max_count, 1024);
         tokio::spawn(server.accept_clients(listener));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {
@@ -346,13 +358,17 @@ mod tests {
         let sockets =
             (0..=limits.client_handshake_count).map(|_| TcpStream::connect(&endpoint.address));
         let _anonymous_sockets = future::try_join_all(sockets).await.unwrap();
-        let (status, admitted_client) = connect_and_call().await;
-        assert_eq!(status.code(), Code::Unimplemented);
+        let mut admitted_clients = Vec::new();
+        for _ in 0..expected_count {
+            let (status, client) = connect_and_call().await;
+            assert_eq!(status.code(), Code::Unimplemented);
+            admitted_clients.push(client);
+        }
         let (status, _) = connect_and_call().await;
         assert_eq!(status.code(), Code::ResourceExhausted);
-        assert!(status.message().contains("limit of 1 "), "{status}");
+        assert!(status.message().contains(&format!("limit of {max_count} ")), "{status}");
 
-        drop(admitted_client);
+        drop(admitted_clients);
         let reconnect = async { while connect_and_call().await.0.code() != Code::Unimplemented {} };
         timeout(Duration::from_secs(120), reconnect).await.unwrap();
     }

@@ -17,6 +17,9 @@ use super::responses::create_frame;
 /// Covers a batch's own fields except the firm's name, and those of the whole response.
 const ENVELOPE_BYTES: usize = 48;
 
+/// The sum of the subjects' sizes for each pattern that one response may try: a few milliseconds.
+const MAX_COMPARED_BYTES: usize = 4 << 20;
+
 /// What a subscriber has asked to see.
 pub(super) struct View {
     pub(super) committee: Arc<Committee>,
@@ -46,6 +49,7 @@ pub(super) struct ResponseBuilder<'a> {
     free_bytes: usize,
     /// The batches' bodies are limited too, because a filter may hide everything.
     free_body_bytes: usize,
+    compared_bytes: usize,
 }
 
 impl<'a> ResponseBuilder<'a> {
@@ -56,6 +60,7 @@ impl<'a> ResponseBuilder<'a> {
             has_message: false,
             free_bytes: max_bytes,
             free_body_bytes: max_body_bytes,
+            compared_bytes: 0,
         }
     }
 
@@ -69,10 +74,15 @@ impl<'a> ResponseBuilder<'a> {
         // Only its size matters here.
         let fingerprint = view.has_fingerprints.then_some(Digest([0; _]));
         for (index, message) in delivered.visible_messages() {
+            let sequence = header.first_sequence.0 + index as u64;
+            if self.compared_bytes >= MAX_COMPARED_BYTES {
+                last_sequence = Sequence(sequence - 1);
+                break;
+            }
+            self.compared_bytes += view.patterns.len() * message.subject.len();
             if !view.matches(&message) {
                 continue;
             }
-            let sequence = header.first_sequence.0 + index as u64;
             size.put_message(3, &ShownMessage { sequence, message, fingerprint });
             if size.0 > self.free_bytes && self.has_message {
                 last_sequence = Sequence(sequence - 1);
@@ -111,7 +121,9 @@ impl<'a> ResponseBuilder<'a> {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.free_bytes == 0 || self.free_body_bytes == 0
+        self.free_bytes == 0
+            || self.free_body_bytes == 0
+            || self.compared_bytes >= MAX_COMPARED_BYTES
     }
 
     pub(super) fn is_empty(&self) -> bool {

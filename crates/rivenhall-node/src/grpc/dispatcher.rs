@@ -5,10 +5,10 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::Cursor;
+use rivenhall_protocol::{ClientId, Cursor};
 use rivenhall_storage::{DeliveredBatch, StoreReader, Subscription};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
@@ -24,6 +24,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Subscriptions that arrive together, as after a failover, gather in one scan for this long.
 const SCAN_START_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A scan yields its thread at the first end of a batch after this time.
+const MAX_SCAN_TURN: Duration = Duration::from_millis(1);
 
 /// Of all scans together.
 const MAX_DISK_READS: usize = 2;
@@ -64,8 +67,10 @@ impl Dispatcher {
 
     /// Everything that `cursor` covers must be delivered. Returns `None` if the log lacks a later
     /// message, so that the subscription's own read finds it in the archive or reports the error.
+    /// The same applies beyond the limits on the patterns of `client`.
     pub(super) fn register_filter(
         self: &Arc<Self>,
+        client: ClientId,
         view: &Arc<View>,
         cursor: &Cursor,
     ) -> Option<Registration> {
@@ -75,7 +80,14 @@ impl Dispatcher {
             return None;
         }
         let notify = Arc::<Notify>::default();
-        let (id, scan_id) = self.matcher.lock().insert_entry(view.clone(), cursor, notify.clone());
+        let count_bytes = |cursor: &Cursor| self.store.count_unread_bytes(cursor);
+        let (id, scan_id) = self.matcher.lock().insert_entry(
+            client,
+            view.clone(),
+            cursor,
+            notify.clone(),
+            count_bytes,
+        )?;
         if let Some(scan_id) = scan_id {
             self.supervisor.spawn_service("gRPC scan", self.clone().run_scan(scan_id));
         }
@@ -101,9 +113,20 @@ impl Dispatcher {
                 *self.unreadable.lock() = self.store.get_delivered_cursor();
                 return self.matcher.lock().remove_scan(scan_id);
             };
-            batches.iter().for_each(|batch| self.matcher.lock().match_batch(scan_id, batch));
+            self.match_batches(scan_id, batches).await;
             self.progress_notify.notify_one();
             subscription = Some(opened);
+        }
+    }
+
+    async fn match_batches(&self, scan_id: ScanId, batches: Vec<DeliveredBatch>) {
+        let mut started_at = Instant::now();
+        for batch in batches {
+            if started_at.elapsed() >= MAX_SCAN_TURN {
+                tokio::task::yield_now().await;
+                started_at = Instant::now();
+            }
+            self.matcher.lock().match_batch(scan_id, &batch);
         }
     }
 

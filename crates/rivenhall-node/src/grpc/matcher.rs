@@ -7,18 +7,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId};
+use rivenhall_protocol::{ClientId, Cursor, Delivery, LogIndex, MessageId};
 use rivenhall_storage::{DeliveredBatch, Subscription};
 use tokio::sync::Notify;
 
 use super::deliveries::{ResponseBuilder, View, decode_subject};
-use super::pattern_index::PatternIndex;
+use super::pattern_index::{PatternIndex, ShapeCounts};
 
 /// A subscription with more unread matches loses its entry, and reads the log by itself.
 const MAX_UNREAD_MATCHES: usize = 128;
 
 /// The most messages that a subscription waits for a scan to pass: about a second from disk.
 const MAX_SCAN_DISTANCE: u64 = 500_000;
+/// The same in bytes of the log, for large messages.
+const MAX_SCAN_DISTANCE_BYTES: u64 = 128 << 20;
 
 pub(super) type ScanId = u64;
 pub(super) type EntryId = u64;
@@ -27,6 +29,7 @@ pub(super) type EntryId = u64;
 pub(super) struct Matcher {
     scans: BTreeMap<ScanId, Scan>,
     entries: BTreeMap<EntryId, Entry>,
+    client_shapes: BTreeMap<ClientId, ShapeCounts>,
     next_id: u64,
     /// The next `stale_count` entries below this ID, cyclically, have not been told of progress.
     progress_id: EntryId,
@@ -51,6 +54,7 @@ struct Position {
 
 struct Entry {
     scan_id: ScanId,
+    client: ClientId,
     view: Arc<View>,
     /// Every unread batch before the scan's end that has a match.
     matches: VecDeque<Match>,
@@ -72,15 +76,24 @@ struct MatchedBatch {
 
 impl Matcher {
     /// Everything that `cursor` covers must be delivered. Also returns the scan, if it is a new one.
+    /// Returns `None` if `client` has so many patterns that they would slow other clients' scans.
     pub(super) fn insert_entry(
         &mut self,
+        client: ClientId,
         view: Arc<View>,
         cursor: &Cursor,
         notify: Arc<Notify>,
-    ) -> (EntryId, Option<ScanId>) {
+        count_unread_bytes: impl Fn(&Cursor) -> u64,
+    ) -> Option<(EntryId, Option<ScanId>)> {
+        let shapes = self.client_shapes.entry(client).or_default();
+        shapes.insert_patterns(&view.patterns);
+        if !shapes.is_within_client_limits() {
+            shapes.remove_patterns(&view.patterns);
+            return None;
+        }
         let id = self.next_id;
         (self.next_id, self.stale_count) = (id + 1, self.stale_count + 1);
-        let scan_id = self.find_nearest_scan(cursor).unwrap_or(id);
+        let scan_id = self.find_nearest_scan(cursor, count_unread_bytes).unwrap_or(id);
         let scan = self.scans.entry(scan_id).or_insert_with(|| Scan {
             end: Position { cursor: cursor.clone(), index: LogIndex(0) },
             index: PatternIndex::default(),
@@ -89,13 +102,21 @@ impl Matcher {
         });
         scan.end.cursor = scan.end.cursor.intersect(cursor);
         scan.insert_filter(id, &view);
-        self.entries.insert(id, Entry { scan_id, view, matches: VecDeque::new(), notify });
-        (id, (scan_id == id).then_some(id))
+        self.entries.insert(id, Entry { scan_id, client, view, matches: VecDeque::new(), notify });
+        Some((id, (scan_id == id).then_some(id)))
     }
 
-    fn find_nearest_scan(&self, cursor: &Cursor) -> Option<ScanId> {
+    fn find_nearest_scan(
+        &self,
+        cursor: &Cursor,
+        count_unread_bytes: impl Fn(&Cursor) -> u64,
+    ) -> Option<ScanId> {
         let usable =
             self.scans.iter().filter(|(_, it)| !it.is_started || cursor.includes(&it.end.cursor));
+        let unread_bytes = count_unread_bytes(cursor);
+        let usable = usable.filter(|(_, it)| {
+            count_unread_bytes(&it.end.cursor).abs_diff(unread_bytes) <= MAX_SCAN_DISTANCE_BYTES
+        });
         let distances = usable.map(|(&id, Scan { end, .. })| {
             (cursor.count_uncovered(&end.cursor) + end.cursor.count_uncovered(cursor), id)
         });
@@ -105,7 +126,8 @@ impl Matcher {
     pub(super) fn remove_entry(&mut self, id: EntryId) {
         let Some(entry) = self.entries.remove(&id) else { return };
         let scan = self.scans.get_mut(&entry.scan_id).expect("a scan outlives its entries");
-        entry.view.patterns.iter().for_each(|pattern| scan.index.remove_pattern(id, pattern));
+        scan.index.remove_patterns(id, &entry.view.patterns);
+        self.client_shapes.entry(entry.client).or_default().remove_patterns(&entry.view.patterns);
         scan.entry_count -= 1;
         if scan.entry_count == 0 {
             self.scans.remove(&entry.scan_id);
@@ -147,16 +169,17 @@ impl Matcher {
         end.index = delivered.index;
         let (mut batch, mut overflowed_ids) = (None, Vec::new());
         // D3: a copy that the scan hides is shown to a subscription that ends before the original.
-        for (index, message) in delivered.batch.raw_messages().enumerate() {
-            for id in patterns.find_matches(decode_subject(&message)) {
-                let batch = batch.get_or_insert_with(|| {
-                    let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
-                    Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })
-                });
-                let entry = self.entries.get_mut(&id).expect("the index has only entries");
-                if entry.add_match(batch, index) && entry.matches.len() > MAX_UNREAD_MATCHES {
-                    overflowed_ids.push(id);
-                }
+        let subjects = delivered.batch.raw_messages().map(|message| decode_subject(&message));
+        for (id, messages) in patterns.find_matches(subjects) {
+            let batch = batch.get_or_insert_with(|| {
+                let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
+                Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })
+            });
+            let entry = self.entries.get_mut(&id).expect("the index has only entries");
+            entry.matches.push_back(Match { batch: batch.clone(), messages });
+            entry.notify.notify_one();
+            if entry.matches.len() > MAX_UNREAD_MATCHES {
+                overflowed_ids.push(id);
             }
         }
         end.cursor.advance(delivered.last_id());
@@ -210,27 +233,14 @@ impl Matcher {
 
 impl Scan {
     fn insert_filter(&mut self, id: EntryId, view: &View) {
-        view.patterns.iter().for_each(|pattern| self.index.insert_pattern(id, pattern));
+        self.index.insert_patterns(id, &view.patterns);
         self.entry_count += 1;
-    }
-}
-
-impl Entry {
-    /// Returns whether it is the first in `batch`.
-    fn add_match(&mut self, batch: &Arc<MatchedBatch>, index: usize) -> bool {
-        if let Some(last) = self.matches.back_mut().filter(|it| Arc::ptr_eq(&it.batch, batch)) {
-            last.messages.end = index + 1;
-            return false;
-        }
-        self.matches.push_back(Match { batch: batch.clone(), messages: index..index + 1 });
-        self.notify.notify_one();
-        true
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rivenhall_protocol::{Committee, Member, SigningKey};
+    use rivenhall_protocol::{Committee, Member, NodeId, SigningKey};
 
     use super::*;
 
@@ -245,7 +255,17 @@ mod tests {
             [format!("0:{first}"), format!("1:{second}")].iter().flat_map(|it| it.parse()).collect()
         };
         let insert = |matcher: &mut Matcher, first, second| {
-            matcher.insert_entry(view.clone(), &create_cursor(first, second), Arc::default()).1
+            // The messages of sender 1 after the first 3,000 have 1 MiB each.
+            let count_unread_bytes = |it: &Cursor| (4000 - it.get(NodeId(1)).0.max(3000)) << 20;
+            let (cursor, notify) = (create_cursor(first, second), Arc::default());
+            let ids = matcher.insert_entry(
+                ClientId(0),
+                view.clone(),
+                &cursor,
+                notify,
+                count_unread_bytes,
+            );
+            ids.unwrap().1
         };
         let matcher = &mut Matcher::default();
         let scan_ids = Vec::from_iter((0..2000).flat_map(|it| insert(matcher, 5 + it, 3000 - it)));
@@ -254,6 +274,8 @@ mod tests {
 
         assert_eq!(insert(matcher, 5, 1001), None);
         assert!(insert(matcher, 6 + MAX_SCAN_DISTANCE, 1001).is_some());
+        let live_id = insert(matcher, 5, 4000).unwrap();
+        matcher.remove_entry(live_id);
         // A started scan cannot move back.
         let late_id = insert(matcher, 4, 1001).unwrap();
         assert_eq!(matcher.continue_scan(late_id), Some(create_cursor(4, 1001)));

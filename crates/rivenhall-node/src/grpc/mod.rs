@@ -12,6 +12,7 @@ mod connection;
 mod consumers;
 mod deliveries;
 mod dispatcher;
+mod filter_budget;
 mod lag_probe;
 mod matcher;
 mod pattern_index;

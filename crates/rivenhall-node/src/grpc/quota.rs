@@ -13,6 +13,12 @@ use parking_lot::Mutex;
 use rivenhall_protocol::ClientId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::filter_budget::FilterBudget;
+
+/// A client may hold this many connections for each that it leaves free: 3,584 of 4,096. A half
+/// would not fit an application with a connection for each of 3,000 producers and subscriptions.
+const CONNECTIONS_PER_FREE_CONNECTION: usize = 7;
+
 /// Four for each connection. An open call takes a few KiB.
 const MAX_CALLS: usize = 16_384;
 
@@ -121,9 +127,16 @@ impl Permit {
     }
 }
 
+/// A client has one for its subscriptions and one for its other calls, so that no receipt or status
+/// waits behind subscriptions that the client does not read.
+pub(super) struct ResponseShare {
+    pub(super) active_bytes: Pool,
+    pub(super) log_reads: Pool,
+}
+
 pub(super) struct NodeQuotas {
     /// Both are in the order of the fields of [`ClientQuotas`].
-    accounts: [Account; 4],
+    accounts: [Account; 5],
     pools: [Pool; 3],
     name_hasher: RandomState,
     clients: Mutex<HashMap<ClientId, Weak<ClientQuotas>>>,
@@ -132,22 +145,41 @@ pub(super) struct NodeQuotas {
 /// Shared by all connections with one client name.
 pub(super) struct ClientQuotas {
     pub(super) id: ClientId,
+    connections: Account,
     pub(super) calls: Account,
     pub(super) unread_bytes: Account,
     pub(super) unresolved_bytes: Account,
     pub(super) stalled_bytes: Account,
-    pub(super) active_bytes: Pool,
-    pub(super) log_reads: Pool,
+    pub(super) subscription_share: ResponseShare,
+    pub(super) other_share: ResponseShare,
     pub(super) archive_reads: Pool,
+    pub(super) filter_budget: FilterBudget,
     /// Filtered subscriptions queue here first, so that at most two are ahead of another read.
     pub(super) filtered_reads: Semaphore,
 }
 
+impl ClientQuotas {
+    /// A client's first connection may take the node's last one.
+    pub(super) fn try_charge_connection(&self) -> Option<Charge> {
+        let Account { capacity, usages } = &self.connections;
+        let [node_count, client_count] = [0, 1].map(|level| usages[level].fetch_add(1, Relaxed));
+        let charge = Charge { account: self.connections.clone(), amount: 1 };
+        let free_count = capacity.checked_sub(node_count + 1)?;
+        (client_count <= CONNECTIONS_PER_FREE_CONNECTION * free_count).then_some(charge)
+    }
+}
+
 impl NodeQuotas {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(max_connections: usize) -> Self {
         Self {
-            accounts: [MAX_CALLS, MAX_UNREAD_BYTES, MAX_UNRESOLVED_BYTES, MAX_STALLED_BYTES]
-                .map(Account::new),
+            accounts: [
+                max_connections,
+                MAX_CALLS,
+                MAX_UNREAD_BYTES,
+                MAX_UNRESOLVED_BYTES,
+                MAX_STALLED_BYTES,
+            ]
+            .map(Account::new),
             pools: [MAX_ACTIVE_BYTES, MAX_LOG_READS, MAX_ARCHIVE_READS].map(Pool::new),
             name_hasher: RandomState::new(),
             clients: Mutex::default(),
@@ -160,18 +192,24 @@ impl NodeQuotas {
         if let Some(client) = clients.get(&id).and_then(Weak::upgrade) {
             return client;
         }
-        let [calls, unread_bytes, unresolved_bytes, stalled_bytes] =
+        let [connections, calls, unread_bytes, unresolved_bytes, stalled_bytes] =
             self.accounts.each_ref().map(Account::open_subaccount);
-        let [active_bytes, log_reads, archive_reads] = self.pools.each_ref().map(Pool::open_share);
+        let [active_bytes, log_reads, archive_reads] = &self.pools;
+        let open_share = || ResponseShare {
+            active_bytes: active_bytes.open_share(),
+            log_reads: log_reads.open_share(),
+        };
         let client = Arc::new(ClientQuotas {
             id,
+            connections,
             calls,
             unread_bytes,
             unresolved_bytes,
             stalled_bytes,
-            active_bytes,
-            log_reads,
-            archive_reads,
+            subscription_share: open_share(),
+            other_share: open_share(),
+            archive_reads: archive_reads.open_share(),
+            filter_budget: FilterBudget::new(),
             filtered_reads: Semaphore::new(2),
         });
         clients.retain(|_, client| client.strong_count() > 0);
@@ -200,6 +238,16 @@ mod tests {
         assert_eq!(fill_call(&flooder, 1).len(), 66);
         drop(flood);
         assert_eq!(node.usages[0].load(Relaxed), 0);
+    }
+
+    #[test]
+    fn clients_that_leak_connections_leave_some_for_others() {
+        let quotas = NodeQuotas::new(4096);
+        let charges = ["a", "b", "c", "d", "e", "f"].map(|name| {
+            let client = quotas.get_client(name);
+            Vec::from_iter(std::iter::from_fn(|| client.try_charge_connection()))
+        });
+        assert_eq!(charges.each_ref().map(Vec::len), [3584, 448, 56, 7, 1, 0]);
     }
 
     #[test]

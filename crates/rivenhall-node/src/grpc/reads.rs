@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use tonic::Status;
 use tracing::error;
 
-use super::quota::{ClientQuotas, Permit};
+use super::quota::Permit;
 use super::responses::ResponseSender;
 use super::retention::create_deleted_status;
 use super::service::NodeService;
@@ -33,8 +33,7 @@ pub(super) async fn read_store<T: Send + 'static>(
     read: impl Read<T>,
 ) -> Result<(T, Permit), Status> {
     responses.wait_for_slot().await;
-    let result =
-        responses.task.prioritize(read_any_medium(service, &responses.client, read)).await?;
+    let result = responses.task.prioritize(read_any_medium(service, responses, read)).await?;
     result.map_err(|error| {
         if let StorageError::Deleted = error {
             return create_deleted_status(service);
@@ -46,13 +45,14 @@ pub(super) async fn read_store<T: Send + 'static>(
 
 async fn read_any_medium<T: Send + 'static>(
     service: &NodeService,
-    client: &ClientQuotas,
+    responses: &ResponseSender,
     read: impl Read<T>,
 ) -> Result<Result<(T, Permit), StorageError>, Status> {
-    let permit = client.log_reads.acquire(1).await;
+    let permit = responses.get_share().log_reads.acquire(1).await;
     let (mut result, read) = run_read(service, service.store.to_local(), permit, read).await?;
     if let Err(StorageError::NotLocal) = result
-        && let Ok(permit) = timeout(ARCHIVE_QUEUE_TIMEOUT, client.archive_reads.acquire(1)).await
+        && let Ok(permit) =
+            timeout(ARCHIVE_QUEUE_TIMEOUT, responses.client.archive_reads.acquire(1)).await
     {
         (result, _) = run_read(service, service.store.clone(), permit, read).await?;
     }

@@ -3,6 +3,7 @@
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -18,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::{HeaderMap, Response, header};
 
-use super::quota::{Charge, ClientQuotas, Permit};
+use super::quota::{Charge, ClientQuotas, Permit, ResponseShare};
 use super::requests::PREFIX_BYTES;
 use super::scheduler::Task;
 
@@ -36,6 +37,10 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a response waits for a window that is open, but nearly full, to grow.
 const SMALL_WINDOW_TIMEOUT: Duration = Duration::from_millis(2);
+
+/// A subscription's responses start at this size, and grow while the socket takes them in time. So
+/// subscribers on a slow link get their first one soon, and do not exceed their client's share.
+const MIN_TARGET_BYTES: usize = 64 << 10;
 
 /// A call that has no response yet.
 pub(super) struct Responder {
@@ -62,6 +67,7 @@ impl Responder {
         let (stream, client) = (Arc::new(Mutex::new(stream)), self.client.clone());
         let slots = Arc::new(Semaphore::new(MAX_UNSENT_RESPONSES));
         let (writes, write_receiver) = mpsc::unbounded_channel();
+        let target_bytes = Arc::new(AtomicUsize::new(MIN_TARGET_BYTES));
         let sender = ResponseSender {
             stream: stream.clone(),
             client,
@@ -69,6 +75,8 @@ impl Responder {
             slots: slots.clone(),
             writes,
             max_window_bytes: 0,
+            target_bytes: target_bytes.clone(),
+            is_subscription: false,
         };
         let handle_call = async {
             let status = create_handler(sender).await.err().unwrap_or_else(|| Status::ok(""));
@@ -81,7 +89,9 @@ impl Responder {
         };
         let track_writes = UnboundedReceiverStream::new(write_receiver)
             .map(Ok)
-            .try_for_each_concurrent(None, |write| write.wait_until_done(self.client.clone()));
+            .try_for_each_concurrent(None, |write| {
+                write.wait_until_done(self.client.clone(), target_bytes.clone())
+            });
         tokio::select! {
             biased;
             _ = poll_fn(|context| stream.lock().poll_reset(context)) => {}
@@ -113,6 +123,9 @@ pub(super) struct ResponseSender {
     writes: mpsc::UnboundedSender<Write>,
     /// The largest result of [`Self::wait_for_window`].
     max_window_bytes: usize,
+    /// What the socket is expected to take within [`STALL_TIMEOUT`].
+    target_bytes: Arc<AtomicUsize>,
+    is_subscription: bool,
 }
 
 /// The right to build and send one response.
@@ -122,8 +135,20 @@ pub(super) struct Reservation {
 }
 
 impl ResponseSender {
+    pub(super) fn into_subscription(self) -> Self {
+        Self { is_subscription: true, ..self }
+    }
+
+    pub(super) fn get_share(&self) -> &ResponseShare {
+        if self.is_subscription {
+            &self.client.subscription_share
+        } else {
+            &self.client.other_share
+        }
+    }
+
     /// Waits until the client's flow-control window is open, and returns how much of `max_bytes`
-    /// it has space for.
+    /// it and the connection have space for.
     ///
     /// A client that is behind returns the credit of one response at a time. Using each at once
     /// would make responses ever smaller: TCP's silly window syndrome, avoided in the same way.
@@ -135,7 +160,7 @@ impl ResponseSender {
         let window_bytes = self.wait_for_capacity(1).await;
         self.stream.lock().reserve_capacity(0);
         self.max_window_bytes = self.max_window_bytes.max(window_bytes);
-        window_bytes
+        window_bytes.min(self.target_bytes.load(Relaxed))
     }
 
     async fn wait_for_capacity(&self, min_bytes: usize) -> usize {
@@ -155,7 +180,7 @@ impl ResponseSender {
 
     pub(super) async fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
-        let acquisition = self.client.active_bytes.acquire(size_bytes);
+        let acquisition = self.get_share().active_bytes.acquire(size_bytes);
         Reservation { slot, active_bytes: self.task.prioritize(acquisition).await }
     }
 
@@ -217,8 +242,15 @@ struct Write {
 impl Write {
     /// Fails if the response stalls and the client has no space for it. gRPC clients report that
     /// reason as `RESOURCE_EXHAUSTED`.
-    async fn wait_until_done(mut self, client: Arc<ClientQuotas>) -> Result<(), Reason> {
-        if timeout(STALL_TIMEOUT, &mut self.done).await.is_err() {
+    async fn wait_until_done(
+        mut self,
+        client: Arc<ClientQuotas>,
+        target_bytes: Arc<AtomicUsize>,
+    ) -> Result<(), Reason> {
+        if timeout(STALL_TIMEOUT, &mut self.done).await.is_ok() {
+            target_bytes.fetch_max(2 * self.size_bytes, Relaxed);
+        } else {
+            target_bytes.store(MIN_TARGET_BYTES.max(self.size_bytes / 4), Relaxed);
             let charge = client.stalled_bytes.try_charge(self.size_bytes);
             let _charge = charge.ok_or(Reason::ENHANCE_YOUR_CALM)?;
             drop(self.active_bytes);

@@ -31,6 +31,22 @@ use crate::engine::EngineStopped;
 /// An estimate that also covers the fixed fields at 4 nodes.
 const STATUS_BYTES_PER_NODE: usize = 1 << 10;
 
+/// Of health checks and reflection, whose requests hold a host name and a symbol.
+const MAX_AUXILIARY_REQUEST_BYTES: usize = 1 << 10;
+
+/// tonic's buffers and queued responses for a stream that has asked for the largest descriptors.
+const REFLECTION_STREAM_BYTES: usize = 128 << 10;
+
+/// Returns the limit on one request of a call to `path`.
+pub(super) fn select_request_limit(path: &str, max_request_bytes: usize) -> usize {
+    parse_method_name(path).map_or(MAX_AUXILIARY_REQUEST_BYTES, |_| max_request_bytes)
+}
+
+/// `None` for a path outside the broadcast service.
+fn parse_method_name(path: &str) -> Option<&str> {
+    path.trim_start_matches('/').strip_prefix(SERVICE_NAME)?.strip_prefix('/')
+}
+
 pub(super) struct Call {
     pub(super) head: Parts,
     pub(super) requests: RequestReceiver,
@@ -44,10 +60,8 @@ pub(super) struct Router {
 
 impl Router {
     pub(super) async fn serve_call(self: Arc<Self>, Call { head, requests, responder }: Call) {
-        let path = head.uri.path().trim_start_matches('/');
-        let Some((SERVICE_NAME, method)) = path.split_once('/') else {
-            let request = Request::from_parts(head, create_streaming_body(requests));
-            return responder.run_handler(|sender| self.call_tonic(request, sender, None)).await;
+        let Some(method) = parse_method_name(head.uri.path()) else {
+            return self.serve_auxiliary_call(Call { head, requests, responder }).await;
         };
         let caller = Caller::from_extensions(&head.extensions);
         let method = match self.admit_call(method, &head.headers, &caller) {
@@ -75,14 +89,28 @@ impl Router {
         }
     }
 
+    /// Health checks and reflection need no permission.
+    async fn serve_auxiliary_call(&self, Call { head, requests, responder }: Call) {
+        let is_reflection = head.uri.path().starts_with("/grpc.reflection.");
+        let size_bytes = REFLECTION_STREAM_BYTES * usize::from(is_reflection);
+        let charge = responder.client.stalled_bytes.try_charge(size_bytes);
+        if is_reflection && charge.is_none() {
+            let message = "this client has too many reflection streams or unread responses";
+            return responder.reject_call(Status::resource_exhausted(message));
+        }
+        let request = Request::from_parts(head, create_streaming_body(requests));
+        responder.run_handler(|sender| self.call_tonic(request, sender, None)).await;
+    }
+
     fn admit_call(
         &self,
         name: &str,
         headers: &HeaderMap,
         caller: &Caller,
     ) -> Result<Method, Status> {
-        let method = Method::from_name(name)
-            .ok_or_else(|| Status::unimplemented(format!("the node has no method {name:?}")))?;
+        let method = Method::from_name(name).ok_or_else(|| {
+            Status::unimplemented(format!("the node has no method \"{name:.80}\""))
+        })?;
         self.check_committee(headers)?;
         caller.check_method(method)?;
         Ok(method)
@@ -123,7 +151,9 @@ impl Router {
         });
         match opened {
             Ok((stream, _request)) => {
-                responder.run_handler(|sender| Box::pin(stream.run(sender))).await
+                let serve =
+                    |sender: ResponseSender| Box::pin(stream.run(sender.into_subscription()));
+                responder.run_handler(serve).await
             }
             Err(status) => responder.reject_call(status),
         }

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
-use rivenhall_protocol::{Committee, Cursor, InvalidInput, MessageId};
+use rivenhall_protocol::{ClientId, Committee, Cursor, InvalidInput, MessageId};
 use rivenhall_storage::{StoreReader, Subscription};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
+use super::filter_budget::FilterBudget;
 use super::lag_probe::LagProbe;
 use super::reads::read_store;
 use super::responses::ResponseSender;
@@ -26,6 +27,9 @@ use crate::engine::{EngineStopped, Readiness};
 /// A response from memory ends with the batch that reaches this size, so that its buffers stay in
 /// the CPU's cache.
 const LIVE_RESPONSE_BYTES: usize = 192 << 10;
+
+/// An attempt examines each pattern, so one per delivery would cost more than the delivery.
+const REGISTRATION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// What a client needs in order to decide on a failover.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +50,7 @@ pub(super) struct SubscribeStream {
     registration: Option<Registration>,
     /// After it has lost a registration, it reads the log by itself until it is current.
     has_lost_registration: bool,
+    registration_failed_at: Option<Instant>,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
     /// For the first response: advances the cursor past what is deleted, if the client asked.
@@ -89,6 +94,7 @@ impl SubscribeStream {
             subscription: None,
             registration: None,
             has_lost_registration: false,
+            registration_failed_at: None,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
             skipped,
@@ -113,7 +119,7 @@ impl SubscribeStream {
             let batches = std::mem::take(&mut self.skipped);
             let response = SubscribeResponse { batches, waiting_for, ready };
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
-            let has_unread = self.check_unread(&delivered);
+            let has_unread = self.check_unread(&delivered, responses.client.id);
             if response.batches.is_empty() && !is_finished && has_unread {
                 lag_probe.start(Instant::now(), delivered);
                 self.send_deliveries(response, &mut responses).await?;
@@ -138,15 +144,19 @@ impl SubscribeStream {
     }
 
     /// Whether there is something to send. A subscription with a filter registers it if it can.
-    fn check_unread(&mut self, delivered: &Cursor) -> bool {
+    fn check_unread(&mut self, delivered: &Cursor, client: ClientId) -> bool {
         let is_behind = self.cursor < *delivered;
         let Self { registration, cursor, view, .. } = self;
         self.has_lost_registration |=
             registration.take_if(|it| it.has_passed(cursor).is_none()).is_some();
-        let may_register = !(is_behind && self.has_lost_registration);
+        let may_register = !(is_behind && self.has_lost_registration)
+            && self
+                .registration_failed_at
+                .is_none_or(|it| it.elapsed() >= REGISTRATION_RETRY_DELAY);
         if registration.is_none() && !view.patterns.is_empty() && may_register {
             *registration =
-                self.service.dispatcher.register_filter(view, &cursor.intersect(delivered));
+                self.service.dispatcher.register_filter(client, view, &cursor.intersect(delivered));
+            self.registration_failed_at = registration.is_none().then(Instant::now);
         }
         is_behind && registration.as_ref().is_none_or(|it| it.has_passed(cursor) == Some(true))
     }
@@ -166,6 +176,10 @@ impl SubscribeStream {
         }
         if let Some(subscription) = &mut self.subscription {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
+            let budget = has_filter.then_some(&responses.client.filter_budget);
+            let availability = OptionFuture::from(budget.map(FilterBudget::wait_until_available));
+            responses.task.prioritize(availability).await;
+            let started_at = Instant::now();
             let max_body_bytes =
                 if has_filter { TARGET_RESPONSE_BYTES } else { LIVE_RESPONSE_BYTES };
             let mut builder = ResponseBuilder::new(&self.view, max_bytes, max_body_bytes);
@@ -173,6 +187,7 @@ impl SubscribeStream {
                 Some(registration) => registration.append_matches(subscription, &mut builder),
                 None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
             }
+            budget.inspect(|budget| budget.charge_time(started_at));
             if !builder.is_empty() {
                 self.cursor.merge(subscription.cursor());
                 responses.send_frame(reservation, builder.encode_frame(&response).into());

@@ -232,3 +232,33 @@ async fn reflection_describes_the_services() {
         assert!(matches!(response, Some(MessageResponse::FileDescriptorResponse(_))), "{symbol}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_health_and_reflection_requests_are_refused() {
+    let cluster = start_single_node().await;
+    let connector = cluster.load_connector(0);
+    let channel = connector.open_channel(&connector.endpoints()[0]).await.unwrap();
+    let name = "x".repeat(2000);
+    let request = HealthCheckRequest { service: name.clone() };
+    let call = HealthClient::new(channel.clone()).watch(request).await;
+    assert_eq!(call.unwrap().into_inner().message().await.unwrap_err().code(), Code::OutOfRange);
+
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let requests = stream::iter([ServerReflectionRequest { host: name, message_request }]);
+    let call = ServerReflectionClient::new(channel).server_reflection_info(requests).await;
+    assert_eq!(call.unwrap().into_inner().message().await.unwrap_err().code(), Code::OutOfRange);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn open_reflection_streams_count_against_their_clients_share() {
+    let cluster = start_single_node().await;
+    let connector = cluster.load_connector(0);
+    let channel = connector.open_channel(&connector.endpoints()[0]).await.unwrap();
+    let (mut client, mut calls) = (ServerReflectionClient::new(channel), Vec::new());
+    for _ in 0..=192 {
+        calls.push(client.server_reflection_info(stream::pending()).await);
+    }
+    assert_eq!(calls.pop().unwrap().unwrap_err().code(), Code::ResourceExhausted);
+    assert!(calls.iter().all(Result::is_ok));
+    assert_eq!(get_status(&cluster.connect_client(0).await).await.firm, "firm-0");
+}

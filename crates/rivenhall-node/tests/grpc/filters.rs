@@ -118,3 +118,34 @@ async fn subscriptions_that_share_a_scan_of_the_disk_each_start_at_their_own_cur
     };
     join_all((1..60).rev().map(check_replay)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn patterns_of_one_client_block_no_other_client() {
+    const MESSAGE_COUNT: u64 = 60_000;
+    let (cluster, client) = start_quorum().await;
+    let reader = cluster.connect_new_client(0, "reader").await;
+    let mut idle_calls = Vec::new();
+    for _ in 0..500 {
+        let mut call = SubscribeCall::open(&reader, &[], &["*.*.*"; 256]).await.unwrap();
+        call.read_response().await.unwrap();
+        idle_calls.push(call);
+    }
+    let mut subscription = SubscribeCall::open(&client, &[], &["orders.>"]).await.unwrap();
+    let requests = [create_request("orders", 1..=MESSAGE_COUNT), create_orders(MESSAGE_COUNT + 1)];
+    publish_all(&client, requests).await.assert_certified(1..=MESSAGE_COUNT + 3);
+    assert_eq!(subscription.read_until(&[create_id(0, MESSAGE_COUNT + 3)]).await.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn filter_that_is_too_large_for_the_index_shows_every_match() {
+    let (_cluster, client) = start_quorum().await;
+    let mut patterns = Vec::from_iter((0..255).map(|it| "*.".repeat(it % 100) + "none"));
+    patterns.push("orders.*.0".into());
+    let patterns = Vec::from_iter(patterns.iter().map(String::as_str));
+    let mut subscription = SubscribeCall::open(&client, &[], &patterns).await.unwrap();
+    let messages = (1..=3000).step_by(3).flat_map(|number| create_orders(number).messages);
+    publish_all(&client, [PublishRequest { messages: messages.collect(), ..create_orders(1) }])
+        .await;
+    let numbers = list_numbers(&subscription.read_until(&[create_id(0, 3000)]).await);
+    assert_eq!(numbers, Vec::from_iter((5..=3000).step_by(5)));
+}

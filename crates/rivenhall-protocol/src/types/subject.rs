@@ -32,6 +32,10 @@ impl SubjectPattern {
         Self(">".into())
     }
 
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     /// Whether this pattern matches every subject that `other` matches.
     pub fn covers(&self, other: &Self) -> bool {
         // No literal token equals a wildcard, so the only false match is of `*` with `>`.

@@ -209,6 +209,13 @@ impl StoreReader {
         sealed.map(|summary| summary.first_index).chain([catalog.active.first_index()]).collect()
     }
 
+    /// The size of the sealed segments that a subscription from `cursor` has yet to pass.
+    pub fn count_unread_bytes(&self, cursor: &Cursor) -> u64 {
+        let sealed = &self.store.catalog.read().sealed;
+        let read_count = sealed.partition_point(|it| cursor.includes(&it.progress.to_cursor()));
+        sealed[read_count..].iter().map(|summary| summary.segment_bytes).sum()
+    }
+
     /// Like `query_index`, for the segment that holds or will hold the record at `index`.
     pub(crate) fn query_index_at<T>(
         &self,
