@@ -3,7 +3,7 @@
 //! tonic keeps a buffer as large as a stream's largest message for as long as the stream is open,
 //! which no quota could bound, so the two long-lived calls do not use it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -98,8 +98,15 @@ impl Router {
             let message = "this client has too many reflection streams or unread responses";
             return responder.reject_call(Status::resource_exhausted(message));
         }
-        let request = Request::from_parts(head, create_streaming_body(requests));
-        responder.run_handler(|sender| self.call_tonic(request, sender, None)).await;
+        // Reflection ends with OK after an invalid request.
+        let request_error = Arc::<OnceLock<Status>>::default();
+        let request =
+            Request::from_parts(head, create_streaming_body(requests, request_error.clone()));
+        let serve = |sender| async move {
+            self.call_tonic(request, sender, None).await?;
+            request_error.get().cloned().map_or(Ok(()), Err)
+        };
+        responder.run_handler(serve).await;
     }
 
     fn admit_call(
@@ -229,10 +236,11 @@ impl Router {
 }
 
 /// For the health and reflection services. A request keeps its charge until tonic reads the next.
-fn create_streaming_body(requests: RequestReceiver) -> Body {
+fn create_streaming_body(requests: RequestReceiver, error: Arc<OnceLock<Status>>) -> Body {
     let frames = stream::try_unfold((requests, None), |(mut requests, _previous)| async move {
         let request = requests.receive_request().await.transpose()?;
         Ok::<_, Status>(request.map(|request| (request.frame.clone(), (requests, Some(request)))))
     });
+    let frames = frames.map_err(move |status| error.get_or_init(|| status).clone());
     Body::new(StreamBody::new(StreamExt::boxed(frames.map_ok(Frame::data))))
 }
