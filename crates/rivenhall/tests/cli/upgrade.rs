@@ -175,10 +175,13 @@ async fn released_archive_serves_the_deleted_messages(release: &str) {
 
 async fn released_patches_need_no_peer(release: &str) {
     let workspace = &extract_cluster(release, "repaired", 4);
+    let expected = read_expected(workspace, "messages.jsonl");
     for node in [0, 1] {
         let _node = workspace.spawn_node(node);
         workspace.wait_for_status(node, "connected_peer_count", 0).await;
-        assert_messages(workspace, node, "", &read_expected(workspace, "messages.jsonl")).await;
+        let flags = format!("--profile node-{node}/client.toml --count {}", expected.len());
+        let messages = workspace.run(&format!("subscribe {flags}")).await.expect_json_lines();
+        assert!(messages == expected, "node {node} serves other messages");
     }
 }
 
