@@ -8,8 +8,8 @@ use rivenhall_protocol::{
     Committee, Limits, Member, NodeId, Output, PeerMessage, Record, Replica, Settings, SigningKey,
 };
 use rivenhall_storage::{
-    ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StorageError,
-    StoreOptions, StoreReader, StoreWriter, open_store, prepare_store,
+    ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem,
+    StorageError, StoreOptions, StoreReader, StoreWriter, open_store, prepare_store,
 };
 
 pub(crate) const SALT: [u8; 32] = [0; 32];
@@ -90,13 +90,14 @@ impl Node {
         let files = Arc::new(disk.clone());
         prepare_store(files.clone(), &COMMITTEE, id, [1; 32], false)?;
         let (state, writer, reader) = open_store(files, COMMITTEE.clone(), id, options)?;
+        let context = ArchiveContext::new(&state, get_key(id), Bytes::new());
         let mut replica = Replica::new(state, get_key(id).clone(), settings, 0);
         list_peers(id).for_each(|peer| replica.handle_connected(peer));
         let (maintainer, now) = (Maintainer::new(&reader)?, Duration::ZERO);
         replica.handle_maintenance(now, maintainer.create_initial_report()?);
         let options = ArchiveOptions { chunk_bytes: 8 << 10, ..ArchiveOptions::default() };
         let archiver =
-            archive.map(|it| Archiver::new(&reader, Arc::new(it), Bytes::new(), options));
+            archive.map(|it| Archiver::new(&reader, Arc::new(it), context, options)).transpose()?;
         Ok(Self { replica, reader, disk, records: Vec::new(), writer, maintainer, archiver, now })
     }
 

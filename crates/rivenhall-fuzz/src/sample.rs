@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rivenhall_protocol::*;
 use rivenhall_storage::{
-    ArchiveBackend, MemoryArchive, MemoryFileSystem, StoreReader, format_store,
+    ArchiveBackend, FileSystem, MemoryArchive, MemoryFileSystem, StoreReader, format_store,
 };
 
 use crate::node::{COMMITTEE, Node, SALT, SentFrame, get_key};
@@ -70,6 +70,11 @@ pub(crate) fn record_retention() -> RetentionSample {
     let _ = reader.subscribe(Cursor::default()).map(|it| it.unwrap().read_next(usize::MAX));
     cluster.run_steps(40);
     assert!(archive.list_keys().iter().any(|key| key.contains("/patches/")));
+    // A MAC would keep every changed index from its decoder.
+    archive.remove_authentication();
+    for name in ["archive-layout", "archive-layout.copy"] {
+        archiving_disk.remove_file(name).unwrap();
+    }
     let keys = archive.list_keys();
     let objects = archive.get_objects(&Vec::from_iter(keys.iter().map(String::as_str))).unwrap();
     let objects = keys.into_iter().zip(objects.into_iter().flatten()).collect();

@@ -115,6 +115,9 @@ pub struct StorageConfig {
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
     #[serde(skip)]
     pub is_restored: bool,
+    /// G3: `--adopt-archive`, which applies to one start too.
+    #[serde(skip)]
+    pub is_adopting_archive: bool,
     /// How long messages that nobody holds stay readable, unless the budget needs their space.
     #[serde(with = "duration_text")]
     pub replay_retention: Duration,
@@ -135,6 +138,7 @@ impl Default for StorageConfig {
             direct_io: options.direct_io,
             batch_cache: ByteSize(options.batch_cache_bytes as u64),
             is_restored: false,
+            is_adopting_archive: false,
         }
     }
 }

@@ -86,7 +86,7 @@ impl Node {
         let extra_runtimes = grpc::spawn_extra_runtimes(&supervisor)?;
 
         if let Some(archive) = &start_config.archive {
-            start_archiver(archive, &start_config.committee, &store, &supervisor)?;
+            start_archiver(archive, &start_config, (&state, &signing_key), &store, &supervisor)?;
         }
         let transport = TransportConfig {
             committee: committee.clone(),

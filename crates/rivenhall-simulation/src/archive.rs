@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use rivenhall_storage::{Archiver, MemoryArchive, StorageError, StoreReader};
+use rivenhall_protocol::DurableState;
+use rivenhall_storage::{ArchiveContext, Archiver, MemoryArchive, StorageError, StoreReader};
 
 use crate::checks;
-use crate::config::Config;
+use crate::config::{Config, create_key};
 use crate::process::ProcessId;
 use crate::random::{Draw, MILLISECOND};
 use crate::world::{World, trace};
@@ -33,12 +34,18 @@ impl World {
 }
 
 /// Returns whether the process has an archive.
-pub(crate) fn start_archiver(world: &mut World, id: ProcessId, reader: &StoreReader) -> bool {
-    let Some(archive) = world.get_archive(id.machine) else { return false };
+pub(crate) fn start_archiver(
+    world: &mut World,
+    id: ProcessId,
+    state: &DurableState,
+    reader: &StoreReader,
+) -> Result<bool, StorageError> {
+    let Some(archive) = world.get_archive(id.machine) else { return Ok(false) };
     let backend = Arc::new(archive.objects.clone());
-    let archiver = Archiver::new(reader, backend, "committee".into(), world.config.archive_options);
+    let context = ArchiveContext::new(state, &create_key(state.node()), "committee".into());
+    let archiver = Archiver::new(reader, backend, context, world.config.archive_options)?;
     schedule_step(world, id, archiver);
-    true
+    Ok(true)
 }
 
 fn schedule_step(world: &mut World, id: ProcessId, mut archiver: Archiver) {

@@ -146,7 +146,10 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     }
     let id = ProcessId { machine: index, start_count: machine.start_count };
     let mut settings = world.config.settings.clone();
-    settings.has_archive = archive::start_archiver(world, id, &reader);
+    settings.has_archive = match archive::start_archiver(world, id, &state, &reader) {
+        Ok(has_archive) => has_archive,
+        Err(error) => return handle_storage_error(world, index, &error),
+    };
     settings.is_rejoining = std::mem::take(&mut world.machines[index].is_rejoin_requested);
     if world.machines[index].is_faulty {
         // C2: only its peers' acks limit a liar.

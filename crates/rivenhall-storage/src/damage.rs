@@ -71,6 +71,16 @@ impl DamageQueue {
         self.0.lock().entries.iter().any(|entry| entry.id == id)
     }
 
+    /// Whether every peer was asked for the batch without success.
+    pub(crate) fn has_failed(&self, id: BatchId) -> bool {
+        self.0.lock().entries.iter().any(|entry| entry.id == id && entry.has_failed)
+    }
+
+    /// Whether [`Self::insert_unwritten`] would displace no patch.
+    pub(crate) fn has_unwritten_capacity(&self) -> bool {
+        self.0.lock().unwritten.len() < MAX_REPORTED_BATCHES
+    }
+
     /// Whether a batch up to `heights` may still get its patch.
     pub(crate) fn is_fetching_within(&self, heights: &[Height]) -> bool {
         self.0.lock().entries.iter().any(|Entry { id, has_failed, .. }| {

@@ -26,6 +26,9 @@ pub(crate) enum FileName {
     CheckpointCopy,
     Manifest,
     ManifestCopy,
+    /// That of the archive.
+    Layout,
+    LayoutCopy,
     /// Named after the generation of the manifest that first lists it.
     Carry(u64),
     Spare(u64),
@@ -53,6 +56,8 @@ impl FileName {
             Some((number, "spare")) => Self::Spare(number.parse().ok()?),
             Some(("checkpoint", "copy")) => Self::CheckpointCopy,
             Some(("manifest", "copy")) => Self::ManifestCopy,
+            Some(("archive-layout", "copy")) => Self::LayoutCopy,
+            None if text == "archive-layout" => Self::Layout,
             None if text == "manifest" => Self::Manifest,
             None if text == "identity" => Self::Identity,
             None if text == "checkpoint" => Self::Checkpoint,
@@ -74,6 +79,8 @@ impl fmt::Display for FileName {
             Self::CheckpointCopy => formatter.write_str("checkpoint.copy"),
             Self::Manifest => formatter.write_str("manifest"),
             Self::ManifestCopy => formatter.write_str("manifest.copy"),
+            Self::Layout => formatter.write_str("archive-layout"),
+            Self::LayoutCopy => formatter.write_str("archive-layout.copy"),
             Self::Carry(number) => write!(formatter, "{number:020}.carry"),
             Self::Shards(number) => write!(formatter, "{number:020}.shards"),
             Self::Spare(number) => write!(formatter, "{number:020}.spare"),

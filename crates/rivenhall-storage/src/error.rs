@@ -44,6 +44,11 @@ pub enum StorageError {
     DamagedObject { key: String },
     #[error("cannot {operation} archive object {key}: {error}")]
     Archive { operation: &'static str, key: String, error: io::Error },
+    /// G3: the node neither writes to such an archive nor deletes anything.
+    #[error(
+        "the archive is incomplete, or not the one that this node has written to: {reason}; mount or restore it, or restart with --adopt-archive to continue without what it lacks"
+    )]
+    WrongArchive { reason: String },
     /// G1: the requested data is below the retention floor.
     #[error("the requested data is older than what the node retains")]
     Deleted,

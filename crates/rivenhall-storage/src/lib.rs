@@ -34,7 +34,7 @@ mod writer;
 
 #[cfg(feature = "simulation")]
 pub use archive::MemoryArchive;
-pub use archive::{ArchiveBackend, ArchiveOptions, Archiver};
+pub use archive::{ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver};
 #[cfg(feature = "simulation")]
 pub use envelope::update_checksums;
 pub use error::{Damage, StorageError};

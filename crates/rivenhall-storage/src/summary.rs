@@ -183,6 +183,11 @@ impl ProducerFilter {
         Self::from_ranges(0, runs.map(|(hash, numbers)| (hash.0, numbers.into_inner())).collect())
     }
 
+    /// A filter that may contain every producer and number.
+    pub(crate) fn create_universal() -> Self {
+        Self { dropped_bits: u64::BITS - 1, ranges: vec![(0, (0, u64::MAX)), (1, (0, u64::MAX))] }
+    }
+
     pub(crate) fn merge(&self, other: &Self) -> Self {
         let ranges = [self, other].into_iter().flat_map(|filter| {
             filter.ranges.iter().map(|&(prefix, range)| (prefix << filter.dropped_bits, range))

@@ -4,14 +4,15 @@ mod backend;
 mod config;
 mod environment;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rivenhall_storage::{Archiver, StoreReader};
+use rivenhall_protocol::{DurableState, SigningKey};
+use rivenhall_storage::{ArchiveContext, Archiver, StoreReader};
 
 use self::backend::ObjectStoreBackend;
 pub use self::config::ArchiveConfig;
+use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -23,10 +24,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Call it before `store` serves any reader.
 pub(crate) fn start_archiver(
     config: &ArchiveConfig,
-    committee_path: &Path,
+    node_config: &NodeConfig,
+    (state, signing_key): (&DurableState, &SigningKey),
     store: &StoreReader,
     supervisor: &Supervisor,
 ) -> Result<()> {
+    let committee_path = &node_config.committee;
     let committee_file = std::fs::read(committee_path)
         .map_err(|error| NodeError::from_io("read", committee_path, error))?;
     let backend = ObjectStoreBackend::new(
@@ -36,8 +39,12 @@ pub(crate) fn start_archiver(
         supervisor.spawn_runtime("archive")?,
         supervisor.stop_token().clone(),
     );
-    let archiver =
-        Archiver::new(store, Arc::new(backend), committee_file.into(), config.to_options());
+    let context = ArchiveContext {
+        url: config.url.clone(),
+        is_adopting: node_config.storage.is_adopting_archive,
+        ..ArchiveContext::new(state, signing_key, committee_file.into())
+    };
+    let archiver = Archiver::new(store, Arc::new(backend), context, config.to_options())?;
     supervisor.spawn_service("archive", run_archiver(archiver, supervisor.clone()));
     Ok(())
 }

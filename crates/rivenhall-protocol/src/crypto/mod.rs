@@ -22,6 +22,7 @@ impl Domain {
     pub(crate) const ACK: Self = Self::new("rivenhall/1/ack");
     pub(crate) const ACK_LEAF: Self = Self::new("rivenhall/1/ack-leaf");
     pub(crate) const ANNOUNCEMENT: Self = Self::new("rivenhall/1/announcement");
+    const ARCHIVE: Self = Self::new("rivenhall/1/archive");
     pub(crate) const BATCH_SALT: Self = Self::new("rivenhall/1/batch-salt");
     pub(crate) const CHUNK: Self = Self::new("rivenhall/1/chunk");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
@@ -149,6 +150,11 @@ impl SigningKey {
 
     pub(crate) fn sign(&self, bytes: &[u8]) -> Signature {
         Signature(self.0.sign(bytes).to_bytes())
+    }
+
+    /// The key of the MACs in this node's archive.
+    pub fn derive_archive_secret(&self, committee_digest: Digest) -> Digest {
+        self.derive_secret(Domain::ARCHIVE, &committee_digest.0)
     }
 
     /// A value that nobody without this key can predict, so that the protocol needs no RNG.

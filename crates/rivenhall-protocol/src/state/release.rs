@@ -203,7 +203,8 @@ impl DurableState {
         self.release.is_second_frontier_passed()
     }
 
-    pub(crate) fn archived_heights(&self) -> Option<&[Height]> {
+    /// `None` without an archive.
+    pub fn archived_heights(&self) -> Option<&[Height]> {
         self.release.archived.as_deref()
     }
 

@@ -41,6 +41,8 @@ pub(super) fn damage_object(world: &mut World) -> Option<()> {
         Vec::from_iter(keys.iter().filter(|it| it.contains(&directory)).filter(is_eligible));
     let key = eligible.choose(&mut world.random).filter(|_| has_fault_budget(world, index))?;
     trace!(world, "machine {index} has damage in its archive at {key}");
+    // Without its ID, the archive looks absent until the node has verified it again.
+    world.get_archive(index)?.has_had_fault |= key.ends_with("/id");
     if world.random.random() {
         objects.flip_bit(key, world.random.random());
     } else {

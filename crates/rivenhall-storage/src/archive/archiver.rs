@@ -3,127 +3,228 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rivenhall_protocol::{LogIndex, NodeId};
+use rivenhall_protocol::position::compute_intersection;
+use rivenhall_protocol::{BatchId, Height, LogIndex};
 
-use super::objects::seal_body;
-use super::rebuild::IndexRebuild;
+use super::layout::Layout;
+use super::layout_file::LayoutFile;
+use super::objects::{decode_body, seal_body};
+use super::opening::Expectation;
+use super::repair::Repairer;
+use super::scrub::Scrubber;
 use super::upload::Draft;
-use super::{Archive, ArchiveBackend, ArchiveOptions};
+use super::{Archive, ArchiveBackend, ArchiveContext, ArchiveOptions};
 use crate::envelope::encode_body;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::reader::{Extract, StoreReader};
 use crate::summary::LogProgress;
 
-/// Beyond this, the oldest is dropped. Its patches stay, and the next read or scrub resumes it.
-const MAX_REBUILDS: usize = 4;
+/// How often the archiver reads again what was unreadable: by default, every 5 s.
+const RECHECKS_PER_SCRUB_INTERVAL: u32 = 12;
+/// The base passes an unreadable object after this many attempts: by default, 10 minutes in which
+/// the rest of the archive was readable and no repair succeeded.
+const MAX_BASE_ATTEMPTS: u32 = 120;
+/// A restart reads at most this many legacy indexes again.
+const AUTHENTICATED_INDEXES_PER_SAVE: u64 = 256;
 
 /// Its steps wait for the object store, so they need a thread that nothing else depends on.
 pub struct Archiver {
     reader: StoreReader,
     archive: Arc<Archive>,
     options: ArchiveOptions,
-    node: NodeId,
-    committee_file: Bytes,
+    context: ArchiveContext,
+    /// What the data directory holds.
+    saved: Option<LayoutFile>,
     /// The log is archived up to here. `None` until the archive is read, and again after an error.
     position: Option<LogProgress>,
     flush_at: Duration,
-    scrub_at: Duration,
-    /// The scrub continues below this chunk.
-    scrubbed_number: u64,
-    rebuilds: Vec<IndexRebuild>,
+    recheck_at: Duration,
+    scrubber: Scrubber,
+    repairer: Repairer,
+    failed_base_attempts: u32,
+    is_authenticating: bool,
 }
 
 impl Archiver {
-    /// From now on, `reader` and its clones read deleted data from `backend`. `committee_file` is
-    /// stored for auditors. Panics if the store already has an archive.
+    /// From now on, `reader` and its clones read deleted data from `backend`. Sends no request.
+    /// Panics if the store already has an archive.
     pub fn new(
         reader: &StoreReader,
         backend: Arc<dyn ArchiveBackend>,
-        committee_file: Bytes,
+        context: ArchiveContext,
         options: ArchiveOptions,
-    ) -> Self {
-        let (store, node) = (&reader.store, reader.store.identity.node());
-        let archive = Arc::new(Archive::new(backend, store.committee.clone(), node, &options));
+    ) -> Result<Self> {
+        let store = &reader.store;
+        let saved = LayoutFile::recover_file(store)?;
+        let expectation = Expectation::new(store, &context, saved.as_ref());
+        let archive = Arc::new(Archive::new(backend, store, &context, expectation, &options));
+        if let Some(saved) =
+            saved.as_ref().filter(|it| it.url == context.url && !context.is_adopting)
+        {
+            // A node that restarts during an outage can still delete what it has archived there.
+            let heights = saved.layout.compute_end_heights(&store.committee);
+            archive.status.lock().heights = compute_intersection(&heights, &context.archived);
+        }
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
-        Self {
+        Ok(Self {
             reader: reader.clone(),
             archive,
             options,
-            node,
-            committee_file,
+            context,
+            saved,
             position: None,
             flush_at: Duration::ZERO,
-            scrub_at: Duration::ZERO,
-            scrubbed_number: 0,
-            rebuilds: Vec::new(),
-        }
+            recheck_at: Duration::ZERO,
+            scrubber: Scrubber::new(),
+            repairer: Repairer::default(),
+            failed_base_attempts: 0,
+            is_authenticating: true,
+        })
     }
 
     /// Uploads at most one chunk, and returns whether the next step is due at once. After an
     /// error, nothing is lost and a later step continues.
     pub fn run_step(&mut self, now: Duration) -> Result<bool> {
+        let layout = self.archive.layout.lock().clone().unwrap_or_default();
+        let is_awaiting_rebuild = self.position.is_none()
+            && layout
+                .generations
+                .last()
+                .is_some_and(|it| self.repairer.is_rebuilding(it.last_number));
+        if is_awaiting_rebuild {
+            // The status keeps its error.
+            return self.repair_damage(now).map(|_| false);
+        }
         let result = self.run_tasks(now);
-        self.archive.status.lock().error = result.as_ref().err().map(ToString::to_string);
+        let mut status = self.archive.status.lock();
+        status.error = result.as_ref().err().map(ToString::to_string);
+        if let Err(error) = &result {
+            self.position = None;
+            if let StorageError::WrongArchive { .. } = error {
+                // G3: the log may be the only copy of what was archived.
+                status.heights.clear();
+            }
+        }
         result
     }
 
     fn run_tasks(&mut self, now: Duration) -> Result<bool> {
+        let upload = self.advance_position(now);
+        // A repair may be what the upload waits for.
+        let is_repairable = |error: &StorageError| {
+            error.is_damage()
+                || (matches!(error, StorageError::WrongArchive { .. })
+                    && self.archive.lost_number.lock().is_some())
+        };
+        if upload.as_ref().is_err_and(is_repairable) {
+            // The upload's error is the one to report.
+            let _ = self.repair_damage(now);
+        }
+        let is_due = upload?;
+        self.scrubber.run_step(&self.archive, &self.reader, &self.options, now)?;
+        let is_recheck_due = self.repair_damage(now)?;
+        if self.failed_base_attempts == 0 || is_recheck_due {
+            self.advance_base()?;
+        }
+        if self.is_authenticating || is_recheck_due {
+            self.is_authenticating = self.archive.authenticate_next_index()?;
+        }
+        Ok(is_due)
+    }
+
+    /// Returns whether an upload was due.
+    fn advance_position(&mut self, now: Duration) -> Result<bool> {
         let start = match self.position.take() {
             Some(position) => self.clip_to_floor(position),
             None => self.open_archive()?,
         };
+        self.report_position(&start)?;
         let is_due = self.is_upload_due(&start, now);
         let position = if is_due { self.upload_deliveries(start, now)? } else { start };
-        let chunk_count = self.archive.get_layout()?.last_number;
-        let mut status = self.archive.status.lock();
-        (status.heights, status.chunk_count) = (position.to_heights(), chunk_count);
-        drop(status);
+        self.report_position(&position)?;
         self.position = Some(position);
-
-        if now >= self.scrub_at {
-            self.scrub_at = now + self.options.scrub_interval;
-            self.scrub_next_chunk()?;
-        }
-        self.archive.write_patches(&self.reader)?;
-        self.reader.run_archive_task()?;
-        self.rebuild_indexes()?;
         Ok(is_due)
     }
 
-    fn rebuild_indexes(&mut self) -> Result<()> {
-        let lost_number = self.archive.lost_number.lock().take();
-        if let Some(number) = lost_number
-            && !self.rebuilds.iter().any(|rebuild| rebuild.numbers.contains(&number))
-            && let Some(rebuild) = IndexRebuild::plan_rebuild(&self.archive, number)?
-        {
-            self.rebuilds.insert(0, rebuild);
-            self.rebuilds.truncate(MAX_REBUILDS);
-        }
-        for index in (0..self.rebuilds.len()).rev() {
-            if self.rebuilds[index].run_step(&self.archive, &self.reader)? {
-                self.rebuilds.remove(index);
+    /// Saves the layout before it allows the deletion of anything up to `position`.
+    fn report_position(&mut self, position: &LogProgress) -> Result<()> {
+        let file = LayoutFile { url: self.context.url.clone(), layout: self.archive.get_layout()? };
+        let get_version = |LayoutFile { url, layout }: &LayoutFile| {
+            let Layout { identity, generations, last_number } = &**layout;
+            let remaining = identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
+            encode_body(&(
+                url,
+                identity.id,
+                remaining,
+                last_number,
+                generations.len(),
+                generations.last(),
+            ))
+        };
+        let chunk_count = file.layout.last_number;
+        if self.saved.as_ref().map(get_version) != Some(get_version(&file)) {
+            match file.write_file(&self.reader.store) {
+                Ok(()) => self.saved = Some(file),
+                // Only a deletion frees space, so it must not wait for this file.
+                Err(error) if error.is_disk_full() => {}
+                Err(error) => return Err(error),
             }
         }
+        let mut status = self.archive.status.lock();
+        (status.heights, status.chunk_count) = (position.to_heights(), chunk_count);
         Ok(())
+    }
+
+    /// Returns whether what was unreadable is due to be read again.
+    fn repair_damage(&mut self, now: Duration) -> Result<bool> {
+        let is_recheck_due = now >= self.recheck_at;
+        if is_recheck_due {
+            self.recheck_at = now + self.options.scrub_interval / RECHECKS_PER_SCRUB_INTERVAL;
+            self.repairer.recheck_damage(&self.archive)?;
+        }
+        self.repairer.run_step(&self.archive, &self.reader).map(|()| is_recheck_due)
+    }
+
+    fn advance_base(&mut self) -> Result<()> {
+        match self.reader.run_archive_task(self.failed_base_attempts >= MAX_BASE_ATTEMPTS) {
+            Err(error) if error.is_damage() => {
+                self.archive.objects.verify_id()?;
+                self.failed_base_attempts += 1;
+                Ok(())
+            }
+            result => result.map(|()| self.failed_base_attempts = 0),
+        }
     }
 
     /// Returns where to continue: at the end of the archive if the log passes through exactly that
     /// state, and otherwise at the retention floor, with a new generation.
     fn open_archive(&self) -> Result<LogProgress> {
         let (archive, objects) = (&self.archive, &self.archive.objects);
-        objects.write_objects(&[(
-            objects.get_shared_key("committee.toml"),
-            self.committee_file.clone(),
-        )])?;
-        // G3: only the first node that reaches an archive may rely on it instead of its shards.
-        let (key, claim) = seal_body(objects.get_shared_key("owner"), &encode_body(&self.node));
-        let owner = objects.create_object(&key, claim.clone())?;
+        let stored_id = objects.read_id()?;
+        let mut layout = match archive.read_layout() {
+            Err(error @ StorageError::WrongArchive { .. }) => self.find_replacement()?.ok_or(error),
+            result => result,
+        }?;
+        objects.set_id(layout.identity.id, stored_id)?;
+        if layout.generations.is_empty() {
+            // Only now is the store known to answer, so it may have been absent before.
+            let id = layout.identity.id;
+            layout = archive.discover_layout(self.context.is_adopting)?;
+            objects.set_id(layout.identity.id, Some(id))?;
+        }
+        let layout = Arc::new(layout);
+        archive.set_layout(layout.clone());
 
-        let layout = Arc::new(archive.read_layout()?);
-        *archive.layout.lock() = Some(layout.clone());
-        archive.status.lock().is_owner = Some(owner == Some(claim));
+        let committee_key = objects.get_shared_key("committee.toml");
+        objects.write_objects(&[(committee_key, self.context.committee_file.clone())])?;
+        // G3: only the first node that reaches an archive may rely on it instead of its shards.
+        let claim = encode_body(&self.reader.store.identity.node());
+        let (key, content) = seal_body(objects.get_shared_key("owner"), &claim);
+        let owner = decode_body(&key, &objects.create_object(&key, content)?)?;
+        archive.status.lock().is_owner = Some(owner.is_some_and(|owner| owner == claim));
+
         if let Some(generation) = layout.generations.last() {
+            archive.verify_last_index()?;
             // The upload of the last chunk may have been interrupted.
             archive.mirror_index(generation.last_number)?;
             let progress = self.compute_progress(generation.end.last_index)?;
@@ -132,6 +233,26 @@ impl Archiver {
             }
         }
         Ok(self.clip_to_floor(LogProgress::default()))
+    }
+
+    /// Another archive needs no `--adopt-archive` if the log still has all that the expected one had.
+    /// At an unchanged URL it must have chunks, because a bare mount point looks like an empty one.
+    fn find_replacement(&self) -> Result<Option<Layout>> {
+        let Some(LayoutFile { url, layout: expected }) = &self.saved else { return Ok(None) };
+        let (floor, delivered) =
+            (self.reader.get_floor_cursor(), self.reader.get_delivered_cursor());
+        let is_in_log = expected.generations.iter().all(|generation| {
+            generation.base.to_floor_cursor().includes(&floor)
+                && delivered.includes(&generation.end.to_cursor())
+        });
+        if !is_in_log {
+            return Ok(None);
+        }
+        let found = self.archive.discover_layout(false)?;
+        let is_other_archive =
+            !found.generations.is_empty() && found.identity.id != expected.identity.id;
+        Ok((*url != self.context.url || (is_other_archive && found.identity.legacy_count == 0))
+            .then_some(found))
     }
 
     /// The floor passes the archived position only over records that deliver nothing.
@@ -155,21 +276,6 @@ impl Archiver {
             .take_while(|entry| entry.index <= index)
             .for_each(|entry| progress.add_delivery(entry));
         Ok(progress)
-    }
-
-    /// Newest first, because peers are most likely to have the newest batches still.
-    fn scrub_next_chunk(&mut self) -> Result<()> {
-        let layout = self.archive.get_layout()?;
-        let find_below = |limit: u64| {
-            let generation =
-                layout.generations.iter().rfind(|generation| generation.first_number < limit)?;
-            Some(generation.last_number.min(limit - 1))
-        };
-        let Some(number) = find_below(self.scrubbed_number).or(find_below(u64::MAX)) else {
-            return Ok(());
-        };
-        self.scrubbed_number = number;
-        self.archive.scrub_chunk(&self.reader, number)
     }
 
     fn is_upload_due(&self, position: &LogProgress, now: Duration) -> bool {
@@ -199,6 +305,16 @@ impl Archiver {
         Ok(end)
     }
 
+    /// Whether no peer has supplied the damaged batch, and none retains it for this node's sake.
+    fn is_unrepairable(&self, id: BatchId) -> bool {
+        let store = &self.reader.store;
+        let covers = |heights: &[Height]| heights.get(id.chain.index()) >= Some(&id.height);
+        store.damage.has_failed(id)
+            && (covers(&self.context.released)
+                || covers(&self.context.archived)
+                || covers(&store.catalog.read().manifest.stable))
+    }
+
     /// Returns whether `draft` reaches the end of the log.
     fn fill_draft(&self, draft: &mut Draft) -> Result<bool> {
         let last_index = self.reader.store.catalog.read().progress.last_index;
@@ -221,9 +337,14 @@ impl Archiver {
                         draft.deliveries.push(entry);
                     }
                 } else {
-                    draft
-                        .extract
-                        .add_delivery(&self.reader.open_delivery(entry.delivery.clone()))?;
+                    let delivery = self.reader.open_delivery(entry.delivery.clone());
+                    match draft.extract.add_delivery(&delivery) {
+                        // The chunk lists the batch without its records, so a patch can follow.
+                        Err(error) if self.is_unrepairable(BatchId::from(&*entry.delivery)) => {
+                            self.archive.damage.insert(&entry.delivery, &error)
+                        }
+                        result => result?,
+                    }
                     draft.end.add_delivery(&entry);
                     draft.deliveries.push(entry);
                 }

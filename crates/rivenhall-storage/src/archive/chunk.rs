@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::Generation;
 use crate::index::{IndexedDelivery, SegmentIndex};
 use crate::reader::Extract;
-use crate::summary::{LogProgress, ProducerFilter};
+use crate::summary::{ChainProgress, LogProgress, ProducerFilter};
 
 /// What a search needs of a chunk that it passes over.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,6 +46,10 @@ pub(crate) struct Chunk {
     pub(super) header: ChunkHeader,
     pub(super) records: RecordTable,
     pub(crate) index: SegmentIndex,
+    /// Whether the index was stored without a MAC at first.
+    pub(crate) is_legacy: bool,
+    /// The parts that the scrub has just failed to read. Empty in a cached chunk.
+    pub(super) unreadable_parts: Vec<usize>,
 }
 
 /// The producer filters form a Fenwick tree, so a search can skip 2^k chunks with one read.
@@ -77,6 +81,21 @@ impl ChunkHeader {
         })
     }
 
+    /// Whether `deliveries` lead from the chunk's start to its end, without a gap in any chain.
+    fn is_spanned_by(&self, deliveries: &[IndexedDelivery]) -> bool {
+        let (mut progress, end) = (self.start.clone(), &self.generation.end);
+        deliveries.is_sorted_by(|first, second| first.index < second.index)
+            // A skip precedes the start.
+            && deliveries.iter().filter(|entry| !entry.delivery.is_skip()).all(|entry| {
+                let previous = progress.get_chain(entry.delivery.chain);
+                let expected = ChainProgress::before_delivery(&entry.delivery);
+                progress.add_record(Some(&entry.delivery));
+                (previous.height, previous.sequence) == (expected.height, expected.sequence)
+            })
+            && progress.has_same_heights(end)
+            && progress.to_cursor() == end.to_cursor()
+    }
+
     pub(super) fn estimate_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + 3 * self.generation.end.estimate_memory_bytes()
@@ -85,7 +104,11 @@ impl ChunkHeader {
 }
 
 impl Chunk {
-    pub(super) fn number(&self) -> u64 {
+    pub(super) fn new(header: ChunkHeader, records: RecordTable, index: SegmentIndex) -> Self {
+        Self { header, records, index, is_legacy: false, unreadable_parts: Vec::new() }
+    }
+
+    pub(crate) fn number(&self) -> u64 {
         self.header.generation.last_number
     }
 
@@ -107,12 +130,9 @@ impl Chunk {
         let (records, deliveries): (RecordTable, Vec<IndexedDelivery>) =
             postcard::from_bytes(body).ok()?;
         let is_well_formed = deliveries.iter().all(|it| it.delivery.is_well_formed(committee))
-            && records.locations.values().all(|it| it.part_index < records.part_hashes.len());
-        is_well_formed.then(|| Self {
-            header,
-            records,
-            index: index_deliveries(deliveries, committee),
-        })
+            && records.locations.values().all(|it| it.part_index < records.part_hashes.len())
+            && header.is_spanned_by(&deliveries);
+        is_well_formed.then(|| Self::new(header, records, index_deliveries(deliveries, committee)))
     }
 
     pub(super) fn estimate_memory_bytes(&self) -> usize {

@@ -4,10 +4,12 @@
 //! and a subscription changes from one to the next, and finally to the log, at a causally closed
 //! position.
 
-use rivenhall_protocol::{Cursor, MessageId};
+use rivenhall_protocol::position::raise_heights;
+use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::summary::LogProgress;
+use super::indexes::ArchiveIdentity;
+use crate::summary::{ChainProgress, LogProgress};
 
 /// Consecutive chunks that follow one log. After a disk loss the node delivers concurrent batches
 /// in another order, so it starts a new generation, which overlaps the earlier ones.
@@ -20,15 +22,48 @@ pub(super) struct Generation {
     pub(super) end: LogProgress,
 }
 
-#[derive(Clone, Default)]
+impl Generation {
+    pub(super) fn has_same_bounds(&self, other: &Self) -> bool {
+        (self.first_number, self.last_number) == (other.first_number, other.last_number)
+            && self.base.has_same_heights(&other.base)
+            && self.end.has_same_heights(&other.end)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layout {
+    pub(super) identity: ArchiveIdentity,
     /// Oldest first.
     pub(super) generations: Vec<Generation>,
-    /// Above the last generation's if the newest index is unreadable.
+    /// Above the last generation's if a failed upload has used that number.
     pub(super) last_number: u64,
 }
 
 impl Layout {
+    /// Returns `None` if no chunk has `number`.
+    pub(super) fn find_generation(&self, number: u64) -> Option<&Generation> {
+        self.generations.iter().find(|it| (it.first_number..=it.last_number).contains(&number))
+    }
+
+    /// Newest first, those with the first delivery of `chain` that satisfies `is_reached`.
+    pub(super) fn list_holding_generations(
+        &self,
+        chain: NodeId,
+        is_reached: impl Fn(ChainProgress) -> bool,
+    ) -> impl Iterator<Item = &Generation> {
+        (self.generations.iter().rev()).filter(move |generation| {
+            !is_reached(generation.base.get_chain(chain))
+                && is_reached(generation.end.get_chain(chain))
+        })
+    }
+
+    /// The highest archived height of each chain.
+    pub(super) fn compute_end_heights(&self, committee: &Committee) -> Vec<Height> {
+        let mut heights = vec![Height(0); committee.size()];
+        self.generations.iter().for_each(|it| raise_heights(&mut heights, &it.end.to_heights()));
+        heights
+    }
+
     /// Adds the chunk that ends `generation`.
     pub(super) fn add_chunk(&mut self, generation: Generation) {
         self.generations.pop_if(|last| last.first_number == generation.first_number);

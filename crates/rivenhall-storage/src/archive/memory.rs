@@ -8,6 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::ArchiveBackend;
+use super::indexes::split_body;
+use super::objects::{decode_body, seal_body};
 
 /// A test may leave the store failing for long.
 const MAX_LATE_WRITES: usize = 16;
@@ -66,6 +68,19 @@ impl MemoryArchive {
 
     pub fn remove_object(&self, key: &str) {
         self.0.lock().objects.remove(key);
+    }
+
+    /// Converts the objects to those of a release without MACs.
+    pub fn remove_authentication(&self) {
+        let objects = &mut self.0.lock().objects;
+        objects.retain(|key, _| !key.ends_with("/id"));
+        for (key, object) in objects.iter_mut().filter(|(key, _)| key.contains("/chunks/")) {
+            if let Ok(Some(body)) = decode_body(key, object)
+                && let Some((_, _, content)) = split_body(&body)
+            {
+                *object = seal_body(key.clone(), content).1;
+            }
+        }
     }
 
     /// The number of objects read so far.

@@ -6,24 +6,30 @@
 mod archiver;
 mod backend;
 mod chunk;
+mod indexes;
 mod layout;
+mod layout_file;
 #[cfg(feature = "simulation")]
 mod memory;
 mod objects;
+mod opening;
 mod rebuild;
+mod repair;
+mod replay;
 mod scrub;
 mod search;
 mod upload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Committee, Cursor, Encoded, Height, LogIndex, NodeId, Patch, Refetched,
+    ArchiveStatus, BatchId, Certificate, Committee, Cursor, Digest, DurableState, Encoded, Height,
+    LogIndex, Patch, Refetched, SigningKey,
 };
 
 pub use self::archiver::Archiver;
@@ -34,10 +40,13 @@ use self::layout::{Generation, Layout};
 #[cfg(feature = "simulation")]
 pub use self::memory::MemoryArchive;
 use self::objects::Objects;
-pub(crate) use self::search::Replay;
+use self::opening::Expectation;
+pub(crate) use self::replay::Replay;
 use crate::cache::Cache;
 use crate::damage::{DamageQueue, decode_patch};
+use crate::envelope::encode_body;
 use crate::error::{Result, StorageError};
+use crate::store::Store;
 
 /// While the archive is unreachable, further patches are dropped and fetched again later.
 const MAX_UNWRITTEN_PATCHES: usize = 8;
@@ -50,7 +59,7 @@ pub struct ArchiveOptions {
     pub part_bytes: usize,
     /// Deliveries are uploaded when their segment is sealed, or after this time.
     pub flush_interval: Duration,
-    /// One chunk is read and verified per interval.
+    /// About `chunk_bytes` are read and verified per interval.
     pub scrub_interval: Duration,
 }
 
@@ -67,44 +76,91 @@ impl Default for ArchiveOptions {
     }
 }
 
+/// What the archiver needs of the starting node.
+#[derive(Clone, Default)]
+pub struct ArchiveContext {
+    /// Stored for auditors.
+    pub committee_file: Bytes,
+    pub url: String,
+    /// `--adopt-archive`: accept the archive even if it lacks what the node has archived.
+    pub is_adopting: bool,
+    /// The key of the indexes' MACs.
+    pub secret: Digest,
+    /// What the log says is archived. Empty if the node had no archive.
+    pub archived: Vec<Height>,
+    pub released: Vec<Height>,
+}
+
+impl ArchiveContext {
+    /// `state` is that of the store when it was opened.
+    pub fn new(state: &DurableState, key: &SigningKey, committee_file: Bytes) -> Self {
+        Self {
+            committee_file,
+            secret: key.derive_archive_secret(state.committee().digest()),
+            archived: state.archived_heights().unwrap_or_default().to_vec(),
+            released: state.released_heights().to_vec(),
+            ..Self::default()
+        }
+    }
+}
+
 /// The state that the archiver shares with readers. No lock is held during a request.
 pub(crate) struct Archive {
     objects: Objects,
     committee: Arc<Committee>,
-    /// `None` until the object store has answered.
+    secret: Digest,
+    /// The ID that the archive gets if it has none.
+    new_id: Digest,
+    expectation: Expectation,
+    /// `None` until the object store has met `expectation`.
     layout: Mutex<Option<Arc<Layout>>>,
-    headers: Cache<ChunkHeader, u64>,
-    chunks: Cache<Chunk, u64>,
-    /// By chunk number and index of the part.
-    parts: Cache<Bytes, (u64, usize)>,
+    /// Rises whenever a chunk number may have got another index. That invalidates the caches, and a
+    /// subscription plans its replay again.
+    revision: AtomicU64,
+    /// Both by revision and chunk number.
+    headers: Cache<ChunkHeader, (u64, u64)>,
+    chunks: Cache<Chunk, (u64, u64)>,
+    /// By hash. `None` only makes the next reader look for a patch first.
+    parts: Cache<Option<Bytes>, [u8; 32]>,
     pub(crate) damage: DamageQueue,
     unwritten_patches: Mutex<BTreeMap<BatchId, Patch>>,
     /// A chunk without a readable index, until the archiver takes it.
     lost_number: Mutex<Option<u64>>,
-    /// A rebuilt index has another order, so a subscription plans its replay again.
-    rebuild_count: AtomicU64,
+    /// The chunks whose index was a rebuilt one when it was last read. The original may return.
+    rebuilt_numbers: Mutex<BTreeSet<u64>>,
     pub(crate) status: Mutex<ArchiveStatus>,
 }
 
 impl Archive {
     fn new(
         backend: Arc<dyn ArchiveBackend>,
-        committee: Arc<Committee>,
-        node: NodeId,
+        store: &Store,
+        context: &ArchiveContext,
+        expectation: Expectation,
         options: &ArchiveOptions,
     ) -> Self {
+        /// The key and the bookkeeping of a cache entry.
+        const ENTRY_BYTES: usize = 128;
+        let last_index = store.catalog.read().progress.last_index;
+        let origin = encode_body(&("archive", &context.url, last_index));
         Self {
-            objects: Objects::new(backend, &committee, node),
-            committee,
+            objects: Objects::new(backend, &store.committee, store.identity.node()),
+            committee: store.committee.clone(),
+            secret: context.secret,
+            new_id: Digest(blake3::keyed_hash(&store.identity.salt, &origin).into()),
+            expectation,
             layout: Mutex::default(),
+            revision: AtomicU64::default(),
             headers: Cache::new(options.chunk_bytes / 8, ChunkHeader::estimate_memory_bytes),
             chunks: Cache::new(options.chunk_bytes / 2, Chunk::estimate_memory_bytes),
             // A subscription alternates between all parts of a chunk.
-            parts: Cache::new(options.chunk_bytes * 3 / 2, Bytes::len),
+            parts: Cache::new(options.chunk_bytes * 3 / 2, |part| {
+                part.as_ref().map_or(ENTRY_BYTES, Bytes::len)
+            }),
             damage: DamageQueue::default(),
             unwritten_patches: Mutex::default(),
             lost_number: Mutex::default(),
-            rebuild_count: AtomicU64::default(),
+            rebuilt_numbers: Mutex::default(),
             status: Mutex::default(),
         }
     }
@@ -135,23 +191,33 @@ impl Archive {
     }
 
     pub(crate) fn load_chunk(&self, number: u64) -> Result<Arc<Chunk>> {
-        if let Some(chunk) = self.chunks.get(number) {
+        let key = (self.get_revision(), number);
+        if let Some(chunk) = self.chunks.get(key) {
             return Ok(chunk);
         }
         let chunk =
-            self.read_index(number)?.and_then(|body| Chunk::decode(&body, number, &self.committee));
-        let Some(chunk) = chunk.map(Arc::new) else {
-            *self.lost_number.lock() = Some(number);
-            return Err(self.describe_damage(number));
-        };
-        self.chunks.insert(number, chunk.clone());
+            Arc::new(self.read_chunk(number)?.ok_or_else(|| self.report_lost_index(number))?);
+        self.chunks.insert(key, chunk.clone());
         Ok(chunk)
     }
 
-    /// A record that fails `is_expected` counts as damaged.
+    fn read_chunk(&self, number: u64) -> Result<Option<Chunk>> {
+        let identity = self.get_layout()?.identity;
+        let index = self.read_index(number, Some(&identity))?;
+        let chunk = index.and_then(|index| Chunk::decode(&index.content, number, &self.committee));
+        let Some(chunk) = chunk else { return Ok(None) };
+        let mut rebuilt = self.rebuilt_numbers.lock();
+        if if chunk.is_rebuilt() { rebuilt.insert(number) } else { rebuilt.remove(&number) } {
+            self.increment_revision();
+        }
+        Ok(Some(Chunk { is_legacy: number <= identity.legacy_count, ..chunk }))
+    }
+
+    /// Reads a record of the batch `id`. One that fails `is_expected` counts as damaged.
     pub(crate) fn read_record(
         &self,
         chunk: &Chunk,
+        id: BatchId,
         index: LogIndex,
         is_expected: impl FnOnce(&Encoded) -> bool,
     ) -> Result<Encoded> {
@@ -159,26 +225,34 @@ impl Archive {
         // A chunk lacks the records that were already damaged in the log.
         let location =
             chunk.records.locations.get(&index).ok_or_else(|| self.describe_damage(number))?;
-        let get_key =
-            || self.objects.get_part_key(number, &chunk.records.part_hashes[location.part_index]);
-        let part = match self.parts.get((number, location.part_index)) {
-            Some(part) => part,
-            None => {
-                let object = self.objects.read_object(&get_key())?.unwrap_or_default();
-                let part = chunk.records.decompress_part(location.part_index, &object);
-                let part = Arc::new(part.unwrap_or_default());
-                self.parts.insert((number, location.part_index), part.clone());
-                part
-            }
-        };
-        (location.read_record(&part))
-            .filter(is_expected)
-            .ok_or_else(|| StorageError::DamagedObject { key: get_key() })
+        let hash = chunk.records.part_hashes[location.part_index];
+        // A damaged part stays, and would otherwise be downloaded for each of its records.
+        let is_skipped = chunk.unreadable_parts.contains(&location.part_index)
+            || (self.parts.get(hash).is_some_and(|part| part.is_none())
+                && self.read_patch(id)?.is_some());
+        let part = if is_skipped { None } else { self.load_part(chunk, location.part_index)? };
+        (part.and_then(|part| location.read_record(&part)).filter(is_expected)).ok_or_else(|| {
+            StorageError::DamagedObject { key: self.objects.get_part_key(number, &hash) }
+        })
     }
 
+    /// Returns `None` if the part is missing or damaged.
+    fn load_part(&self, chunk: &Chunk, part_index: usize) -> Result<Option<Bytes>> {
+        let hash = chunk.records.part_hashes[part_index];
+        if let Some(Some(part)) = self.parts.get(hash).as_deref() {
+            return Ok(Some(part.clone()));
+        }
+        let object = self.objects.read_object(&self.objects.get_part_key(chunk.number(), &hash))?;
+        let part = object.and_then(|object| chunk.records.decompress_part(part_index, &object));
+        self.parts.insert(hash, Arc::new(part.clone()));
+        Ok(part)
+    }
+
+    /// A patch has no MAC, so it counts only if its certificate verifies.
     pub(crate) fn read_patch(&self, id: BatchId) -> Result<Option<Patch>> {
         let body = self.objects.read_body(&self.objects.get_patch_key(id))?;
-        Ok(body.and_then(|body| decode_patch(id, &body, &self.committee)))
+        let patch = body.and_then(|body| decode_patch(id, &body, &self.committee));
+        Ok(patch.filter(|it| Certificate::clone(it.certificate()).verify(&self.committee).is_ok()))
     }
 
     /// Leaves the write to the archiver, so that the caller never waits for the object store.
@@ -202,49 +276,55 @@ impl Archive {
             return Ok(layout);
         }
         let layout = self.read_layout()?;
+        if layout.generations.is_empty() {
+            // Only the archiver's writes distinguish an empty archive from an absent one.
+            return Err(StorageError::NotLocal);
+        }
         // The archiver may have stored a newer one meanwhile.
         Ok(self.layout.lock().get_or_insert(Arc::new(layout)).clone())
     }
 
-    fn read_layout(&self) -> Result<Layout> {
-        // The caches rely on no number being used twice, even if objects disappear.
-        let known_number = self.layout.lock().as_ref().map_or(0, |layout| layout.last_number);
-        let last_number = self.objects.find_last_number()?.max(known_number);
-        let (mut generations, mut number) = (Vec::new(), last_number);
-        while number > 0 {
-            if let Some(header) = self.load_header(number)? {
-                generations.insert(0, header.generation.clone());
-                number = header.generation.first_number;
-            }
-            number -= 1;
+    /// Only the archiver calls it.
+    fn set_layout(&self, layout: Arc<Layout>) {
+        let (id, mut current) = (layout.identity.id, self.layout.lock());
+        if current.replace(layout).is_some_and(|previous| previous.identity.id != id) {
+            self.increment_revision();
         }
-        Ok(Layout { generations, last_number })
+    }
+
+    fn get_revision(&self) -> u64 {
+        self.revision.load(Ordering::SeqCst)
+    }
+
+    fn increment_revision(&self) {
+        self.revision.fetch_add(1, Ordering::SeqCst);
     }
 
     /// Returns `None` if neither the index nor its copy is readable.
     fn load_header(&self, number: u64) -> Result<Option<Arc<ChunkHeader>>> {
-        if let Some(header) = self.headers.get(number) {
+        let key = (self.get_revision(), number);
+        if let Some(header) = self.headers.get(key) {
             return Ok(Some(header));
         }
-        let header = self
-            .read_index(number)?
-            .and_then(|body| Some(ChunkHeader::decode_prefix(&body, number, &self.committee)?.0));
-        Ok(header.map(Arc::new).inspect(|header| self.headers.insert(number, Arc::clone(header))))
+        let index = self.read_index(number, Some(&self.get_layout()?.identity))?;
+        let header = index.map(|index| Arc::new(index.header));
+        Ok(header.inspect(|header| self.headers.insert(key, Arc::clone(header))))
     }
 
-    /// Like [`Self::load_header`], but first drops what the caches hold of the chunk.
-    fn reload_header(&self, number: u64) -> Result<Option<Arc<ChunkHeader>>> {
-        self.headers.remove(number);
-        self.chunks.remove(number);
-        self.load_header(number)
+    /// Drops what the caches hold of the chunk.
+    fn evict_chunk(&self, number: u64) {
+        let key = (self.get_revision(), number);
+        self.headers.remove(key);
+        self.chunks.remove(key);
     }
 
-    fn read_index(&self, number: u64) -> Result<Option<Bytes>> {
-        let keys = self.objects.get_index_keys(number);
-        keys.iter().find_map(|key| self.objects.read_body(key).transpose()).transpose()
+    /// Has the archiver rebuild the index, unless it is readable by then.
+    fn report_lost_index(&self, number: u64) -> StorageError {
+        *self.lost_number.lock() = Some(number);
+        self.describe_damage(number)
     }
 
-    fn describe_damage(&self, number: u64) -> StorageError {
+    pub(crate) fn describe_damage(&self, number: u64) -> StorageError {
         let [key, _] = self.objects.get_index_keys(number);
         StorageError::DamagedObject { key }
     }

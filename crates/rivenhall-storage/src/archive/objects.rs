@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_protocol::{BatchId, Committee, NodeId};
+use parking_lot::Mutex;
+use rivenhall_protocol::{BatchId, Committee, Digest, NodeId};
 
 use super::ArchiveBackend;
 use crate::envelope::Envelope;
@@ -21,6 +22,8 @@ pub(super) struct Objects {
     backend: Arc<dyn ArchiveBackend>,
     committee_directory: String,
     node_directory: String,
+    /// What the ID object must hold for a write to count.
+    expected_id: Mutex<Digest>,
 }
 
 impl Objects {
@@ -31,7 +34,7 @@ impl Objects {
     ) -> Self {
         let committee_directory = committee.digest().to_string();
         let node_directory = format!("{committee_directory}/node-{node}");
-        Self { backend, committee_directory, node_directory }
+        Self { backend, committee_directory, node_directory, expected_id: Mutex::default() }
     }
 
     /// The key of an object that the nodes of one archive share.
@@ -39,13 +42,24 @@ impl Objects {
         format!("{}/{name}", self.committee_directory)
     }
 
+    fn get_id_key(&self) -> String {
+        format!("{}/id", self.node_directory)
+    }
+
     /// The keys of a chunk's index and of its copy.
     pub(super) fn get_index_keys(&self, number: u64) -> [String; 2] {
+        ["index", "copy"].map(|suffix| self.get_chunk_key(number, suffix))
+    }
+
+    /// The key of a rebuilt index, if unreadable objects occupy both other keys.
+    pub(super) fn get_rebuilt_key(&self, number: u64) -> String {
+        self.get_chunk_key(number, "rebuilt")
+    }
+
+    fn get_chunk_key(&self, number: u64, suffix: &str) -> String {
         let (upper, low) = (number / NAMES_PER_LEVEL, number % NAMES_PER_LEVEL);
         let (high, middle) = (upper / NAMES_PER_LEVEL, upper % NAMES_PER_LEVEL);
-        let directory = &self.node_directory;
-        ["index", "copy"]
-            .map(|suffix| format!("{directory}/chunks/{high:03}/{middle:03}/{low:03}.{suffix}"))
+        format!("{}/chunks/{high:03}/{middle:03}/{low:03}.{suffix}", self.node_directory)
     }
 
     /// A part is named after its content, so a delayed write can never replace it with other data.
@@ -62,10 +76,28 @@ impl Objects {
         format!("{}/patches/{}-{}", self.node_directory, id.chain, id.height)
     }
 
-    /// The highest number of a chunk that has an index object, or 0.
-    pub(super) fn find_last_number(&self) -> Result<u64> {
+    /// The highest number of a chunk that has an index object, and at least `known_number`.
+    pub(super) fn find_last_number(&self, known_number: u64) -> Result<u64> {
         let directory = format!("{}/chunks", self.node_directory);
-        Ok(self.find_last_in(&directory, NUMBER_LEVELS)?.unwrap_or(0))
+        let number = self.find_last_in(&directory, NUMBER_LEVELS)?.unwrap_or(0).max(known_number);
+        for key in self.get_index_keys(number + 1) {
+            if self.read_object(&key)?.is_some() {
+                return add_context("list", &key, Err(io::Error::other("the listing omits it")));
+            }
+        }
+        Ok(number)
+    }
+
+    /// Whether the object exists. Fails if a read and a listing disagree.
+    pub(super) fn check_existence(&self, key: &str) -> Result<bool> {
+        let (directory, name) = key.rsplit_once('/').expect("every key is in a directory");
+        let exists = self.read_object(key)?.is_some();
+        let names = add_context("list", directory, self.backend.list_directory(directory))?;
+        if exists != names.iter().any(|listed| listed == name) {
+            let error = io::Error::other("a read and a listing disagree on whether it exists");
+            return add_context("find", key, Err(error));
+        }
+        Ok(exists)
     }
 
     /// On a file system, a failed write may leave empty directories.
@@ -74,6 +106,7 @@ impl Objects {
         let names = add_context("list", directory, self.backend.list_directory(directory))?;
         let mut digits: Vec<u64> =
             names.iter().filter_map(|name| name.split('.').next()?.parse().ok()).collect();
+        digits.retain(|&digit| digit < NAMES_PER_LEVEL);
         digits.sort_unstable();
         for digit in digits.into_iter().rev() {
             if let Some(lower) =
@@ -92,7 +125,33 @@ impl Objects {
     /// The body of an object from [`seal_body`], or `None` if it is missing or damaged.
     pub(super) fn read_body(&self, key: &str) -> Result<Option<Bytes>> {
         let Some(content) = self.read_object(key)? else { return Ok(None) };
-        get_envelope(key).decode_body(key.as_ref(), &content)
+        decode_body(key, &content)
+    }
+
+    /// Returns `None` if the ID object is missing or damaged.
+    pub(super) fn read_id(&self) -> Result<Option<Digest>> {
+        Ok(self
+            .read_body(&self.get_id_key())?
+            .and_then(|body| body[..].try_into().ok().map(Digest)))
+    }
+
+    /// Later writes count only in the archive with `id`. `stored_id` is from [`Self::read_id`].
+    pub(super) fn set_id(&self, id: Digest, stored_id: Option<Digest>) -> Result<()> {
+        *self.expected_id.lock() = id;
+        if stored_id == Some(id) {
+            return Ok(());
+        }
+        self.write_objects(&[seal_body(self.get_id_key(), &id.0)])
+    }
+
+    /// Between a write and its read-back, this shows that the write did not go to a bare mount point.
+    pub(super) fn verify_id(&self) -> Result<()> {
+        let stored_id = self.read_id()?;
+        if stored_id == Some(*self.expected_id.lock()) {
+            return Ok(());
+        }
+        let error = io::Error::other("it is missing or has other content");
+        add_context("verify", &self.get_id_key(), Err(error))
     }
 
     /// Succeeds only once every object has been read back unchanged.
@@ -100,6 +159,7 @@ impl Objects {
         let keys: Vec<_> = objects.iter().map(|(key, _)| key.as_str()).collect();
         let Some(first_key) = keys.first() else { return Ok(()) };
         add_context("write", first_key, self.backend.put_objects(objects))?;
+        self.verify_id()?;
         let stored = add_context("read", first_key, self.backend.get_objects(&keys))?;
         (objects.iter().zip(stored))
             .try_for_each(|((key, content), stored)| verify_content(key, content, stored))
@@ -117,10 +177,16 @@ impl Objects {
     }
 
     /// Returns what the object holds afterwards, which differs if it already existed.
-    pub(super) fn create_object(&self, key: &str, content: Bytes) -> Result<Option<Bytes>> {
+    pub(super) fn create_object(&self, key: &str, content: Bytes) -> Result<Bytes> {
         add_context("create", key, self.backend.create_object(key, content))?;
-        self.read_object(key)
+        self.verify_id()?;
+        add_context("read", key, self.read_object(key)?.ok_or(io::ErrorKind::NotFound.into()))
     }
+}
+
+/// The body of an object from [`seal_body`], or `None` if `content` is damaged.
+pub(super) fn decode_body(key: &str, content: &Bytes) -> Result<Option<Bytes>> {
+    get_envelope(key).decode_body(key.as_ref(), content)
 }
 
 /// Returns an object that is valid only under `key`.

@@ -3,13 +3,11 @@
 //! The neighbouring indexes say which batches it held. Each is fetched again as a patch, and the new
 //! index has no record of its own.
 //!
-//! An index cannot be rebuilt if it is the first after a snapshot, the last of its generation at a
-//! start, or one of over 16 adjacent ones, or if a liar's `requires` leave its order unknown. A
-//! rebuilt index serves no snapshot.
+//! An index cannot be rebuilt if it is the first after a snapshot or one of over 16 adjacent ones, or
+//! if a liar's `requires` leave its order unknown. A rebuilt index serves no snapshot.
 
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     BatchId, Height, History, LogIndex, NodeId, Outline, ProducerRun, Redelivery, SignedHeader,
@@ -17,10 +15,10 @@ use rivenhall_protocol::{
 };
 
 use super::Archive;
-use super::chunk::RecordTable;
+use super::chunk::{ChunkHeader, RecordTable};
 use super::layout::Generation;
 use super::objects::seal_body;
-use crate::error::{Result, StorageError, ignore_lost};
+use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
 use crate::reader::StoreReader;
 use crate::summary::LogProgress;
@@ -46,21 +44,18 @@ impl IndexRebuild {
     /// Returns `None` if chunk `number` has an index, or its content is unknown.
     pub(super) fn plan_rebuild(archive: &Archive, number: u64) -> Result<Option<Self>> {
         let layout = archive.get_layout()?;
-        let mut generations = layout.generations.iter();
-        let generation =
-            generations.find(|it| (it.first_number..=it.last_number).contains(&number));
-        let (Some(generation), None) = (generation, archive.reload_header(number)?) else {
+        let generation = layout.find_generation(number);
+        let (Some(generation), None) = (generation, reload_header(archive, number)?) else {
             return Ok(None);
         };
         let (mut first_number, mut last_number) = (number, number);
         let (mut start, mut end) = (None, None);
         while last_number - first_number < MAX_ADJACENT_CHUNKS {
             if start.is_none() && first_number > generation.first_number {
-                start =
-                    archive.reload_header(first_number - 1)?.map(|it| it.generation.end.clone());
+                start = reload_header(archive, first_number - 1)?.map(|it| it.generation.end);
                 first_number -= u64::from(start.is_none());
             } else if end.is_none() && last_number < generation.last_number {
-                end = archive.reload_header(last_number + 1)?.map(|it| it.start.clone());
+                end = reload_header(archive, last_number + 1)?.map(|it| it.start);
                 last_number += u64::from(end.is_none());
             } else if start.is_none() && generation.base.has_snapshot() {
                 // D3: only the lost skips linked the copies that earlier generations hold.
@@ -95,7 +90,12 @@ impl IndexRebuild {
         }
     }
 
-    /// Returns whether the indexes are written.
+    pub(super) fn has_readable_index(&self, archive: &Archive) -> Result<bool> {
+        let header = self.numbers.clone().find_map(|it| reload_header(archive, it).transpose());
+        Ok(header.transpose()?.is_some())
+    }
+
+    /// Returns whether the rebuild has ended.
     pub(super) fn run_step(&mut self, archive: &Archive, reader: &StoreReader) -> Result<bool> {
         let Some(redelivery) = &mut self.redelivery else { return Ok(false) };
         let mut is_complete = true;
@@ -120,7 +120,13 @@ impl IndexRebuild {
         }
         let history = PatchedHistory { archive, reader, start: &self.start };
         let result = redelivery.create_deliveries(reader.store.identity.node(), &history);
-        let Some(deliveries) = ignore_lost(result)?.flatten() else {
+        // After damage, the next read or scrub starts the rebuild again.
+        if result.as_ref().is_err_and(StorageError::is_damage)
+            || self.has_readable_index(archive)?
+        {
+            return Ok(true);
+        }
+        let Some(deliveries) = ignore_deleted(result)?.flatten() else {
             tracing::error!(numbers = ?self.numbers, "cannot rebuild lost archive indexes; restore them from a backup");
             self.redelivery = None;
             return Ok(false);
@@ -130,22 +136,41 @@ impl IndexRebuild {
         self.write_indexes(archive, entries.collect()).map(|()| true)
     }
 
-    /// In ascending order, so that an interruption leaves lost chunks with the same batches.
+    /// The last chunk is first, so that no interruption leaves an empty one without its deliveries.
+    /// No object is replaced, because an unreadable one may be intact.
     fn write_indexes(&self, archive: &Archive, deliveries: Vec<IndexedDelivery>) -> Result<()> {
-        archive.rebuild_count.fetch_add(1, Ordering::SeqCst);
-        let empty_chunks = (*self.numbers.start()..*self.numbers.end()).map(|last_number| {
+        let empty_chunks = (*self.numbers.start()..*self.numbers.end()).rev().map(|last_number| {
             let end = self.start.clone();
             (Generation { last_number, end, ..self.generation.clone() }, Vec::new())
         });
-        for (generation, deliveries) in empty_chunks.chain([(self.generation.clone(), deliveries)])
+        for (generation, deliveries) in
+            [(self.generation.clone(), deliveries)].into_iter().chain(empty_chunks)
         {
             let (start, records) = (self.start.clone(), RecordTable::default());
             let chunk = archive.create_chunk(generation, start, records, deliveries)?;
-            let (keys, body) = (archive.objects.get_index_keys(chunk.number()), chunk.encode());
-            archive.objects.write_objects(&keys.map(|key| seal_body(key, &body)))?;
+            let (objects, number) = (&archive.objects, chunk.number());
+            let body = archive.encode_index(&chunk.encode())?;
+            objects.verify_id()?;
+            for (key, content) in objects.get_index_keys(number).map(|key| seal_body(key, &body)) {
+                objects.create_object(&key, content)?;
+            }
+            if archive.read_chunk(number)?.is_none() {
+                objects.write_objects(&[seal_body(objects.get_rebuilt_key(number), &body)])?;
+            }
+            let stored = reload_header(archive, number)?;
+            if !stored.is_some_and(|it| it.start.has_same_heights(&self.start)) {
+                // The original has returned, and lacks the deliveries of the earlier chunks.
+                break;
+            }
         }
         Ok(())
     }
+}
+
+/// Reads past the caches. Returns `None` if the index is unreadable.
+fn reload_header(archive: &Archive, number: u64) -> Result<Option<ChunkHeader>> {
+    archive.evict_chunk(number);
+    Ok(archive.read_chunk(number)?.map(|chunk| chunk.header))
 }
 
 /// Reads the batches after `start` from their patches.

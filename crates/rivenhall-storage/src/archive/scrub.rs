@@ -1,65 +1,123 @@
-//! Finds damaged objects before a reader does, and repairs them.
+//! Finds damaged objects before a reader does.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rivenhall_protocol::{BatchId, Patch};
+use rivenhall_protocol::Delivery;
 
-use super::Archive;
-use super::objects::seal_body;
+use super::{Archive, ArchiveOptions, Chunk};
 use crate::error::Result;
 use crate::reader::{Extract, StoreReader};
 
-impl Archive {
-    /// Reads every object of the chunk. Its damaged batches are then fetched again.
-    pub(super) fn scrub_chunk(&self, reader: &StoreReader, number: u64) -> Result<()> {
-        if !self.mirror_index(number)? {
-            let error = self.describe_damage(number);
-            tracing::error!(%error, "both copies of an index are lost; trying to rebuild it");
-            *self.lost_number.lock() = Some(number);
-            return Ok(());
+/// Bounds the requests per interval. By default, a quiet node adds 6 chunks in that time.
+const MAX_CHUNKS_PER_INTERVAL: usize = 64;
+
+/// In each interval, half of the budget is for the chunks since the previous one, and half for a
+/// pass over all chunks. Both go newest first, because peers are most likely to have those batches.
+pub(super) struct Scrubber {
+    next_interval_at: Duration,
+    new_numbers: RangeInclusive<u64>,
+    new_budget_bytes: usize,
+    /// The last chunk at the start of the interval.
+    last_number: u64,
+    /// The pass continues with this chunk.
+    pass_number: u64,
+    pass_budget_bytes: usize,
+}
+
+impl Scrubber {
+    pub(super) fn new() -> Self {
+        Self {
+            next_interval_at: Duration::ZERO,
+            new_numbers: 0..=0,
+            new_budget_bytes: 0,
+            last_number: 0,
+            pass_number: 0,
+            pass_budget_bytes: 0,
         }
-        let chunk = self.load_chunk(number)?;
-        (0..chunk.records.part_hashes.len()).for_each(|index| self.parts.remove((number, index)));
-        let mut extract = Extract::default();
-        for entry in chunk.deliveries().iter().filter(|entry| !entry.delivery.is_skip()) {
-            let delivery = reader.open_delivery_in(Some(chunk.clone()), entry.delivery.clone());
-            match extract.add_delivery(&delivery) {
-                Err(error) if !error.is_damage() => return Err(error),
-                _ => {}
+    }
+
+    /// Reads at most one chunk.
+    pub(super) fn run_step(
+        &mut self,
+        archive: &Archive,
+        reader: &StoreReader,
+        options: &ArchiveOptions,
+        now: Duration,
+    ) -> Result<()> {
+        let layout = archive.get_layout()?;
+        if now >= self.next_interval_at {
+            self.next_interval_at = now + options.scrub_interval;
+            // An idle node would otherwise not notice that its archive is gone.
+            archive.verify_last_index()?;
+            archive.objects.verify_id()?;
+            if self.pass_number == 0 {
+                self.pass_number = self.last_number;
             }
+            self.new_numbers = self.last_number + 1..=layout.last_number;
+            self.last_number = layout.last_number;
+            self.new_budget_bytes = options.chunk_bytes.div_ceil(2);
+            self.pass_budget_bytes = self.new_budget_bytes;
         }
-        Ok(())
-    }
-
-    /// Restores the chunk's index from its copy, or the reverse. Returns false if both are lost.
-    pub(super) fn mirror_index(&self, number: u64) -> Result<bool> {
-        let [index_key, copy_key] = self.objects.get_index_keys(number);
-        let (key, body) =
-            match (self.objects.read_body(&index_key)?, self.objects.read_body(&copy_key)?) {
-                (Some(body), None) => (copy_key, body),
-                (None, Some(body)) => (index_key, body),
-                (index, _) => return Ok(index.is_some()),
-            };
-        self.objects.write_objects(&[seal_body(key, &body)]).map(|()| true)
-    }
-
-    /// Writes the patches that peers have supplied, and those that the log still can.
-    pub(super) fn write_patches(&self, reader: &StoreReader) -> Result<()> {
-        let from_log =
-            self.list_missing_patches().into_iter().filter_map(|id| create_patch(reader, id));
-        let from_peers = Vec::from_iter(self.unwritten_patches.lock().values().cloned());
-        for patch in from_log.chain(from_peers) {
-            self.write_patch(&patch)?;
-            self.damage.mark_repaired(patch.id());
-            self.unwritten_patches.lock().remove(&patch.id());
+        // The halves alternate, so that neither starves if an interval has few steps.
+        let has_pass_work = self.pass_budget_bytes > 0 && self.pass_number > 0;
+        let (number, budget_bytes) = if self.new_budget_bytes > 0
+            && !(has_pass_work && self.pass_budget_bytes > self.new_budget_bytes)
+            && let Some(number) = self.new_numbers.next_back()
+        {
+            (number, &mut self.new_budget_bytes)
+        } else if has_pass_work {
+            self.pass_number -= 1;
+            (self.pass_number + 1, &mut self.pass_budget_bytes)
+        } else {
+            return Ok(());
+        };
+        if layout.find_generation(number).is_some() {
+            let min_bytes = options.chunk_bytes.div_ceil(MAX_CHUNKS_PER_INTERVAL);
+            let read_bytes = archive.scrub_chunk(reader, number)?;
+            *budget_bytes = budget_bytes.saturating_sub(read_bytes.max(min_bytes));
         }
         Ok(())
     }
 }
 
-fn create_patch(reader: &StoreReader, id: BatchId) -> Option<Patch> {
-    let delivery = reader.find_delivery(id.chain, |chain| chain.height >= id.height).ok()?;
-    let delivery = reader.open_delivery(delivery.filter(|delivery| !delivery.is_skip())?);
-    let certificate = delivery.load_proof().ok()?.verify(&reader.store.committee).ok()?;
-    Patch::new(delivery.load_batch().ok()?, Arc::new(certificate))
+impl Archive {
+    /// Reads every object of the chunk, and returns the size of its records. Its damaged batches
+    /// are then fetched again.
+    fn scrub_chunk(&self, reader: &StoreReader, number: u64) -> Result<usize> {
+        self.mirror_index(number)?;
+        let Some(mut chunk) = self.read_chunk(number)? else {
+            self.objects.verify_id()?;
+            let error = self.report_lost_index(number);
+            tracing::error!(%error, "both copies of an index are unreadable; trying to rebuild it");
+            return Ok(0);
+        };
+        let mut size_bytes = 0;
+        for (part_index, &hash) in chunk.records.part_hashes.iter().enumerate() {
+            self.parts.remove(hash);
+            match self.load_part(&chunk, part_index)? {
+                Some(part) => size_bytes += part.len(),
+                None => chunk.unreadable_parts.push(part_index),
+            }
+        }
+        let (chunk, mut extract) = (Arc::new(chunk), Extract::default());
+        for entry in chunk.deliveries().iter().filter(|entry| !entry.delivery.is_skip()) {
+            check_delivery(reader, &chunk, &entry.delivery, &mut extract)?;
+        }
+        Ok(size_bytes.max(extract.size_bytes))
+    }
+}
+
+/// Returns whether every record of `delivery` is readable, or else its patch.
+pub(super) fn check_delivery(
+    reader: &StoreReader,
+    chunk: &Arc<Chunk>,
+    delivery: &Arc<Delivery>,
+    extract: &mut Extract,
+) -> Result<bool> {
+    match extract.add_delivery(&reader.open_delivery_in(Some(chunk.clone()), delivery.clone())) {
+        Err(error) if !error.is_damage() => Err(error),
+        result => Ok(result.is_ok()),
+    }
 }

@@ -34,22 +34,23 @@ impl Archive {
             .map_or((number, &start), |generation| (generation.first_number, &generation.base));
         let generation = Generation { first_number, last_number: number, base: base.clone(), end };
 
+        self.verify_last_index()?;
         extract.patches.iter().try_for_each(|patch| self.write_patch(patch))?;
         let (records, parts) = RecordTable::pack_records(extract, part_bytes);
         let keys = records.part_hashes.iter().map(|hash| self.objects.get_part_key(number, hash));
         self.objects.write_missing_objects(keys.zip(parts).collect())?;
 
         let chunk = self.create_chunk(generation.clone(), start, records, deliveries)?;
-        let body = chunk.encode();
+        let body = self.encode_index(&chunk.encode())?;
         let [(key, content), copy] =
             self.objects.get_index_keys(number).map(|key| seal_body(key, &body));
         // An earlier attempt that timed out may have taken the number.
-        verify_content(&key, &content, self.objects.create_object(&key, content.clone())?)?;
+        verify_content(&key, &content, Some(self.objects.create_object(&key, content.clone())?))?;
         self.objects.write_objects(&[copy])?;
 
-        self.headers.insert(number, Arc::new(chunk.header));
+        self.headers.insert((self.get_revision(), number), Arc::new(chunk.header));
         layout.add_chunk(generation);
-        *self.layout.lock() = Some(Arc::new(layout));
+        self.set_layout(Arc::new(layout));
         Ok(())
     }
 
@@ -64,10 +65,14 @@ impl Archive {
         let index = index_deliveries(deliveries, &self.committee);
         let producers =
             self.merge_filters(generation.last_number, index.build_producer_filter())?;
-        Ok(Chunk { header: ChunkHeader { generation, start, producers }, records, index })
+        Ok(Chunk::new(ChunkHeader { generation, start, producers }, records, index))
     }
 
     pub(super) fn write_patch(&self, patch: &Patch) -> Result<()> {
+        if self.read_patch(patch.id())?.is_some() {
+            return Ok(());
+        }
+        self.objects.verify_id()?;
         let key = self.objects.get_patch_key(patch.id());
         self.objects.write_objects(&[seal_body(key, &encode_patch(patch))])
     }
@@ -76,13 +81,12 @@ impl Archive {
     fn merge_filters(&self, number: u64, mut filter: ProducerFilter) -> Result<ProducerFilter> {
         let mut child = number - 1;
         while child > get_parent_number(number) {
-            match self.load_header(child)? {
-                Some(header) => {
-                    filter = filter.merge(&header.producers);
-                    child = get_parent_number(child);
-                }
-                None => child -= 1,
-            }
+            // The child's index may return or be rebuilt, and this filter is never rewritten.
+            let Some(header) = self.load_header(child)? else {
+                return Ok(ProducerFilter::create_universal());
+            };
+            filter = filter.merge(&header.producers);
+            child = get_parent_number(child);
         }
         Ok(filter)
     }

@@ -6,7 +6,7 @@
 use rivenhall_protocol::position::{compute_union, is_within};
 use rivenhall_protocol::{Height, Snapshot};
 
-use crate::error::{Result, StorageError, ignore_lost};
+use crate::error::{Result, StorageError, ignore_deleted, ignore_lost};
 use crate::reader::StoreReader;
 use crate::store::Store;
 
@@ -34,8 +34,9 @@ impl Store {
 }
 
 impl StoreReader {
-    /// Derives the next base, if maintenance waits for one.
-    pub(crate) fn run_archive_task(&self) -> Result<()> {
+    /// Derives the next base, if maintenance waits for one. An unreadable object is an error,
+    /// because it may return, unless `is_damage_final`.
+    pub(crate) fn run_archive_task(&self, is_damage_final: bool) -> Result<()> {
         let catalog = self.store.history.catalog.read();
         let ArchiveTask { target, result: None, has_failed: false } = &catalog.archive_task else {
             return Ok(());
@@ -43,7 +44,9 @@ impl StoreReader {
         let (target, position) = (target.clone(), catalog.headers.get_position());
         drop(catalog);
         if !is_within(&target, &position) {
-            let result = ignore_lost(self.derive_next_base(&target))?;
+            let result = self.derive_next_base(&target);
+            let result =
+                if is_damage_final { ignore_lost(result) } else { ignore_deleted(result) }?;
             let task = &mut self.store.history.catalog.write().archive_task;
             (task.has_failed, task.result) = (result.is_none(), result);
         }

@@ -81,12 +81,32 @@ impl StoredDelivery<'_> {
         let result = match self.chunk {
             None => self.reader.load_batch(self.batch),
             Some(_) => self.load_record(self.batch).and_then(|record| match record {
-                Record::Batch(batch) => Ok(batch),
+                Record::Batch(batch) => self.authenticate_batch(batch),
                 _ => Err(StorageError::from_record(self.batch, "expected a batch")),
             }),
         };
         let result = self.retry_in_archive(result, Self::load_batch);
         self.apply_patch(result, |patch| patch.batch().clone())
+    }
+
+    /// A legacy chunk may have been altered before it got a MAC, so its batch needs a certificate.
+    fn authenticate_batch(&self, batch: Arc<VerifiedBatch>) -> Result<Arc<VerifiedBatch>> {
+        match &self.chunk {
+            Some((archive, chunk)) if chunk.is_legacy => (self.certify_batch(batch.clone())?)
+                .map(|_| batch)
+                .ok_or_else(|| archive.describe_damage(chunk.number())),
+            _ => Ok(batch),
+        }
+    }
+
+    /// Returns `None` unless the proof certifies the batch.
+    pub(crate) fn create_patch(&self) -> Result<Option<Patch>> {
+        self.certify_batch(self.load_batch()?)
+    }
+
+    fn certify_batch(&self, batch: Arc<VerifiedBatch>) -> Result<Option<Patch>> {
+        let certificate = self.load_proof()?.verify(self.committee()).ok();
+        Ok(certificate.and_then(|certificate| Patch::new(batch, Arc::new(certificate))))
     }
 
     /// Reads through the caches. Only a body from the archive is verified again.
@@ -214,9 +234,11 @@ impl StoredDelivery<'_> {
     pub(super) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
         match &self.chunk {
             None => self.reader.read_encoded(index, extent),
-            Some((archive, chunk)) => archive.read_record(chunk, index, |record| {
-                index != self.batch || self.is_own_batch(record, extent)
-            }),
+            Some((archive, chunk)) => {
+                archive.read_record(chunk, BatchId::from(&**self), index, |record| {
+                    index != self.batch || self.is_own_batch(record, extent)
+                })
+            }
         }
     }
 

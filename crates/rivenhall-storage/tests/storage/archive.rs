@@ -1,5 +1,8 @@
 //! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
 
+mod outages;
+mod tampering;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,21 +11,22 @@ use rivenhall_protocol::{
     ArchiveStatus, Comparison, Cursor, Height, MaintenanceRequest, NodeId, Record, RefusalReason,
 };
 use rivenhall_storage::{
-    ArchiveBackend, ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem,
-    StorageError, StoreOptions, StoreReader, Subscription, update_checksums,
+    ArchiveBackend, ArchiveOptions, Archiver, FileSystem, Maintainer, MemoryArchive,
+    MemoryFileSystem, StorageError, StoreOptions, StoreReader, Subscription, update_checksums,
 };
 
-use crate::cluster::{COMMITTEE, Cluster, Node, create_payload};
+use crate::cluster::{COMMITTEE, Cluster, Node, create_archive_context, create_payload};
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
     audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
     open_node, read_file, read_from_cursor, read_visible_ids,
 };
 
-const OPTIONS: StoreOptions = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+pub(crate) const OPTIONS: StoreOptions =
+    StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
 
 /// Every node deletes what is stable at once, and node 0 has an archive.
-fn create_cluster() -> (Cluster, MemoryArchive) {
+pub(crate) fn create_cluster() -> (Cluster, MemoryArchive) {
     let (mut cluster, archive) = (Cluster::new(OPTIONS), MemoryArchive::default());
     cluster.reopen_node(NODE, Some(&archive));
     cluster.run_until_ready();
@@ -30,16 +34,16 @@ fn create_cluster() -> (Cluster, MemoryArchive) {
 }
 
 /// Node 3 deletes nothing.
-fn create_cluster_with_retaining_peer() -> Cluster {
+pub(crate) fn create_cluster_with_retaining_peer() -> Cluster {
     Cluster::with_options(|node| if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS })
 }
 
 impl Cluster {
-    fn reader(&self) -> &StoreReader {
+    pub(crate) fn reader(&self) -> &StoreReader {
         &self.nodes[0].reader
     }
 
-    fn get_archive_status(&self, node_index: usize) -> ArchiveStatus {
+    pub(crate) fn get_archive_status(&self, node_index: usize) -> ArchiveStatus {
         self.nodes[node_index]
             .replica
             .status_view()
@@ -50,7 +54,7 @@ impl Cluster {
     }
 
     /// Adds traffic until no node's log has any of the messages so far.
-    fn delete_history(&mut self) {
+    pub(crate) fn delete_history(&mut self) {
         let published = self.published.clone();
         self.publish_rounds(2);
         self.run_until(|it| {
@@ -58,8 +62,16 @@ impl Cluster {
         });
     }
 
+    /// Leaves the archive and the disk as a release without MACs would. Node 0 must restart next.
+    pub(crate) fn convert_to_legacy(&self, archive: &MemoryArchive) {
+        archive.remove_authentication();
+        for name in ["archive-layout", "archive-layout.copy"] {
+            self.nodes[0].file_system.remove_file(name).unwrap();
+        }
+    }
+
     #[track_caller]
-    fn assert_history_is_complete(&self) {
+    pub(crate) fn assert_history_is_complete(&self) {
         let mut cursor = Cursor::default();
         for id in audit_messages(self.reader()).unwrap() {
             assert_eq!(id.sequence.0, cursor.get(id.sender).0 + 1);
@@ -69,7 +81,7 @@ impl Cluster {
     }
 }
 
-fn list_keys(archive: &MemoryArchive, pattern: &str) -> Vec<String> {
+pub(crate) fn list_keys(archive: &MemoryArchive, pattern: &str) -> Vec<String> {
     archive.list_keys().into_iter().filter(|key| key.contains(pattern)).collect()
 }
 
@@ -241,7 +253,9 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     Maintainer::new(&reader).unwrap().run_step(&request, 1).unwrap();
     assert_eq!(reader.get_floor_cursor(), Cursor::from_iter([expected]));
 
-    let _archiver = Archiver::new(&reader, Arc::new(archive), "".into(), Default::default());
+    let _archiver =
+        Archiver::new(&reader, Arc::new(archive), create_archive_context(NODE), Default::default())
+            .unwrap();
     assert_eq!(read_from_cursor(&reader, Cursor::default()), [expected]);
 }
 
@@ -294,8 +308,14 @@ fn corrupted_upload_never_replaces_a_part_of_a_committed_chunk() {
         let mut store = HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
         store.commit_groups(group_count).unwrap();
         let options = ArchiveOptions { part_bytes: 1, ..ArchiveOptions::default() };
-        Archiver::new(&store.reader, Arc::new(archive.clone()), "committee".into(), options)
-            .run_step(Duration::ZERO)
+        Archiver::new(
+            &store.reader,
+            Arc::new(archive.clone()),
+            create_archive_context(NODE),
+            options,
+        )
+        .unwrap()
+        .run_step(Duration::ZERO)
     };
     upload_groups(HISTORY.len()).unwrap();
     let keys = list_keys(&archive, "/parts/");
@@ -382,7 +402,7 @@ fn part_with_a_damaged_size_prefix_is_reported_as_damage() {
 }
 
 /// Makes `text` invalid UTF-8 in every part, and keeps all hashes and checksums valid.
-fn corrupt_text(archive: &MemoryArchive, text: &[u8]) {
+pub(crate) fn corrupt_text(archive: &MemoryArchive, text: &[u8]) {
     /// Adding it to a record leaves the record's checksum unchanged.
     const CRC32C_POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
     let read_object = |key: &str| archive.get_objects(&[key]).unwrap().remove(0).unwrap().to_vec();
@@ -410,6 +430,7 @@ fn archived_batch_with_invalid_utf8_and_valid_checksums_is_an_error() {
     let (mut cluster, archive) = create_cluster();
     cluster.publish_rounds(2);
     cluster.delete_history();
+    cluster.convert_to_legacy(&archive);
     corrupt_text(&archive, b"producer-0");
     cluster.reopen_node(NODE, Some(&archive));
     let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();

@@ -10,8 +10,9 @@ use rivenhall_protocol::{
     SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
-    ArchiveOptions, Archiver, Maintainer, MemoryArchive, MemoryFileSystem, StoreOptions,
-    StoreReader, StoreWriter, format_store, open_store, prepare_store,
+    ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive,
+    MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, format_store, open_store,
+    prepare_store,
 };
 
 use crate::fixture::{Group, SMALL_OPTIONS, open_node};
@@ -27,7 +28,7 @@ pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     Arc::new(Committee::new(members.collect(), limits).unwrap())
 });
 
-const ARCHIVE_OPTIONS: ArchiveOptions = ArchiveOptions {
+pub(crate) const ARCHIVE_OPTIONS: ArchiveOptions = ArchiveOptions {
     chunk_bytes: 8 << 10,
     part_bytes: 2 << 10,
     flush_interval: Duration::from_secs(1),
@@ -56,6 +57,24 @@ pub(crate) fn create_committee(node_count: u16, range_bytes: usize) -> Arc<Commi
 
 pub(crate) fn create_payload(number: u64) -> Vec<u8> {
     format!("instruction {number:0100}").into_bytes()
+}
+
+/// The context of a store that has not archived anything.
+pub(crate) fn create_archive_context(node: NodeId) -> ArchiveContext {
+    let secret = create_key(node).derive_archive_secret(COMMITTEE.digest());
+    ArchiveContext { committee_file: "committee".into(), secret, ..ArchiveContext::default() }
+}
+
+pub(crate) struct ArchiveSettings {
+    pub(crate) backend: Arc<dyn ArchiveBackend>,
+    pub(crate) url: &'static str,
+    pub(crate) is_adopting: bool,
+}
+
+impl ArchiveSettings {
+    pub(crate) fn new(backend: impl ArchiveBackend + 'static) -> Self {
+        Self { backend: Arc::new(backend), url: "", is_adopting: false }
+    }
 }
 
 pub(crate) struct Node {
@@ -226,7 +245,7 @@ impl Cluster {
         self.notify_links(node, Replica::handle_connected);
     }
 
-    fn notify_links(&mut self, node: NodeId, notify: fn(&mut Replica, NodeId)) {
+    pub(crate) fn notify_links(&mut self, node: NodeId, notify: fn(&mut Replica, NodeId)) {
         for peer in list_peers(&self.committee, node) {
             notify(&mut self.nodes[node.index()].replica, peer);
             notify(&mut self.nodes[peer.index()].replica, node);
@@ -341,14 +360,28 @@ impl Node {
         settings: Settings,
         archive: Option<&MemoryArchive>,
     ) -> Self {
+        let archive = archive.map(|it| ArchiveSettings::new(it.clone()));
+        Self::start_with_archive(file_system, committee, id, options, settings, archive)
+    }
+
+    pub(crate) fn start_with_archive(
+        file_system: MemoryFileSystem,
+        committee: &Arc<Committee>,
+        id: NodeId,
+        options: StoreOptions,
+        settings: Settings,
+        archive: Option<ArchiveSettings>,
+    ) -> Self {
         let (state, writer, reader) =
             open_store(Arc::new(file_system.clone()), committee.clone(), id, options).unwrap();
         let settings = Settings { has_archive: archive.is_some(), ..settings };
+        let context = ArchiveContext::new(&state, &create_key(id), "committee".into());
         let mut replica = Replica::new(state, create_key(id), settings, 0);
         list_peers(committee, id).for_each(|peer| replica.handle_connected(peer));
         let maintainer = Maintainer::new(&reader).unwrap();
-        let archiver = archive.map(|it| {
-            Archiver::new(&reader, Arc::new(it.clone()), "committee".into(), ARCHIVE_OPTIONS)
+        let archiver = archive.map(|ArchiveSettings { backend, url, is_adopting }| {
+            let context = ArchiveContext { url: url.into(), is_adopting, ..context };
+            Archiver::new(&reader, backend, context, ARCHIVE_OPTIONS).unwrap()
         });
         Self {
             replica,

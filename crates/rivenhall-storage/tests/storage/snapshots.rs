@@ -13,7 +13,7 @@ use rivenhall_storage::{
     prepare_store,
 };
 
-use crate::cluster::{Cluster, Node, create_payload};
+use crate::cluster::{Cluster, Node, create_archive_context, create_payload};
 use crate::fixture::*;
 
 const SENDER: NodeId = NodeId(0);
@@ -271,8 +271,13 @@ fn g3_concurrent_generations_serve_each_instruction_once() {
     for group in &cluster.nodes[1].groups {
         writer.commit(group.clone()).unwrap();
     }
-    let mut archiver =
-        Archiver::new(&reader, Arc::new(archive.clone()), "committee".into(), Default::default());
+    let mut archiver = Archiver::new(
+        &reader,
+        Arc::new(archive.clone()),
+        create_archive_context(SIBLING),
+        Default::default(),
+    )
+    .unwrap();
     while archiver.run_step(cluster.now).unwrap() {}
 
     // The peers' floors stay below the copy until the snapshot is installed.

@@ -39,6 +39,9 @@ pub(crate) enum Command {
         /// The peers have abandoned this node: skip the messages that they no longer hold
         #[arg(long)]
         rejoin: bool,
+        /// The archive is new or has lost objects: continue without the history that it lacks
+        #[arg(long)]
+        adopt_archive: bool,
         /// Also stop at the end of standard input, so that a pipe ties the node to its parent
         #[arg(long)]
         stop_on_stdin_close: bool,
@@ -49,10 +52,17 @@ pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => init_data_directory(&config),
         Command::Check { config } => check_files(&config),
-        Command::Run { config: config_path, restored, rejoin, stop_on_stdin_close } => {
+        Command::Run {
+            config: config_path,
+            restored,
+            rejoin,
+            adopt_archive,
+            stop_on_stdin_close,
+        } => {
             start_queue().context("cannot start the thread that writes to standard error")?;
             let mut config = NodeConfig::load(&config_path)?;
             config.storage.is_restored = restored;
+            config.storage.is_adopting_archive = adopt_archive;
             config.protocol.is_rejoining = rejoin;
             Ok(run_until_stopped(Node::start(config), &config_path, stop_on_stdin_close).await?)
         }

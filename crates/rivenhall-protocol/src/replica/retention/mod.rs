@@ -24,6 +24,7 @@ use crate::types::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
 };
 use crate::types::output::Output;
+use crate::types::position::{compute_intersection, raise_heights};
 use crate::types::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,6 +59,17 @@ impl Retention {
             })
             .map(|(name, _)| name.clone())
             .collect()
+    }
+
+    /// G3: what the present archive is known to hold, or `None` without one. The logged heights may
+    /// be those of an earlier archive.
+    fn get_verified_heights(&self, state: &DurableState) -> Option<Vec<Height>> {
+        let mut heights = vec![Height(0); state.archived_heights()?.len()];
+        self.report
+            .archive
+            .iter()
+            .for_each(|archive| raise_heights(&mut heights, &archive.heights));
+        Some(heights)
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
@@ -121,7 +133,7 @@ impl Retention {
             now,
             last_index: state.last_index(),
             released: state.released_heights().to_vec(),
-            archived: state.archived_heights().map(<[_]>::to_vec),
+            archived: self.get_verified_heights(state),
             stable: self.peer_progress.stable.clone(),
             released_by_all: snapshots.released_by_all.clone(),
             peer_releases,
@@ -179,11 +191,18 @@ impl Retention {
             .map(|(peer, _)| Holder::Node(peer));
         let is_released = covers_heights(state.released_heights(), awaited);
         let local = state.list_release_blockers().into_iter().filter(|_| !is_released);
-        let local = local.map(|blocker| match blocker {
+        let mut holders = Vec::from_iter(local.map(|blocker| match blocker {
             ReleaseBlocker::Consumer(name) => Holder::Consumer(name),
             ReleaseBlocker::Archive => Holder::Archive,
-        });
-        local.chain(peers).collect()
+        }));
+        // A new archive also holds what was released before it.
+        let released = compute_intersection(awaited, state.released_heights());
+        if self.get_verified_heights(state).is_some_and(|it| !covers_heights(&it, &released))
+            && !holders.contains(&Holder::Archive)
+        {
+            holders.push(Holder::Archive);
+        }
+        holders.into_iter().chain(peers).collect()
     }
 
     pub(super) fn get_status(&self, holders: Vec<Holder>, state: &DurableState) -> RetentionStatus {

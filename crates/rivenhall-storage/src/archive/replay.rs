@@ -1,0 +1,75 @@
+//! Which chunks a subscription below the retention floor reads, and in which order.
+
+use std::ops::RangeInclusive;
+
+use rivenhall_protocol::{Cursor, Delivery};
+
+use super::Archive;
+use super::layout::{Generation, Layout};
+use crate::error::{Result, StorageError};
+
+/// The next stretch of a subscription that is below the retention floor.
+#[derive(Clone)]
+pub(crate) struct Replay {
+    /// The chunks that remain to be read.
+    pub(crate) numbers: RangeInclusive<u64>,
+    /// Messages that this does not cover are left to a later generation or to the log.
+    pub(crate) limit: Cursor,
+    revision: u64,
+}
+
+impl Archive {
+    /// Plans the start of a subscription from `cursor` to `floor`, where the log takes over, or else
+    /// to the next gap. `visit` gets each archived delivery that may link a covered message to an
+    /// uncovered one (D3).
+    pub(crate) fn plan_replay(
+        &self,
+        cursor: &Cursor,
+        floor: Cursor,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<Replay> {
+        let (revision, layout) = (self.get_revision(), self.get_layout()?);
+        let target = find_target(&layout, cursor, floor).ok_or(StorageError::Deleted)?;
+        for (generation, start, limit) in layout.list_spans(target) {
+            self.visit_links(generation, cursor, &mut visit)?;
+            if cursor.includes(&start) {
+                let first_number = self.find_chunk(generation, |end| {
+                    !cursor.includes(&end.to_cursor().intersect(&limit))
+                })?;
+                let numbers = first_number..=generation.last_number;
+                return Ok(Replay { numbers, limit, revision });
+            }
+        }
+        Err(StorageError::Deleted)
+    }
+
+    pub(crate) fn is_outdated(&self, replay: &Replay) -> bool {
+        replay.revision != self.get_revision()
+    }
+
+    fn visit_links(
+        &self,
+        generation: &Generation,
+        cursor: &Cursor,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<()> {
+        let first_number = self.find_chunk(generation, |end| !cursor.includes(&end.to_cursor()))?;
+        let covered = cursor.intersect(&generation.end.to_cursor());
+        for number in first_number..=generation.last_number {
+            let chunk = self.load_chunk(number)?;
+            chunk.index.list_deliveries_with_duplicates().for_each(|delivery| visit(delivery));
+            if chunk.header.generation.end.to_cursor().includes(&covered) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `floor` if the archive leads there from `cursor`, and otherwise the start of the next gap.
+fn find_target(layout: &Layout, cursor: &Cursor, floor: Cursor) -> Option<Cursor> {
+    // D3: the copies of a covered message in a gap are unknown, so `cursor` must cover none.
+    let ends = layout.generations.iter().rev().map(|generation| generation.end.to_cursor());
+    (std::iter::once(floor).chain(ends.filter(|end| cursor < end)))
+        .find(|end| layout.list_spans(end.clone()).any(|(_, start, _)| cursor.includes(&start)))
+}

@@ -1,0 +1,445 @@
+//! An archive that is absent, replaced or incomplete causes errors, but no loss and no wrong answer.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use rivenhall_protocol::{Comparison, Cursor, Holder, MessageId, Replica, Settings};
+use rivenhall_storage::{
+    ArchiveBackend, MemoryArchive, MemoryFileSystem, StorageError, StoreReader, prepare_store,
+};
+
+use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer, list_keys};
+use crate::cluster::{ArchiveSettings, Cluster, Node};
+use crate::fixture::{NODE, SMALL_OPTIONS, audit_messages, create_id, read_visible_ids};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Fault {
+    /// A gateway without its backend: every read finds nothing, and every other request fails.
+    NotFound,
+    /// Every request goes to a bare mount point.
+    Unmounted,
+    EmptyListing,
+    /// A write takes effect nevertheless.
+    Timeout,
+    CorruptedBody,
+}
+
+/// Applies a fault to a range of requests.
+#[derive(Clone, Default)]
+pub(super) struct FaultyArchive {
+    pub(super) objects: MemoryArchive,
+    mount_point: MemoryArchive,
+    state: Arc<Mutex<FaultState>>,
+}
+
+#[derive(Default)]
+struct FaultState {
+    request_count: u64,
+    fault: Option<(Fault, Range<u64>)>,
+}
+
+impl FaultyArchive {
+    /// `requests` counts from the next one.
+    fn schedule_fault(&self, fault: Fault, requests: Range<u64>) {
+        *self.state.lock().unwrap() =
+            FaultState { request_count: 0, fault: Some((fault, requests)) };
+    }
+
+    pub(super) fn start_fault(&self, fault: Fault) {
+        self.schedule_fault(fault, 0..u64::MAX);
+    }
+
+    /// Returns the number of requests since the fault was scheduled.
+    pub(super) fn clear_fault(&self) -> u64 {
+        std::mem::take(&mut *self.state.lock().unwrap()).request_count
+    }
+
+    fn run_request<T>(
+        &self,
+        request: impl FnOnce(&MemoryArchive, Option<Fault>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut state = self.state.lock().unwrap();
+        let fault = state.fault.clone().filter(|it| it.1.contains(&state.request_count));
+        state.request_count += 1;
+        match fault.map(|it| it.0) {
+            Some(Fault::NotFound) => Err(io::ErrorKind::NotFound.into()),
+            Some(Fault::Unmounted) => request(&self.mount_point, None),
+            Some(Fault::Timeout) => {
+                request(&self.objects, None).and(Err(io::ErrorKind::TimedOut.into()))
+            }
+            fault => request(&self.objects, fault),
+        }
+    }
+}
+
+impl ArchiveBackend for FaultyArchive {
+    fn get_objects(&self, keys: &[&str]) -> io::Result<Vec<Option<Bytes>>> {
+        let result = self.run_request(|archive, fault| {
+            let mut objects = archive.get_objects(keys)?;
+            if fault == Some(Fault::CorruptedBody) {
+                objects.iter_mut().flatten().for_each(|object| object.truncate(object.len() / 2));
+            }
+            Ok(objects)
+        });
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(vec![None; keys.len()]),
+            result => result,
+        }
+    }
+
+    fn put_objects(&self, objects: &[(String, Bytes)]) -> io::Result<()> {
+        self.run_request(|archive, _| archive.put_objects(objects))
+    }
+
+    fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
+        self.run_request(|archive, _| archive.create_object(key, content))
+    }
+
+    fn list_directory(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.run_request(|archive, fault| match fault {
+            Some(Fault::EmptyListing) => Ok(Vec::new()),
+            _ => archive.list_directory(directory),
+        })
+    }
+}
+
+impl Cluster {
+    pub(super) fn restart_with_archive(&mut self, archive: ArchiveSettings) {
+        let Node { file_system, options, .. } = &self.nodes[0];
+        let (disk, committee) = (file_system.clone(), &self.committee);
+        prepare_store(Arc::new(disk.clone()), committee, NODE, [9; 32], false).unwrap();
+        self.nodes[0] = Node::start_with_archive(
+            disk,
+            committee,
+            NODE,
+            *options,
+            Settings::default(),
+            Some(archive),
+        );
+        self.notify_links(NODE, Replica::handle_connected);
+    }
+
+    /// Archives `round_count` rounds, and deletes them from the log of node 0.
+    pub(super) fn archive_rounds(&mut self, round_count: u64) {
+        self.publish_rounds(round_count);
+        let published = self.published.clone();
+        self.publish_rounds(2);
+        self.run_until(|it| it.reader().get_floor_cursor().includes(&published));
+    }
+
+    pub(super) fn run_until_archived(&mut self) {
+        let position = self.nodes[0].replica.durable_state().get_position();
+        self.run_until(|it| {
+            let status = it.get_archive_status(0);
+            status.error.is_none() && status.heights == position
+        });
+    }
+}
+
+pub(super) fn start_faulty_archive(
+    mut cluster: Cluster,
+    round_count: u64,
+) -> (Cluster, FaultyArchive) {
+    let archive = FaultyArchive::default();
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.archive_rounds(round_count);
+    (cluster, archive)
+}
+
+/// A retry of the first batch of node 0.
+fn create_retry(cluster: &Cluster) -> Comparison {
+    let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
+    let batches = subscription.read_next(usize::MAX).unwrap();
+    let batch = &batches.iter().find(|it| it.delivery.chain == NODE).unwrap().batch;
+    let firm = cluster.committee.firm_name(NODE);
+    let fingerprints = batch.messages().map(|it| it.compute_fingerprint(firm)).collect();
+    Comparison {
+        producer: "producer-0".parse().unwrap(),
+        first_number: 1,
+        fingerprints,
+        next_number: 4,
+    }
+}
+
+/// Panics at a wrong or final answer, and returns how many requests were unavailable.
+#[track_caller]
+fn check_answers(reader: &StoreReader, prefix: &[MessageId], retry: &Comparison) -> usize {
+    assert_eq!(reader.get_earliest_cursor(), Cursor::default());
+    let replay =
+        reader.subscribe(Cursor::default()).and_then(|it| read_visible_ids(&mut it.unwrap()));
+    let results = [
+        replay
+            .map(|ids| assert!(ids.starts_with(prefix), "{ids:?} does not start with {prefix:?}")),
+        reader.get_certificate(create_id(0, 1)).map(|certificate| assert!(certificate.is_some())),
+        reader.resolve_comparison(retry).map(|it| assert_eq!((it.0.len(), it.1), (3, None))),
+    ];
+    assert!(
+        !results.iter().any(|result| matches!(result, Err(StorageError::Deleted))),
+        "{results:?}"
+    );
+    results.iter().filter(|result| result.is_err()).count()
+}
+
+pub(super) fn read_objects(archive: &MemoryArchive, pattern: &str) -> Vec<(String, Bytes)> {
+    let read_object = |key: &str| archive.get_objects(&[key]).unwrap().remove(0).unwrap();
+    list_keys(archive, pattern).into_iter().map(|key| (key.clone(), read_object(&key))).collect()
+}
+
+pub(super) fn remove_objects(archive: &MemoryArchive, pattern: &str) -> Vec<(String, Bytes)> {
+    let objects = read_objects(archive, pattern);
+    assert!(!objects.is_empty(), "no key contains {pattern}");
+    objects.iter().for_each(|(key, _)| archive.remove_object(key));
+    objects
+}
+
+/// Starts `fault` at each request of a restart, reads, uploads and a deletion in turn.
+fn inject_at_each_request(fault: Fault) {
+    const SEED: [u8; 32] = [7; 32];
+    for first_request in 0_u64.. {
+        let draw =
+            blake3::keyed_hash(&SEED, &first_request.to_le_bytes()).as_bytes()[fault as usize];
+        let requests = first_request..first_request + (1 << (draw % 8));
+        println!("{fault:?} at requests {requests:?}");
+        let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 1);
+        let (prefix, retry) = (audit_messages(cluster.reader()).unwrap(), create_retry(&cluster));
+        let indexes = read_objects(&archive.objects, "/chunks/");
+
+        archive.schedule_fault(fault, requests);
+        cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+        for _ in 0..2 {
+            check_answers(cluster.reader(), &prefix, &retry);
+            cluster.publish_rounds(1);
+        }
+        check_answers(cluster.reader(), &prefix, &retry);
+        if archive.clear_fault() <= first_request {
+            return assert!(first_request > 50, "the run has only {first_request} requests");
+        }
+
+        assert_eq!(check_answers(cluster.reader(), &prefix, &retry), 0);
+        cluster.archive_rounds(0);
+        assert_eq!(check_answers(cluster.reader(), &prefix, &retry), 0);
+        cluster.assert_history_is_complete();
+        assert!(
+            read_objects(&archive.objects, "/chunks/").starts_with(&indexes),
+            "an index has changed"
+        );
+    }
+}
+
+#[test]
+fn not_found_at_any_request_changes_no_answer() {
+    inject_at_each_request(Fault::NotFound);
+}
+
+#[test]
+fn unmount_at_any_request_changes_no_answer() {
+    inject_at_each_request(Fault::Unmounted);
+}
+
+#[test]
+fn empty_listing_at_any_request_changes_no_answer() {
+    inject_at_each_request(Fault::EmptyListing);
+}
+
+#[test]
+fn timeout_at_any_request_changes_no_answer() {
+    inject_at_each_request(Fault::Timeout);
+}
+
+#[test]
+fn corrupted_body_at_any_request_changes_no_answer() {
+    inject_at_each_request(Fault::CorruptedBody);
+}
+
+#[test]
+fn fault_while_a_new_disk_opens_the_archive_hides_no_history() {
+    for fault in [Fault::NotFound, Fault::EmptyListing, Fault::Timeout, Fault::CorruptedBody] {
+        for first_request in 0..12 {
+            println!("{fault:?} from request {first_request}");
+            let (mut cluster, archive) = start_faulty_archive(Cluster::new(OPTIONS), 18);
+            let retry = create_retry(&cluster);
+            cluster.nodes[0].file_system = MemoryFileSystem::new();
+            archive.schedule_fault(fault, first_request..first_request + 3 + first_request % 3 * 4);
+            cluster.restart_with_archive(ArchiveSettings::new(archive));
+            cluster.archive_rounds(1);
+            assert_eq!(check_answers(cluster.reader(), &[], &retry), 0);
+            cluster.assert_history_is_complete();
+        }
+    }
+}
+
+#[test]
+fn bare_mount_point_gets_no_object_and_the_log_is_kept() {
+    for (is_restarted, is_legacy) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, archive) = start_faulty_archive(Cluster::new(OPTIONS), 2);
+        let (prefix, retry) = (audit_messages(cluster.reader()).unwrap(), create_retry(&cluster));
+        let before_outage = cluster.published.clone();
+        archive.start_fault(Fault::Unmounted);
+        if is_legacy {
+            cluster.convert_to_legacy(&archive.objects);
+        }
+        if is_restarted {
+            cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+        }
+        cluster.publish_rounds(5);
+        cluster.run_idle_steps();
+        assert!(before_outage.includes(&cluster.reader().get_floor_cursor()));
+        assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+        assert_eq!(archive.mount_point.list_keys(), [""; 0]);
+        check_answers(cluster.reader(), &prefix, &retry);
+
+        archive.clear_fault();
+        cluster.delete_history();
+        assert_eq!(check_answers(cluster.reader(), &prefix, &retry), 0);
+        cluster.assert_history_is_complete();
+    }
+}
+
+#[test]
+fn new_url_gets_everything_that_the_log_retains_before_a_deletion() {
+    let mut cluster = Cluster::new(SMALL_OPTIONS);
+    cluster.reopen_node(NODE, Some(&MemoryArchive::default()));
+    cluster.publish_rounds(4);
+    cluster.run_until_archived();
+    cluster.run_idle_steps();
+
+    let archive = MemoryArchive::default();
+    archive.fail_after_requests(0);
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(ArchiveSettings {
+        url: "new",
+        ..ArchiveSettings::new(archive.clone())
+    });
+    cluster.publish_rounds(2);
+    cluster.run_idle_steps();
+    assert_eq!(cluster.reader().get_floor_cursor(), Cursor::default());
+    archive.clear_faults();
+    cluster.archive_rounds(0);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn copied_archive_needs_no_adoption_but_an_empty_one_does() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(2);
+    let (copy, empty) = (MemoryArchive::default(), MemoryArchive::default());
+    copy.put_objects(&read_objects(&archive, "")).unwrap();
+    cluster.restart_with_archive(ArchiveSettings { url: "copy", ..ArchiveSettings::new(copy) });
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+
+    let create_settings = |is_adopting| ArchiveSettings {
+        url: "empty",
+        is_adopting,
+        ..ArchiveSettings::new(empty.clone())
+    };
+    cluster.restart_with_archive(create_settings(false));
+    let floor = cluster.reader().get_floor_cursor();
+    cluster.publish_rounds(3);
+    cluster.run_until(|it| {
+        it.nodes[0].replica.status_view().get_status().retention.holders == [Holder::Archive]
+    });
+    assert!(matches!(audit_messages(cluster.reader()), Err(StorageError::WrongArchive { .. })));
+    assert_eq!(empty.list_keys(), [""; 0]);
+
+    for is_adopting in [true, false] {
+        cluster.restart_with_archive(create_settings(is_adopting));
+        cluster.archive_rounds(1);
+        assert_eq!(cluster.reader().get_earliest_cursor(), floor);
+    }
+}
+
+#[test]
+fn newest_indexes_that_are_lost_at_a_start_are_rebuilt() {
+    let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 6);
+    cluster.run_until_archived();
+    for key in list_keys(&archive.objects, "/chunks/").iter().rev().take(2 * 4) {
+        archive.objects.remove_object(key);
+    }
+    cluster.reopen_node(NODE, Some(&archive.objects));
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn newest_indexes_that_no_peer_can_replace_are_an_error_until_they_return() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(36);
+    cluster.run_until_archived();
+    let objects = remove_objects(&archive, "/chunks/");
+    archive.put_objects(&objects[..4]).unwrap();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(2);
+    cluster.run_idle_steps();
+    assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    assert!(cluster.get_archive_status(0).error.is_some());
+    archive.put_objects(&objects).unwrap();
+    cluster.archive_rounds(0);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn indexes_that_return_during_a_rebuild_are_not_replaced() {
+    for step_count in 1..12 {
+        let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 6);
+        let expected = audit_messages(cluster.reader()).unwrap();
+        let indexes = ["/001.", "/002."].map(|it| remove_objects(&archive.objects, it)).concat();
+        cluster.reopen_node(NODE, Some(&archive.objects));
+        assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+        (0..step_count).for_each(|_| cluster.run_step());
+        archive.objects.put_objects(&indexes).unwrap();
+        cluster.run_idle_steps();
+        cluster.run_until(|it| it.get_damage_status().damaged_count == 0);
+        assert!(
+            read_objects(&archive.objects, "/chunks/").starts_with(&indexes),
+            "an index has changed"
+        );
+        assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
+    }
+}
+
+#[test]
+fn indexes_with_two_damaged_copies_are_rebuilt_beside_them() {
+    let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 6);
+    list_keys(&archive.objects, "/002.").iter().for_each(|key| archive.objects.flip_bit(key, 999));
+    let damaged = read_objects(&archive.objects, "/002.");
+    cluster.reopen_node(NODE, Some(&archive.objects));
+    cluster.run_until(|it| audit_messages(it.reader()).is_ok());
+    cluster.assert_history_is_complete();
+    assert!(read_objects(&archive.objects, "/002.").starts_with(&damaged), "an index has changed");
+}
+
+#[test]
+fn retry_is_unavailable_while_its_index_is_missing_and_succeeds_afterwards() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(2);
+    let retry = create_retry(&cluster);
+    // Every later filter derives from those of the missing chunks.
+    for _ in 0..12 {
+        let objects = remove_objects(&archive, "/chunks/");
+        archive.put_objects(&objects[objects.len() - 2..]).unwrap();
+        cluster.reopen_node(NODE, Some(&archive));
+        let result = cluster.reader().resolve_comparison(&retry);
+        assert!(!matches!(result, Ok((_, Some(_)))), "{result:?}");
+        cluster.publish_rounds(1);
+        archive.put_objects(&objects).unwrap();
+    }
+    cluster.reopen_node(NODE, Some(&archive));
+    let (receipts, refusal) = cluster.reader().resolve_comparison(&retry).unwrap();
+    assert_eq!((receipts.last().map(|it| it.id), refusal), (Some(create_id(0, 3)), None));
+}
+
+#[test]
+fn parts_that_return_are_readable_at_once_and_no_longer_count_as_damaged() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(20);
+    let parts = remove_objects(&archive, "/parts/");
+    cluster.reopen_node(NODE, Some(&archive));
+    assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    archive.put_objects(&parts).unwrap();
+    cluster.assert_history_is_complete();
+    cluster.run_idle_steps();
+    cluster.run_until(|it| it.get_damage_status().damaged_count == 0);
+}

@@ -1,0 +1,62 @@
+//! An object that was changed, with a valid checksum, is repaired or an error.
+
+use bytes::Bytes;
+use rivenhall_storage::{ArchiveBackend, MemoryArchive, MemoryFileSystem, update_checksums};
+
+use super::outages::{read_objects, remove_objects, start_faulty_archive};
+use super::{create_cluster, create_cluster_with_retaining_peer};
+use crate::fixture::{NODE, audit_messages, create_id};
+
+/// The size of an envelope's prefix.
+const PREFIX_BYTES: usize = 24;
+
+/// Replaces `old` in each object whose key contains `pattern`, and recomputes its checksum.
+fn replace_bytes(archive: &MemoryArchive, pattern: &str, old: &[u8], new: &[u8]) {
+    let objects =
+        Vec::from_iter(read_objects(archive, pattern).into_iter().filter_map(|(key, content)| {
+            let offset = content.windows(old.len()).position(|window| window == old)?;
+            let mut content = [&content[..offset], new, &content[offset + old.len()..]].concat();
+            let body_bytes = (content.len() - PREFIX_BYTES) as u64;
+            content[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
+            update_checksums(&mut content, key.as_bytes());
+            Some((key, Bytes::from(content)))
+        }));
+    assert!(!objects.is_empty(), "no object in {pattern} contains {old:?}");
+    archive.put_objects(&objects).unwrap();
+}
+
+#[test]
+fn patch_with_an_invalid_signature_is_fetched_again() {
+    let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 20);
+    remove_objects(&archive.objects, "/parts/");
+    cluster.reopen_node(NODE, Some(&archive.objects));
+    cluster.run_until(|it| it.reader().get_certificate(create_id(1, 1)).is_ok());
+
+    let certificate = cluster.reader().get_certificate(create_id(1, 1)).unwrap().unwrap();
+    let signature = certificate.batch.acks[0].statement.signature.0;
+    replace_bytes(&archive.objects, "/patches/1-", &signature, &[1; 64]);
+    assert!(cluster.reader().get_certificate(create_id(1, 1)).unwrap_err().is_damage());
+    cluster.run_until(|it| it.reader().get_certificate(create_id(1, 1)).is_ok());
+}
+
+#[test]
+fn legacy_archive_gets_macs_and_then_accepts_no_index_without_one() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(20);
+    cluster.convert_to_legacy(&archive);
+    let legacy = read_objects(&archive, "/chunks/");
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+    cluster.run_until(|_| read_objects(&archive, "/chunks/").iter().all(|it| !legacy.contains(it)));
+    cluster.archive_rounds(1);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.assert_history_is_complete();
+
+    archive.put_objects(&legacy[..2]).unwrap();
+    for disk in [cluster.nodes[0].file_system.clone(), MemoryFileSystem::new()] {
+        cluster.nodes[0].file_system = disk;
+        cluster.reopen_node(NODE, Some(&archive));
+        cluster.publish_rounds(1);
+        assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    }
+}
