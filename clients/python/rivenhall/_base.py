@@ -81,6 +81,11 @@ class BaseClient:
         return self._native.node_ids
 
     @property
+    def firm_node_ids(self) -> list[int]:
+        """All nodes of the firm, including those that the profile omits."""
+        return self._native.firm_node_ids
+
+    @property
     def observed_cursor(self) -> Cursor:
         """Covers everything that this client has read or received a receipt for."""
         return self._native.observed_cursor

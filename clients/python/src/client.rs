@@ -63,6 +63,12 @@ impl Client {
     }
 
     #[getter]
+    fn firm_node_ids(&self) -> Vec<u16> {
+        let nodes = self.inner.committee().get_firm_nodes(self.inner.firm());
+        nodes.iter().map(|node| node.0).collect()
+    }
+
+    #[getter]
     fn observed_cursor(&self) -> Cursor {
         self.wrap_cursor(self.inner.get_observed_cursor())
     }
