@@ -3,6 +3,8 @@
 import argparse
 import logging
 import sys
+import uuid
+from collections.abc import Callable
 
 import psycopg
 from rivenhall import Client, RivenhallError
@@ -12,10 +14,12 @@ from .consumer import FencedError, run_consumer
 from .database import Connection, LedgerError, check_payee, connect_database, create_schema
 from .instructions import InvalidInstruction
 from .publisher import run_publisher
+from .requests import UnknownOutcomeError, submit_once
 from .restore import restore_outbox
 
 # Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
 FENCED_EXIT_STATUS = 3
+UNKNOWN_OUTCOME_EXIT_STATUS = 4
 INTERRUPTED_EXIT_STATUS = 130
 
 
@@ -26,40 +30,59 @@ def parse_arguments() -> argparse.Namespace:
     )
     profile = argparse.ArgumentParser(add_help=False)
     profile.add_argument("--profile", required=True, help="the firm's client.toml")
+    request = argparse.ArgumentParser(add_help=False)
+    request.add_argument(
+        "--request-id",
+        default=uuid.uuid4().hex,
+        help="any unique text; a command that is repeated with it submits nothing again",
+    )
     commands = parser.add_subparsers(dest="command", required=True)
 
     commands.add_parser("init", parents=[profile], help="create the tables")
     commands.add_parser("consume", parents=[profile], help="apply all firms' instructions")
     publish = commands.add_parser("publish", parents=[profile], help="publish the outbox")
     publish.add_argument("producer", choices=outbox.PRODUCERS)
-    limit = commands.add_parser("limit", help="set the largest order of an account")
+    limit = commands.add_parser(
+        "limit", parents=[request], help="set the largest order of an account"
+    )
     limit.add_argument("account")
     limit.add_argument("max_amount", type=int)
-    order = commands.add_parser("order", help="pay another firm")
+    order = commands.add_parser("order", parents=[request], help="pay another firm")
     order.add_argument("account")
     order.add_argument("payee", help="a firm")
     order.add_argument("amount", type=int)
-    cancel = commands.add_parser("cancel", help="cancel an order")
+    cancel = commands.add_parser("cancel", parents=[request], help="cancel an order")
     cancel.add_argument("order_key", help="what `ledger order` printed")
     commands.add_parser("positions", help="print each firm's net position")
-    commands.add_parser("restore", parents=[profile], help="complete the outbox of a backup")
+    restore = commands.add_parser(
+        "restore", parents=[profile], help="complete the outbox of a backup"
+    )
+    restore.add_argument(
+        "--unpublished", nargs="*", metavar="KEY", help="only when the command asks for it"
+    )
     return parser.parse_args()
 
 
 def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
+    def submit_instruction(submit: Callable[..., str], *arguments: str | int) -> None:
+        print(submit_once(connection, options.request_id, submit, *arguments))
+
     match options.command:
         case "init":
             create_schema(connection, Client.connect(options.profile), outbox.PRODUCERS)
         case "limit":
-            print(outbox.submit_limit_change(connection, options.account, options.max_amount))
+            submit_instruction(outbox.submit_limit_change, options.account, options.max_amount)
         case "order":
             check_payee(connection, options.payee)
-            print(outbox.submit_order(connection, options.account, options.payee, options.amount))
+            submit_instruction(outbox.submit_order, options.account, options.payee, options.amount)
         case "cancel":
-            print(outbox.submit_cancellation(connection, options.order_key))
+            submit_instruction(outbox.submit_cancellation, options.order_key)
         case "restore":
-            row_count = restore_outbox(connection, Client.connect(options.profile))
+            client = Client.connect(options.profile)
+            row_count = restore_outbox(connection, client, options.unpublished)
             print(f"added {row_count} rows to the outbox")
+            for old_key, new_key in connection.execute("SELECT * FROM outbox_renumbered"):
+                print(f"the instruction that was submitted as {old_key} is now {new_key}")
         case "positions":
             for firm, balance in connection.execute("SELECT * FROM positions ORDER BY firm"):
                 print(firm, balance)
@@ -81,6 +104,8 @@ def main() -> int:
         return 1
     except (LedgerError, InvalidInstruction, RivenhallError, psycopg.Error) as error:
         print(f"error: {error}", file=sys.stderr)
+        if isinstance(error, UnknownOutcomeError):
+            return UNKNOWN_OUTCOME_EXIT_STATUS
         return FENCED_EXIT_STATUS if isinstance(error, FencedError) else 1
     except KeyboardInterrupt:
         return INTERRUPTED_EXIT_STATUS

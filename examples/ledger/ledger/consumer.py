@@ -1,9 +1,11 @@
 """Applies every instruction once, by committing the cursor in one transaction with the effects."""
 
 import logging
+import secrets
 from contextlib import suppress
 from typing import NoReturn
 
+import psycopg
 from rivenhall import Client, Cursor
 
 from .database import Connection, LedgerError, check_firm, run_with_retries
@@ -34,8 +36,19 @@ def _acquire_epoch(connection: Connection, client: Client) -> int:
     probe = client.subscribe(cursor, subjects=[SUBJECT_PATTERN], from_earliest=True)
     with probe, suppress(TimeoutError):
         probe.read_message(IDLE_COMMIT_INTERVAL_SECONDS)
-    [(epoch,)] = connection.execute("UPDATE consumer_state SET epoch = epoch + 1 RETURNING epoch")
-    return int(epoch)
+    epoch = secrets.randbits(63)
+    connection.execute("SET lock_timeout = '15s'")
+    try:
+        connection.execute("UPDATE consumer_state SET epoch = %s", [epoch])
+    except psycopg.errors.LockNotAvailable:
+        # No timeout of the server ends a session whose client is paused within a statement.
+        connection.execute(
+            """SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_database ON oid = database
+               WHERE datname = current_database() AND relation = 'consumer_state'::regclass
+                 AND mode = 'RowExclusiveLock'"""
+        )
+        raise
+    return epoch
 
 
 def _consume_messages(connection: Connection, client: Client, epoch: int) -> NoReturn:

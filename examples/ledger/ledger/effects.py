@@ -24,10 +24,11 @@ def apply_messages(connection: Connection, messages: Iterable[Message]) -> None:
         for payee, amount in _apply_message(connection, message):
             balance_changes[message.firm] -= amount
             balance_changes[payee] += amount
-    connection.cursor().executemany(
-        """INSERT INTO positions VALUES (%s, %s)
+    # Not `executemany`, whose pipeline suspends idle_in_transaction_session_timeout.
+    connection.execute(
+        """INSERT INTO positions SELECT * FROM unnest(%s::text[], %s::numeric[])
            ON CONFLICT (firm) DO UPDATE SET balance = positions.balance + excluded.balance""",
-        balance_changes.items(),
+        (list(balance_changes), list(balance_changes.values())),
     )
     # A firm that got the cancellation first never had these rows.
     statement = "DELETE FROM positions WHERE firm = ANY(%s) AND balance = 0"

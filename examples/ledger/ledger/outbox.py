@@ -4,9 +4,12 @@ An instruction is published if and only if that transaction commits. Each functi
 of the new instruction.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from rivenhall import Requirement
 
-from .database import Connection, LedgerError
+from .database import Connection, LedgerError, require_durable_commit
 from .instructions import CANCEL_SUBJECT, LIMIT_SUBJECT, ORDER_SUBJECT, encode_payload
 
 # Two departments of the firm, whose publishers run independently.
@@ -15,7 +18,7 @@ PAYMENTS_PRODUCER, RISK_PRODUCER = PRODUCERS = ["payments", "risk"]
 
 def submit_limit_change(connection: Connection, account: str, max_amount: int) -> str:
     payload = encode_payload(LIMIT_SUBJECT, account, max_amount)
-    with connection.transaction():
+    with _join_transaction(connection):
         key = _append_instruction(connection, RISK_PRODUCER, LIMIT_SUBJECT, [], payload)
         connection.execute(
             """INSERT INTO outbox_accounts VALUES (%s, %s)
@@ -27,35 +30,55 @@ def submit_limit_change(connection: Connection, account: str, max_amount: int) -
 
 def submit_order(connection: Connection, account: str, payee: str, amount: int) -> str:
     payload = encode_payload(ORDER_SUBJECT, account, payee, amount)
-    query = "SELECT limit_key FROM outbox_accounts WHERE account = %s"
-    if not (row := connection.execute(query, [account]).fetchone()):
-        raise LedgerError(f"account {account!r} has no limit; set one with `ledger limit`")
-    return _append_instruction(connection, PAYMENTS_PRODUCER, ORDER_SUBJECT, [row[0]], payload)
+    with _join_transaction(connection):
+        query = "SELECT limit_key FROM outbox_accounts WHERE account = %s"
+        if not (row := connection.execute(query, [account]).fetchone()):
+            raise LedgerError(f"account {account!r} has no limit; set one with `ledger limit`")
+        return _append_instruction(connection, PAYMENTS_PRODUCER, ORDER_SUBJECT, [row[0]], payload)
 
 
 def submit_cancellation(connection: Connection, order_key: str) -> str:
-    # A requirement that never exists would block all later instructions of the producer.
     order = Requirement.parse(order_key)
-    if not connection.execute(
-        """SELECT true FROM outbox JOIN outbox_producers USING (producer)
-           WHERE (firm, producer, producer_sequence, subject) = (%s, %s, %s, %s)""",
-        (order.firm, order.producer, order.producer_sequence, ORDER_SUBJECT),
-    ).fetchone():
-        raise LedgerError(f"{order_key} is not an order of this firm")
-    return _append_instruction(connection, RISK_PRODUCER, CANCEL_SUBJECT, [str(order)], b"")
+    with _join_transaction(connection):
+        # A requirement that never exists would block all later instructions of the producer.
+        if not connection.execute(
+            """SELECT true FROM outbox JOIN outbox_producers USING (producer)
+               WHERE (firm, producer, producer_sequence, subject) = (%s, %s, %s, %s)""",
+            (order.firm, order.producer, order.producer_sequence, ORDER_SUBJECT),
+        ).fetchone():
+            raise LedgerError(f"{order_key} is not an order of this firm")
+        query = "SELECT new_key FROM outbox_renumbered WHERE old_key = %s"
+        if row := connection.execute(query, [str(order)]).fetchone():
+            raise LedgerError(
+                f"{order} was given to two orders, of which one is now {row[0]}; correct the "
+                "application's records, and then delete the key's row from outbox_renumbered"
+            )
+        return _append_instruction(connection, RISK_PRODUCER, CANCEL_SUBJECT, [str(order)], b"")
+
+
+@contextmanager
+def _join_transaction(connection: Connection) -> Iterator[None]:
+    if not connection.autocommit:
+        # Opens the caller's transaction. Otherwise the block below would commit by itself.
+        connection.execute("SELECT")
+    with connection.transaction():
+        require_durable_commit(connection, is_local=True)
+        yield
 
 
 def _append_instruction(
     connection: Connection, producer: str, subject: str, requires: list[str], payload: bytes
 ) -> str:
-    with connection.transaction():
-        [(firm, sequence)] = connection.execute(
-            """UPDATE outbox_producers SET last_sequence = last_sequence + 1
-               WHERE producer = %s RETURNING firm, last_sequence""",
-            [producer],
-        )
-        connection.execute(
-            "INSERT INTO outbox VALUES (%s, %s, %s, %s, %s)",
-            (producer, sequence, subject, requires, payload),
-        )
-    return str(Requirement(firm, producer, sequence))
+    [(firm, sequence)] = connection.execute(
+        """UPDATE outbox_producers SET last_sequence = last_sequence + 1
+           WHERE producer = %s RETURNING firm, last_sequence""",
+        [producer],
+    )
+    key = str(Requirement(firm, producer, sequence))
+    if connection.execute("SELECT true FROM instructions WHERE key = %s", [key]).fetchone():
+        raise LedgerError(f"{key} is published, but the outbox lacks it; run `ledger restore`")
+    connection.execute(
+        "INSERT INTO outbox VALUES (%s, %s, %s, %s, %s)",
+        (producer, sequence, subject, requires, payload),
+    )
+    return key

@@ -5,9 +5,9 @@ one, therefore only repeats messages, and no subscriber sees a repeat.
 """
 
 import time
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
-from rivenhall import Client, Producer, PublishError
+from rivenhall import Client, Producer, ProducerStatus, PublishError, UnavailableError
 
 from .database import Connection, LedgerError, check_firm, run_with_retries
 
@@ -18,6 +18,13 @@ POLL_INTERVAL_SECONDS = 0.02
 PERMANENT_CODES = {"INVALID_INPUT", "PERMISSION_DENIED", "REJECTED", "SEQUENCE_CONFLICT"}
 
 
+class OutboxRow(NamedTuple):
+    sequence: int
+    subject: str
+    payload: bytes
+    requires: list[str]
+
+
 def run_publisher(conninfo: str, client: Client, producer_name: str) -> None:
     run_with_retries(
         conninfo, lambda connection: _publish_outbox(connection, client, producer_name)
@@ -26,55 +33,98 @@ def run_publisher(conninfo: str, client: Client, producer_name: str) -> None:
 
 def _publish_outbox(connection: Connection, client: Client, producer_name: str) -> NoReturn:
     check_firm(connection, client)
+    _check_numbers(connection, client, producer_name)
     _recover_receipts(connection, client.firm, producer_name)
-    [(next_sequence,)] = connection.execute(
-        """SELECT coalesce(
-               (SELECT min(producer_sequence) FROM outbox
-                WHERE producer = %(producer)s AND message_id IS NULL),
-               last_sequence + 1)
-           FROM outbox_producers WHERE producer = %(producer)s""",
-        {"producer": producer_name},
+    producer, next_sequence = None, 0
+    while True:
+        if not (rows := _load_batch(connection, producer_name)):
+            time.sleep(POLL_INTERVAL_SECONDS)
+            continue
+        first_sequence, last_sequence = rows[0].sequence, rows[-1].sequence
+        # A producer numbers by position, and a second publisher may have sent the rows between.
+        if producer is None or first_sequence != next_sequence:
+            producer = client.create_producer(producer_name, first_sequence=first_sequence)
+        _mark_sent(connection, producer_name, last_sequence)
+        _publish_batch(connection, producer, rows)
+        next_sequence = last_sequence + 1
+
+
+def _check_numbers(connection: Connection, client: Client, producer_name: str) -> None:
+    """Refuses a database that has lost commits. Any restore or failover ends the connection."""
+    # Waits until a node is current.
+    client.get_current_cursor()
+    responses = client.get_producer(producer_name).values()
+    sequences = [it.acked_sequence for it in responses if isinstance(it, ProducerStatus)]
+    if not sequences:
+        raise UnavailableError("; ".join(map(str, responses)))
+    # Read after the nodes' responses, because a second publisher may be sending.
+    query = "SELECT sent_sequence FROM outbox_publishers WHERE producer = %s"
+    [(sent_sequence,)] = connection.execute(query, [producer_name])
+    if max(sequences) > sent_sequence:
+        raise LedgerError(
+            f"producer {producer_name} has used {max(sequences)} numbers, but this database has "
+            f"sent only {sent_sequence}; run `ledger restore`"
+        )
+    _mark_sent(connection, producer_name, sent_sequence)
+
+
+def _mark_sent(connection: Connection, producer_name: str, sequence: int) -> None:
+    connection.execute(
+        """UPDATE outbox_publishers
+           SET sent_sequence = greatest(sent_sequence, %s), incarnation = get_incarnation()
+           WHERE producer = %s""",
+        (sequence, producer_name),
     )
-    producer = client.create_producer(producer_name, first_sequence=next_sequence)
+
+
+def _load_batch(connection: Connection, producer_name: str) -> list[OutboxRow]:
+    """Returns the next consecutive rows without a receipt, whose requirements have one.
+
+    The nodes accept any content under a required key. Only the receipt shows that it is the row
+    that the application meant.
+    """
+    query = """SELECT producer_sequence, subject, payload, requires, EXISTS (
+                   SELECT FROM outbox AS required WHERE required.message_id IS NULL
+                   AND required.producer = split_part(outbox.requires[1], '/', 2)
+                   AND required.producer_sequence = split_part(outbox.requires[1], '/', 3)::bigint)
+               FROM outbox WHERE producer = %s AND message_id IS NULL
+               ORDER BY producer_sequence LIMIT %s"""
+    rows: list[OutboxRow] = []
+    for *columns, is_blocked in connection.execute(query, (producer_name, MAX_BATCH_ROW_COUNT)):
+        row = OutboxRow(*columns)
+        if is_blocked or (rows and row.sequence != rows[-1].sequence + 1):
+            break
+        rows.append(row)
+    return rows
+
+
+def _publish_batch(connection: Connection, producer: Producer, rows: list[OutboxRow]) -> None:
+    pending = [producer.publish(row.subject, row.payload, requires=row.requires) for row in rows]
     try:
-        while True:
-            next_sequence += (row_count := _publish_batch(connection, producer, next_sequence))
-            if row_count == 0:
-                time.sleep(POLL_INTERVAL_SECONDS)
+        message_ids = [str(entry.wait().id) for entry in pending]
     except PublishError as error:
         if error.root_code in PERMANENT_CODES:
-            raise LedgerError(f"producer {producer_name} cannot continue: {error}") from error
+            raise LedgerError(f"producer {producer.name} cannot continue: {error}") from error
         raise
-
-
-def _publish_batch(connection: Connection, producer: Producer, first_sequence: int) -> int:
-    """Returns the number of rows, all of which are certified."""
-    rows = connection.execute(
-        """SELECT subject, payload, requires FROM outbox
-           WHERE producer = %s AND producer_sequence >= %s ORDER BY producer_sequence LIMIT %s""",
-        (producer.name, first_sequence, MAX_BATCH_ROW_COUNT),
+    # One statement, so that a paused process holds no lock.
+    connection.execute(
+        """UPDATE outbox SET message_id = receipt.id
+           FROM unnest(%s::bigint[], %s::text[]) AS receipt (sequence, id)
+           WHERE producer = %s AND producer_sequence = receipt.sequence""",
+        ([row.sequence for row in rows], message_ids, producer.name),
     )
-    pending = [producer.publish(subject, payload, requires=keys) for subject, payload, keys in rows]
-    if receipts := [entry.wait() for entry in pending]:
-        with connection.transaction():
-            connection.cursor().executemany(
-                "UPDATE outbox SET message_id = %s WHERE producer = %s AND producer_sequence = %s",
-                [
-                    (str(receipt.id), producer.name, receipt.producer_sequence)
-                    for receipt in receipts
-                ],
-            )
-    return len(receipts)
 
 
 def _recover_receipts(connection: Connection, firm: str, producer_name: str) -> None:
-    """Marks the rows that this firm's consumer has received with the same content.
+    """Marks the sent rows that this firm's consumer has received with the same content.
 
     The nodes may have deleted such a message, and would answer `TOO_OLD_TO_COMPARE` to its retry.
     """
     connection.execute(
         """UPDATE outbox SET message_id = applied.message_id FROM instructions AS applied
            WHERE outbox.message_id IS NULL AND producer = %s
+             AND producer_sequence
+               <= (SELECT sent_sequence FROM outbox_publishers WHERE producer = outbox.producer)
              AND applied.key = %s || '/' || producer || '/' || producer_sequence
              AND (applied.subject, applied.requires, applied.payload)
                = (outbox.subject, outbox.requires, outbox.payload)""",

@@ -2,6 +2,16 @@
 
 -- Private to the firm.
 
+CREATE TABLE ledger_schema (
+    version integer NOT NULL
+);
+INSERT INTO ledger_schema VALUES (2);
+
+-- Changes whenever the database may have lost commits: at a restart, a failover and a restore.
+CREATE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' || 'ledger_schema'::regclass::oid
+$$;
+
 -- The committee's firms, which are the valid payees.
 CREATE TABLE firms (
     firm text PRIMARY KEY
@@ -15,6 +25,16 @@ CREATE TABLE outbox_producers (
     last_sequence bigint NOT NULL DEFAULT 0
 );
 
+-- Not in outbox_producers, whose rows the application's open transactions lock.
+CREATE TABLE outbox_publishers (
+    producer text PRIMARY KEY,
+    -- No publisher of this database has sent a higher number. If the nodes know one, the database
+    -- has lost commits.
+    sent_sequence bigint NOT NULL DEFAULT 0,
+    -- The last incarnation in which a publisher found no such loss.
+    incarnation text NOT NULL DEFAULT ''
+);
+
 CREATE TABLE outbox (
     producer text NOT NULL,
     producer_sequence bigint NOT NULL,
@@ -24,6 +44,8 @@ CREATE TABLE outbox (
     payload bytea NOT NULL,
     -- Set once the instruction is certified. `rivenhall certificate get` takes it.
     message_id text,
+    -- Tells a row from a backup apart from an equal one that was submitted after its restore.
+    incarnation text NOT NULL DEFAULT get_incarnation(),
     PRIMARY KEY (producer, producer_sequence)
 );
 CREATE INDEX ON outbox (producer, producer_sequence) WHERE message_id IS NULL;
@@ -34,11 +56,25 @@ CREATE TABLE outbox_accounts (
     limit_key text NOT NULL
 );
 
+-- What `--request-id` has submitted.
+CREATE TABLE outbox_requests (
+    request_id text PRIMARY KEY,
+    command text NOT NULL,
+    key text
+);
+
+-- Keys that the application may hold for another instruction than the published one.
+CREATE TABLE outbox_renumbered (
+    old_key text NOT NULL,
+    new_key text NOT NULL
+);
+
 CREATE TABLE consumer_state (
     is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
-    -- The fencing token. Only the consumer that set it may write.
+    -- The fencing token. Only the consumer that set it may write. It is random, because a restore
+    -- would rewind a counter.
     epoch bigint NOT NULL DEFAULT 0,
-    -- NULL is the beginning.
+    -- It is valid in one committee only, and so binds the database to it. NULL is the beginning.
     cursor text
 );
 INSERT INTO consumer_state DEFAULT VALUES;
@@ -62,8 +98,8 @@ CREATE TABLE instructions (
 CREATE INDEX ON instructions (key);
 
 CREATE VIEW conflicts AS
-SELECT key, array_agg(fingerprint ORDER BY fingerprint) AS fingerprints
-FROM instructions GROUP BY key HAVING count(*) > 1;
+SELECT key, array_agg(fingerprint ORDER BY fingerprint COLLATE "C") AS fingerprints
+FROM instructions GROUP BY key HAVING count(DISTINCT fingerprint) > 1;
 
 CREATE TABLE limits (
     key text NOT NULL,

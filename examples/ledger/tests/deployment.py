@@ -1,5 +1,6 @@
 """One firm's PostgreSQL server and `ledger` processes. All programs come from PATH."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -7,10 +8,12 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Self
 
 import psycopg
 from ledger.database import Connection, connect_database
+from rivenhall import Client, Message
 from rivenhall.testing import LocalCluster
 
 # Reached only by a process that hangs, even on a busy machine.
@@ -24,6 +27,8 @@ SHARED_TABLES = {
     **dict.fromkeys(["conflicts", "limits", "orders", "cancellations", "positions"], "*"),
 }
 Rows = list[tuple[Any, ...]]
+# The producer, the subject, the payload and `requires`.
+Publication = tuple[str | None, str, bytes, list[str]]
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
@@ -31,6 +36,16 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
         time.sleep(0.05)
+
+
+def publish_messages(profile: Path, publications: list[Publication]) -> list[Message]:
+    """Bypasses the outbox, and returns the messages as they are delivered."""
+    client = Client.connect(profile)
+    subscriber = client.subscribe(client.get_status().delivered)
+    producers = {name: client.create_producer(name) for name, *_ in publications}
+    for name, subject, payload, requires in publications:
+        producers[name].publish(subject, payload, requires=requires).wait()
+    return list(itertools.islice(subscriber, len(publications)))
 
 
 def read_shared_tables(connection: Connection) -> dict[str, Rows]:
@@ -70,6 +85,18 @@ class PostgresServer:
         self.process.send_signal(signal.SIGQUIT)
         self.process.wait()
 
+    def copy_directory(self, source: str | Path, destination: str | Path) -> None:
+        self.kill_server()
+        shutil.rmtree(destination, ignore_errors=True)
+        subprocess.run(["cp", "--archive", source, destination], check=True)
+        self.start_server()
+
+    def save_backup(self, backup_directory: Path) -> None:
+        self.copy_directory(self.directory, backup_directory)
+
+    def load_backup(self, backup_directory: Path) -> None:
+        self.copy_directory(backup_directory, self.directory)
+
     def close(self) -> None:
         self.kill_server()
         shutil.rmtree(self.directory)
@@ -90,7 +117,9 @@ class Firm:
     def run_command(self, *arguments: str, expected_status: int = 0) -> str:
         """Returns the standard output and the standard error."""
         command = self.build_command(*arguments)
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = subprocess.run(
+            command, capture_output=True, text=True, check=False, timeout=HANG_TIMEOUT_SECONDS
+        )
         assert result.returncode == expected_status, result.stderr
         return (result.stdout + result.stderr).strip()
 
@@ -106,6 +135,22 @@ class Firm:
         process = self.services.pop(service)
         process.kill()
         assert process.wait() == -signal.SIGKILL, f"`{service}` of {self.name} exited by itself"
+
+    def run_services(self, instruction_count: int, *commands: str) -> None:
+        """Submits `commands`, and runs all services until `instruction_count` are applied."""
+        for command in commands:
+            self.run_command(*command.split())
+        for service in SERVICES:
+            self.start_service(service)
+        self.wait_for_condition(f"count(*) = {instruction_count} FROM instructions")
+        self.wait_for_condition("count(*) = count(message_id) FROM outbox")
+        for service in SERVICES:
+            self.kill_service(service)
+
+    def run_consumer(self, instruction_count: int) -> None:
+        self.start_service("consume")
+        self.wait_for_condition(f"count(*) = {instruction_count} FROM instructions")
+        self.kill_service("consume")
 
     def connect_database(self) -> Connection:
         return connect_database(self.server.conninfo)
@@ -135,3 +180,11 @@ class Firm:
             process.kill()
             process.wait()
         self.server.close()
+
+
+def switch_database(firm: Firm, encoding: str, options: str = "") -> None:
+    with firm.connect_database() as connection:
+        connection.execute(
+            f"CREATE DATABASE other ENCODING {encoding} {options} TEMPLATE template0"
+        )
+    firm.server.conninfo += " dbname=other"

@@ -1,38 +1,24 @@
 """The commands of the guide, fencing, and the independence of the delivery order."""
 
 import itertools
-import shutil
 import signal
 import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from deployment import SERVICES, Firm, read_shared_tables, wait_until
+from deployment import (
+    SERVICES,
+    Firm,
+    Publication,
+    publish_messages,
+    read_shared_tables,
+    switch_database,
+    wait_until,
+)
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.effects import apply_messages
-from rivenhall import Client, Message
+from rivenhall import Client
 from rivenhall.testing import LocalCluster
-
-# The producer, the subject, the payload and `requires`.
-Publication = tuple[str | None, str, bytes, list[str]]
-
-
-@pytest.fixture
-def firm(tmp_path: Path) -> Iterator[Firm]:
-    cluster = LocalCluster(tmp_path / "cluster", consumers=["ledger"])
-    with cluster, Firm(cluster, "firm-0") as firm:
-        yield firm
-
-
-def publish_messages(profile: Path, publications: list[Publication]) -> list[Message]:
-    """Bypasses the outbox, and returns the messages as they are delivered."""
-    client = Client.connect(profile)
-    subscriber = client.subscribe(client.get_status().delivered)
-    producers = {name: client.create_producer(name) for name, *_ in publications}
-    for name, subject, payload, requires in publications:
-        producers[name].publish(subject, payload, requires=requires).wait()
-    return list(itertools.islice(subscriber, len(publications)))
 
 
 def test_commands_of_the_guide(firm: Firm) -> None:
@@ -75,58 +61,56 @@ def test_second_consumer_fences_a_paused_one(firm: Firm) -> None:
     assert firm.query_rows("SELECT count(*) FROM instructions") == [(2,)]
 
 
-def test_consumer_with_a_wrong_profile_fences_nobody(firm: Firm, tmp_path: Path) -> None:
+def test_second_consumer_ends_a_session_that_is_paused_within_a_statement(firm: Firm) -> None:
+    firm.start_service("publish risk")
+    firm.run_command("limit", "fx", "1")
+    with firm.connect_database() as paused:
+        paused.pgconn.send_query(b"UPDATE consumer_state SET epoch = 1; SELECT pg_sleep(1000)")
+        firm.wait_for_condition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+        firm.run_consumer(1)
+        paused.close()
+
+
+def test_conflicts_do_not_depend_on_the_collation(firm: Firm) -> None:
+    # In Danish, "aa" follows "z".
+    switch_database(firm, "UTF8", "LOCALE_PROVIDER icu ICU_LOCALE 'da-DK'")
+    firm.run_command("init", f"--profile={firm.profile}")
+    firm.query_rows(
+        """INSERT INTO instructions
+           SELECT 'key', unnest('{ab, aa}'::text[]), '', '{}', '', NULL, '' RETURNING key"""
+    )
+    assert firm.query_rows("SELECT * FROM conflicts") == [("key", ["aa", "ab"])]
+
+
+def test_consumer_with_a_wrong_profile_fences_nobody(
+    cluster: LocalCluster, firm: Firm, tmp_path: Path
+) -> None:
     other_profile = f"--profile={tmp_path}/cluster/firm-1/client.toml"
     assert "belongs to firm-0" in firm.run_command("consume", other_profile, expected_status=1)
-    cluster = LocalCluster(tmp_path / "restricted", consumers=["ledger"])
+    with LocalCluster(tmp_path / "rehearsal", consumers=["ledger"]) as rehearsal:
+        for name in [*SERVICES, "restore"]:
+            arguments = [*name.split(), f"--profile={rehearsal.get_profile('firm-0')}"]
+            assert "different committees" in firm.run_command(*arguments, expected_status=1)
     options = {"subscribe": "--consumer=ledger", "consumers": "--subscribe=ledger.>"}
     for missing_key, option in options.items():
         command = ["rivenhall", "client", "issue", f"--dir={cluster.directory}/firm-0"]
         subprocess.run([*command, missing_key, option], check=True)
-    with cluster:
-        for missing_key in options:
-            profile = f"--profile={cluster.get_profile(f'firm-0/client-{missing_key}')}"
-            assert f"`{missing_key}`" in firm.run_command("consume", profile, expected_status=1)
+    cluster.kill_node(0)
+    cluster.start_node(0)
+    for missing_key in options:
+        profile = f"--profile={cluster.get_profile(f'firm-0/client-{missing_key}')}"
+        assert f"`{missing_key}`" in firm.run_command("consume", profile, expected_status=1)
     assert firm.query_rows("SELECT epoch FROM consumer_state") == [(0,)]
 
 
-def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path: Path) -> None:
-    def run_services(instruction_count: int, *commands: str) -> None:
-        for command in commands:
-            firm.run_command(*command.split())
-        for service in SERVICES:
-            firm.start_service(service)
-        firm.wait_for_condition(f"count(*) = {instruction_count} FROM instructions")
-        for service in SERVICES:
-            firm.kill_service(service)
-
-    def copy_database(source: str, destination: str) -> None:
-        firm.server.kill_server()
-        shutil.rmtree(destination, ignore_errors=True)
-        subprocess.run(["cp", "--archive", source, destination], check=True)
-        firm.server.start_server()
-
-    run_services(2, "limit fx 10", "order fx firm-1 7")
-    firm.run_command("order", "fx", "firm-1", "3")
-    copy_database(firm.server.directory, f"{tmp_path}/backup")
-    run_services(6, "limit fx 500", "order fx firm-1 100", "cancel firm-0/payments/1")
-    copy_database(f"{tmp_path}/backup", firm.server.directory)
-
-    restore = ["restore", f"--profile={firm.profile}"]
-    assert "has caught up" in firm.run_command(*restore, expected_status=1)
-    run_services(6)
-    assert firm.run_command(*restore) == "added 3 rows to the outbox"
-    assert firm.run_command(*restore) == "added 0 rows to the outbox"
-    # Equal to an order that the backup lacks, and allowed only by a limit that it lacks.
-    run_services(7, "order fx firm-1 100")
-    assert firm.run_command("positions") == "firm-0 -203\nfirm-1 203"
-
-
 def test_publisher_stops_when_its_number_has_other_content(firm: Firm) -> None:
+    publisher = firm.start_service("publish risk")
+    firm.wait_for_condition("incarnation <> '' FROM outbox_publishers WHERE producer = 'risk'")
     publish_messages(firm.profile, [("risk", "ledger.limit", b"fx 1", [])])
-    firm.start_service("consume")
-    firm.wait_for_condition("count(*) = 1 FROM instructions")
     firm.run_command("limit", "fx", "2")
+    assert publisher.wait() == 1
+    del firm.services["publish risk"]
+    firm.run_consumer(1)
     output = firm.run_command("publish", "risk", f"--profile={firm.profile}", expected_status=1)
     assert "SEQUENCE_CONFLICT" in output
     assert firm.query_rows("SELECT message_id FROM outbox") == [(None,)]
@@ -152,12 +136,6 @@ def test_invalid_instructions_are_recorded_without_effect(firm: Firm, tmp_path: 
     firm.wait_for_condition("count(*) = 12 FROM instructions")
     assert firm.query_rows("SELECT count(rejection) FROM instructions") == [(10,)]
     assert firm.run_command("positions") == "firm-0 -7\nfirm-1 7"
-
-
-def switch_database(firm: Firm, encoding: str) -> None:
-    with firm.connect_database() as connection:
-        connection.execute(f"CREATE DATABASE other ENCODING {encoding} TEMPLATE template0")
-    firm.server.conninfo += " dbname=other"
 
 
 def test_database_that_cannot_store_every_message_is_refused(firm: Firm) -> None:

@@ -1,0 +1,35 @@
+-- Migrates a database without the table ledger_schema to the version 2 of schema.sql.
+
+CREATE TABLE ledger_schema (
+    version integer NOT NULL
+);
+INSERT INTO ledger_schema VALUES (2);
+
+CREATE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' || 'ledger_schema'::regclass::oid
+$$;
+
+CREATE TABLE outbox_publishers (
+    producer text PRIMARY KEY,
+    sent_sequence bigint NOT NULL DEFAULT 0,
+    incarnation text NOT NULL DEFAULT ''
+);
+INSERT INTO outbox_publishers SELECT producer, last_sequence FROM outbox_producers;
+
+ALTER TABLE outbox ADD incarnation text NOT NULL DEFAULT '';
+ALTER TABLE outbox ALTER incarnation SET DEFAULT get_incarnation();
+
+CREATE TABLE outbox_requests (
+    request_id text PRIMARY KEY,
+    command text NOT NULL,
+    key text
+);
+
+CREATE TABLE outbox_renumbered (
+    old_key text NOT NULL,
+    new_key text NOT NULL
+);
+
+CREATE OR REPLACE VIEW conflicts AS
+SELECT key, array_agg(fingerprint ORDER BY fingerprint COLLATE "C") AS fingerprints
+FROM instructions GROUP BY key HAVING count(DISTINCT fingerprint) > 1;

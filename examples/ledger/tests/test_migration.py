@@ -1,0 +1,46 @@
+"""A database that the ledger of 7fc9b6a wrote."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+from deployment import Firm, Rows, publish_messages, read_shared_tables, switch_database
+
+DUMP_PATH = Path(__file__).parents[3] / "tests/released/7fc9b6a-ledger.sql"
+
+
+def read_schema(firm: Firm) -> Rows:
+    return firm.query_rows(
+        """SELECT concat_ws(' ', table_name, ordinal_position, column_name, data_type, is_nullable,
+                            column_default)
+           FROM information_schema.columns WHERE table_schema = 'public'
+           UNION SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'
+           UNION SELECT pg_get_viewdef('conflicts')
+           UNION SELECT pg_get_functiondef('get_incarnation'::regproc) ORDER BY 1"""
+    )
+
+
+def test_released_database_is_migrated_and_continues(firm: Firm) -> None:
+    expected_schema = read_schema(firm)
+    switch_database(firm, "UTF8")
+    outbox_query = "SELECT producer, subject, payload, requires FROM outbox ORDER BY message_id"
+    with psycopg.connect(firm.server.conninfo, autocommit=True) as connection:
+        connection.execute(DUMP_PATH.read_bytes())
+        connection.execute("RESET search_path")
+        tables, rows = read_shared_tables(connection), connection.execute(outbox_query).fetchall()
+        # This test's committee takes the place of the one that the database was written with.
+        cursor = publish_messages(firm.profile, rows[:5])[-1].cursor
+        connection.execute("UPDATE consumer_state SET cursor = %s", [str(cursor)])
+
+    outputs = ThreadPoolExecutor(4).map(firm.run_command, ["positions"] * 4)
+    assert set(outputs) == {"firm-0 -100\nfirm-1 100"}
+    assert read_schema(firm) == expected_schema
+    with firm.connect_database() as connection:
+        assert (read_shared_tables(connection), firm.query_rows(outbox_query)) == (tables, rows)
+    firm.run_services(8, "order fx firm-2 20", "cancel firm-0/payments/1")
+    assert firm.run_command("positions") == "firm-0 -27\nfirm-2 20\nfirm-3 7"
+
+
+def test_database_of_a_later_release_is_refused(firm: Firm) -> None:
+    firm.query_rows("UPDATE ledger_schema SET version = version + 1 RETURNING version")
+    assert "this release reads" in firm.run_command("positions", expected_status=1)

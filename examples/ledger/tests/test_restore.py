@@ -1,0 +1,162 @@
+"""A database that has lost commits neither drops, repeats nor confuses an instruction."""
+
+import signal
+from collections.abc import Callable
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from deployment import HANG_TIMEOUT_SECONDS, Firm, publish_messages
+from ledger import restore
+from ledger.cli import FENCED_EXIT_STATUS
+from ledger.database import LedgerError
+from rivenhall import Client
+from rivenhall.testing import LocalCluster
+
+LIMIT_KEYS = ["firm-0/risk/1"]
+
+
+def restore_outbox(
+    firm: Firm, *unpublished_keys: list[str], on_wait: Callable[[], object] = lambda: None
+) -> int:
+    """Calls `on_wait` instead of waiting for delayed requests."""
+    clock = SimpleNamespace(sleep=lambda _: on_wait())
+    with (
+        firm.connect_database() as connection,
+        mock.patch.object(restore, "time", clock, create=True),
+    ):
+        return restore.restore_outbox(connection, Client.connect(firm.profile), *unpublished_keys)
+
+
+@pytest.fixture
+def restored_firm(firm: Firm, tmp_path: Path) -> Firm:
+    """Its database has the limit, but lacks the published order payments/1 of 100 to firm-1."""
+    firm.run_services(1, "limit fx 500")
+    firm.server.save_backup(tmp_path / "backup")
+    firm.run_services(2, "order fx firm-1 100")
+    firm.server.load_backup(tmp_path / "backup")
+    return firm
+
+
+def assert_publisher_refuses(firm: Firm) -> None:
+    output = firm.run_command("publish", "payments", f"--profile={firm.profile}", expected_status=1)
+    assert "run `ledger restore`" in output
+
+
+def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path: Path) -> None:
+    firm.run_services(2, "limit fx 10", "order fx firm-1 7")
+    firm.run_command("order", "fx", "firm-1", "3")
+    firm.server.save_backup(tmp_path / "backup")
+    firm.run_services(6, "limit fx 500", "order fx firm-1 100", "cancel firm-0/payments/1")
+    firm.server.load_backup(tmp_path / "backup")
+
+    command = ["restore", f"--profile={firm.profile}"]
+    assert "has caught up" in firm.run_command(*command, expected_status=1)
+    firm.run_consumer(6)
+    assert "added 3 rows to the outbox" in firm.run_command(*command)
+    assert restore_outbox(firm) == 0
+    # Equal to an order that the backup lacks, and allowed only by a limit that it lacks.
+    firm.run_services(7, "order fx firm-1 100")
+    assert firm.run_command("positions") == "firm-0 -203\nfirm-1 203"
+
+
+def test_applied_key_is_not_given_to_another_instruction(restored_firm: Firm) -> None:
+    restored_firm.run_consumer(2)
+    output = restored_firm.run_command("order", "fx", "firm-1", "100", expected_status=1)
+    assert "run `ledger restore`" in output
+
+
+def test_equal_order_after_a_failover_is_paid(restored_firm: Firm) -> None:
+    firm = restored_firm
+    firm.run_command("order", "fx", "firm-1", "100", "--request-id=second")
+    assert_publisher_refuses(firm)
+    firm.run_consumer(2)
+    assert restore_outbox(firm) == 1
+    firm.run_services(3)
+    assert firm.run_command("positions") == "firm-0 -200\nfirm-1 200"
+    key = firm.run_command("order", "fx", "firm-1", "100", "--request-id=second")
+    assert key == "firm-0/payments/2"
+
+
+@pytest.mark.parametrize("unpublished_keys", [[], ["firm-0/payments/1"]])
+def test_operator_decides_an_equal_row_of_unknown_origin(
+    restored_firm: Firm, unpublished_keys: list[str]
+) -> None:
+    firm = restored_firm
+    firm.run_command("order", "fx", "firm-1", "100")
+    firm.server.kill_server()
+    firm.server.start_server()
+    firm.run_consumer(2)
+    with pytest.raises(LedgerError, match="firm-0/payments/1.*--unpublished"):
+        restore_outbox(firm)
+    assert restore_outbox(firm, unpublished_keys) == len(unpublished_keys)
+    firm.run_services(2 + len(unpublished_keys))
+
+
+def test_references_to_a_reused_number_follow_their_instruction(restored_firm: Firm) -> None:
+    firm = restored_firm
+    reused_key = firm.run_command("order", "fx", "firm-2", "7")
+    firm.run_command("limit", "fx", "8")
+    firm.run_command("cancel", reused_key)
+    firm.run_command("order", "fx", "firm-3", "9")
+    # The limit change and the cancellation would be one batch.
+    firm.start_service("publish risk")
+    firm.wait_for_condition("count(message_id) > 1 FROM outbox")
+    assert firm.query_rows("SELECT count(message_id) FROM outbox") == [(2,)]
+    firm.kill_service("publish risk")
+    firm.run_consumer(3)
+    assert restore_outbox(firm) == 1
+    assert "two orders" in firm.run_command("cancel", reused_key, expected_status=1)
+    firm.run_services(6)
+    orders = firm.query_rows("SELECT amount, state FROM orders ORDER BY key")
+    assert orders == [(100, "accepted"), (7, "cancelled"), (9, "over_limit")]
+
+
+def test_restore_notices_a_delayed_request(restored_firm: Firm) -> None:
+    restored_firm.run_consumer(2)
+    producer = Client.connect(restored_firm.profile).create_producer("payments", first_sequence=2)
+
+    def publish_order() -> None:
+        producer.publish("ledger.order", b"fx firm-1 5", requires=LIMIT_KEYS).wait()
+
+    with pytest.raises(LedgerError, match="another instruction was published"):
+        restore_outbox(restored_firm, on_wait=publish_order)
+
+
+def test_restore_copies_one_of_two_contents(restored_firm: Firm) -> None:
+    restored_firm.run_consumer(2)
+    restored_firm.query_rows(
+        """INSERT INTO instructions SELECT key, 'other', subject, requires, 'fx firm-1 101', NULL, ''
+           FROM instructions WHERE key = 'firm-0/payments/1' RETURNING key"""
+    )
+    assert restore_outbox(restored_firm) == 1
+
+
+def test_new_database_continues_after_the_numbers_of_another_program(firm: Firm) -> None:
+    publish_messages(firm.profile, [("payments", "settlement.order", b"pay 100", [])])
+    firm.run_command("limit", "fx", "500")
+    firm.run_command("order", "fx", "firm-1", "100")
+    assert_publisher_refuses(firm)
+    assert restore_outbox(firm) == 0
+    firm.run_services(2)
+    assert firm.query_rows("SELECT key, state FROM orders") == [("firm-0/payments/2", "accepted")]
+
+
+def test_restore_refuses_a_profile_without_every_node_of_the_firm(tmp_path: Path) -> None:
+    cluster = LocalCluster(tmp_path / "cluster", nodes_per_firm=2, consumers=["ledger"])
+    with cluster, Firm(cluster, "firm-0") as firm:
+        profile = f"--profile={cluster.get_profile('node-0')}"
+        assert "lacks [1]" in firm.run_command("restore", profile, expected_status=1)
+
+
+def test_consumer_from_before_a_restore_is_fenced(firm: Firm, tmp_path: Path) -> None:
+    firm.server.save_backup(tmp_path / "backup")
+    old_consumer = firm.start_service("consume")
+    firm.wait_for_condition("epoch <> 0 FROM consumer_state")
+    old_consumer.send_signal(signal.SIGSTOP)
+    firm.server.load_backup(tmp_path / "backup")
+    firm.start_service("consume")
+    firm.wait_for_condition("epoch <> 0 FROM consumer_state")
+    old_consumer.send_signal(signal.SIGCONT)
+    assert old_consumer.wait(HANG_TIMEOUT_SECONDS) == FENCED_EXIT_STATUS
