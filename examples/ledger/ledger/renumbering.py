@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from .database import Connection, LedgerError
+from .instructions import LIMIT_SUBJECT
 
 
 def find_first_reused_sequence(
@@ -25,7 +26,7 @@ def find_first_reused_sequence(
     )
     prefix = f"{firm}/{producer}/"
     rows = connection.execute(
-        """SELECT producer_sequence, incarnation, (
+        """SELECT producer_sequence, subject, incarnation, (
                SELECT min(message_id) FROM instructions AS applied
                WHERE key = %s || producer_sequence
                  AND (applied.subject, applied.requires, applied.payload)
@@ -35,10 +36,11 @@ def find_first_reused_sequence(
         (prefix, producer, used_sequence),
     )
     first_sequence, undecided_keys = last_sequence + 1, []
-    for sequence, incarnation, message_id in rows:
+    for sequence, subject, incarnation, message_id in rows:
         key = f"{prefix}{sequence}"
         is_published = message_id is not None
-        if is_published and sequence > sent_sequence:
+        # Two equal limit changes have the effect of one.
+        if is_published and sequence > sent_sequence and subject != LIMIT_SUBJECT:
             is_published = incarnation == backup_incarnation
             if is_published == (incarnation == current_incarnation):
                 undecided_keys.append(key)
