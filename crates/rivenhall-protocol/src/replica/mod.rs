@@ -132,6 +132,7 @@ impl Replica {
             timeout: None,
             state,
         };
+        recovery::drop_uncertified_batches(&mut replica.state, &mut replica.outbox);
         // A new holder is added before an old one is removed, so that nothing is released in between.
         if has_archive {
             holders::declare_archive(true, &mut replica.state, &mut replica.outbox);
@@ -436,6 +437,9 @@ impl Replica {
         let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
         retention.request_maintenance(now, (recovery, snapshots), fetcher, tally, state, outbox);
         self.freshness.advance(now, &self.tally, &self.state, self.outbox.durable_index());
+        if self.status_view().get_freshness().staleness.is_none() {
+            self.snapshots.handle_current();
+        }
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,

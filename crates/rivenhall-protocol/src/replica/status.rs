@@ -139,11 +139,10 @@ impl<'a> StatusView<'a> {
         let Replica { state, snapshots, retention, pacer, .. } = self.0;
         let chains = state.committee().node_ids();
         let limits = chains.flat_map(|chain| state.list_limit_usage(chain, WARNING_PERCENT));
-        let rejoin = snapshots.is_rejoin_needed().then_some(Warning::RejoinNeeded);
         let floor = retention.report.snapshot_floor.as_deref().unwrap_or_default();
         let holders = state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
-        (rejoin.into_iter().chain(shards).chain(holders))
+        (snapshots.list_warnings().chain(shards).chain(holders))
             .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(limits.map(Warning::Limit))
             .chain(retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))

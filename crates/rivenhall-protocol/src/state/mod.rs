@@ -169,7 +169,7 @@ impl DurableState {
             }
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
             Record::Hold(change) => self.release.apply_change(change),
-            Record::DiskLoss => self.recovery.is_recovering = true,
+            Record::DiskLoss => self.apply_disk_loss(),
             Record::Recovery(record) => self.apply_recovery(record),
         }
     }
@@ -239,6 +239,11 @@ impl DurableState {
     /// G4: whether an operator has given up retaining data for `node`.
     pub fn is_abandoned(&self, node: NodeId) -> bool {
         self.get_chain(node).is_sender_abandoned
+    }
+
+    /// The peers that this node retains data for.
+    pub(crate) fn list_holding_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.committee.node_ids().filter(|&peer| peer != self.node && !self.is_abandoned(peer))
     }
 
     pub(crate) fn chains(&self) -> &[Chain] {

@@ -28,7 +28,7 @@ pub enum RecoveryRecord {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RecoveryState {
-    pub(super) is_recovering: bool,
+    is_recovering: bool,
     announcements: BTreeMap<NodeId, SignedAnnouncement>,
     /// S2: each peer's newest ack in the log, which reveals its old disk even if every node has
     /// restarted.
@@ -49,6 +49,13 @@ impl RecoveryState {
 }
 
 impl DurableState {
+    /// G4: the lost records may have ended any abandonment.
+    pub(super) fn apply_disk_loss(&mut self) {
+        self.recovery.is_recovering = true;
+        self.chains.iter_mut().for_each(|chain| chain.is_sender_abandoned = false);
+        self.release.clear_abandonments();
+    }
+
     pub(super) fn apply_recovery(&mut self, record: &RecoveryRecord) {
         match record {
             RecoveryRecord::Announcement(announcement) => {

@@ -133,6 +133,10 @@ impl Release {
         self.advance_heights();
     }
 
+    pub(super) fn clear_abandonments(&mut self) {
+        self.consumers.values_mut().for_each(|consumer| consumer.abandoned_at = None);
+    }
+
     /// Unions and intersections of causally closed sets are causally closed.
     fn advance_heights(&mut self) {
         while self.is_second_frontier_passed() {
@@ -196,6 +200,14 @@ impl DurableState {
         } else {
             blockers
         }
+    }
+
+    /// G4: the consumers that hold retention although the node has released messages that they lack,
+    /// as after an abandonment. One that has never committed needs none of those.
+    pub(crate) fn list_lagging_consumers(&self) -> impl Iterator<Item = (&ConsumerName, &Cursor)> {
+        let names = self.release.list_consumers_before(0);
+        (names.map(|name| (name, &self.release.consumers[name].cursor)))
+            .filter(|(_, cursor)| cursor.entries().next().is_some())
     }
 
     /// G5: whether every consumer has passed a snapshot that is not yet released.

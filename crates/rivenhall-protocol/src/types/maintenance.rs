@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
 use crate::types::consumer::ConsumerName;
+use crate::types::cursor::Cursor;
 use crate::types::damage::{BatchId, DamageStatus, Refetched};
 use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::range::{RangeId, VerifiedRange};
@@ -30,7 +31,11 @@ pub struct MaintenanceRequest {
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Vec<Height>,
-    /// G5: what peers attest that every node has released. Empty without a snapshot.
+    /// G4: the peers that are not abandoned.
+    pub holding_peers: Vec<NodeId>,
+    /// G4: what has been committed by all consumers that hold data and are behind `released`.
+    pub lagging_cursor: Option<Cursor>,
+    /// G5: what peers attest that every node has released. Empty without a disk loss or a snapshot.
     pub released_by_all: Vec<Height>,
     /// G5: by node, what its newest ack has released. Empty if `stable` is that of an earlier request.
     pub peer_releases: Vec<Option<ReleaseProof>>,
@@ -73,10 +78,12 @@ pub struct MaintenanceReport {
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
     pub peer_releases: Arc<Vec<PeerRelease>>,
-    /// G1: the highest stable heights of any request.
+    /// G1: the highest stable heights of any request, less what a reinstated peer holds again.
     pub stable: Vec<Height>,
     /// G5: the earliest position that the store can attest.
     pub snapshot_floor: Option<Vec<Height>>,
+    /// G5: the part of `snapshot_floor` that neither the log nor the archive can supply.
+    pub deleted: Vec<Height>,
     /// D4: by chain, the space of the needed digests whose batches are deleted.
     pub digest_bytes: Vec<u64>,
     /// G4: space is short, and maintenance has been unable to free any for a while, because these

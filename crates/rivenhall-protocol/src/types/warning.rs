@@ -13,6 +13,12 @@ pub enum Warning {
     )]
     RejoinNeeded,
     #[error(
+        "too few peers attest a snapshot that node {0} has released, and a later one would skip \
+         messages that it may need; start that node and stopped peers, or run `rivenhall retention \
+         abandon --node {0}` on this node"
+    )]
+    SnapshotHeld(NodeId),
+    #[error(
         "this node lacks its shards of messages that an absent node may need, and counts as a lost \
          disk until it has rebuilt them or that node has caught up; do not replace another disk"
     )]

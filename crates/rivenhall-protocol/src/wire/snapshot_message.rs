@@ -1,7 +1,7 @@
 //! The messages that transfer a snapshot (G5), and its division into chunks.
 //!
 //! Every honest node builds the same bytes for one request, so a digest that `f + 1` peers send is
-//! right. Connections are authenticated and nothing is forwarded, so no message is signed.
+//! right. Connections are authenticated so only forwarded releases are signed.
 
 use std::ops::ControlFlow;
 
@@ -13,7 +13,7 @@ use crate::types::ack::ReleaseProof;
 use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Header, SignedHeader};
-use crate::types::ids::Height;
+use crate::types::ids::{Height, NodeId};
 use crate::types::outline::{History, OutlineSet};
 use crate::types::position::is_within;
 use crate::types::snapshot::{Snapshot, SnapshotHeaders};
@@ -32,12 +32,18 @@ pub enum SnapshotMessage {
         is_body_needed: bool,
     },
     Attestation(Attestation),
+    /// Asks for the stored statement of what this member has released.
+    ReleaseRequest(NodeId),
+    /// The receiver verifies it, if it needs it.
+    Release(Box<ReleaseProof>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
     /// The earliest position that the sender attests. It holds every later batch, or a shard of it.
     pub floor: Vec<Height>,
+    /// The part of `floor` that the sender cannot supply from its log or its archive either.
+    pub deleted: Vec<Height>,
     /// G2: whether the sender has lost some of those shards.
     pub is_missing_shards: bool,
     /// What the sender knows the receiver to have released.
@@ -91,10 +97,16 @@ impl SnapshotMessage {
             _ => is_complete(position),
         };
         let is_valid = match self {
-            Self::Poll => true,
-            Self::Offer(SnapshotOffer { floor, released, stable, released_by_all, .. }) => {
-                [floor, released, stable, released_by_all].into_iter().all(is_complete)
-            }
+            Self::Poll | Self::Release(_) => true,
+            Self::ReleaseRequest(member) => committee.contains(*member),
+            Self::Offer(SnapshotOffer {
+                floor,
+                deleted,
+                released,
+                stable,
+                released_by_all,
+                ..
+            }) => [floor, deleted, released, stable, released_by_all].into_iter().all(is_complete),
             Self::Request { chunk, .. } => is_valid_id(chunk),
             Self::Attestation(Attestation { chunk, digest, body, .. }) => {
                 is_valid_id(chunk) && body.iter().all(|body| Domain::CHUNK.hash(body) == *digest)

@@ -327,3 +327,43 @@ fn s5_node_publishes_only_after_what_it_may_have_delivered() {
     assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
     assert_eq!(cluster.list_sequences(3)[..3], [1; 3]);
 }
+
+/// The backup has a batch that a power loss discarded before it was sent.
+#[test]
+fn s3_unsent_batch_of_a_backup_is_no_evidence() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let mut backup = cluster.nodes[0].clone();
+    backup.submit_numbers(1, 1..=1, "unsent");
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(SECOND);
+    cluster.nodes[0].log = backup.log.clone();
+    cluster.nodes[0].restore_disk(backup.log.records.len(), true);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.nodes.iter().all(|node| !node.get_member(0).has_equivocated));
+    cluster.nodes[0].submit_numbers(2, 2..=2, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [2; 4]);
+}
+
+#[test]
+fn g4_disk_loss_ends_every_abandonment() {
+    let (fixture, name) = (Fixture::new(), ConsumerName::default());
+    let settings = Settings { consumers: [name.clone()].into(), ..Settings::default() };
+    let mut node = Node::with_settings(&fixture, 0, settings);
+    for holder in [Holder::Consumer(name), Holder::Node(NodeId(3))] {
+        node.replica.set_abandoned(CommitId(0), &holder, true).unwrap();
+    }
+    node.advance_replica();
+    node.restore_disk(node.log.records.len(), true);
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    let state = node.replica.durable_state();
+    assert_eq!((state.get_position()[1], state.released_heights()[1]), (Height(2), Height(0)));
+    assert!(!state.is_abandoned(NodeId(3)));
+
+    // A decision during the recovery survives restarts.
+    node.replica.set_abandoned(CommitId(0), &Holder::Node(NodeId(3)), true).unwrap();
+    node.advance_replica();
+    for node in node.list_restart_variants() {
+        assert!(node.replica.durable_state().is_abandoned(NodeId(3)));
+    }
+}

@@ -16,7 +16,10 @@ pub(super) fn falsify_message(peer: NodeId, mut message: SnapshotMessage, contex
     match &mut message {
         SnapshotMessage::Offer(offer) => falsify_offer(offer, context),
         SnapshotMessage::Attestation(attestation) => falsify_attestation(attestation, context),
-        SnapshotMessage::Poll | SnapshotMessage::Request { .. } => {}
+        SnapshotMessage::Release(proof) => proof.statement.signature.0[0] ^= 1,
+        SnapshotMessage::Poll
+        | SnapshotMessage::Request { .. }
+        | SnapshotMessage::ReleaseRequest(_) => {}
     }
     send_message(peer, message, context);
 }
@@ -36,7 +39,7 @@ pub(super) fn request_chunk(ack: &Ack, context: &mut Context) {
 }
 
 fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
-    let SnapshotOffer { floor, released, stable, released_by_all, .. } = offer;
+    let SnapshotOffer { floor, deleted, released, stable, released_by_all, .. } = offer;
     match context.rng.random_range(0..4) {
         0 => floor.fill(Height(0)),
         1 => released.fill(Height(0)),
@@ -51,6 +54,7 @@ fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
             floor.clone_from(released);
         }
     }
+    deleted.clone_from(floor);
     stable.clone_from(floor);
     released_by_all.clone_from(floor);
 }

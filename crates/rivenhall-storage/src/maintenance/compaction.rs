@@ -352,5 +352,5 @@ fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
 fn get_compactable_height(step: &Step, chain: NodeId) -> Height {
     let get_height = |heights: &[Height]| heights.get(chain.index()).copied().unwrap_or_default();
     let delivered = get_height(&step.request.quorum_delivered);
-    delivered.min(get_height(&step.request.released)).max(get_height(step.dispensable))
+    delivered.min(get_height(step.released)).max(get_height(step.dispensable))
 }

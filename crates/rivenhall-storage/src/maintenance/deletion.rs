@@ -224,7 +224,9 @@ impl Step<'_> {
     pub(crate) fn save_releases(&self, floor: &[Height]) -> Result<()> {
         let store = &self.reader.store;
         let old = store.catalog.read().manifest.clone();
-        if covers_heights(&old.stable, &compute_intersection(floor, self.stable)) {
+        if covers_heights(&old.stable, &compute_intersection(floor, self.stable))
+            && covers_heights(self.stable, &old.stable)
+        {
             return Ok(());
         }
         let (stable, peer_releases) = (self.stable.to_vec(), self.peer_releases.to_vec());

@@ -91,7 +91,7 @@ impl HeldSpaceMeter {
     pub(super) fn measure_space(&mut self, step: &Step) -> HeldSpace {
         let store = &step.reader.store;
         let mut released = vec![Height(0); store.committee.size()];
-        raise_heights(&mut released, &step.request.released);
+        raise_heights(&mut released, step.released);
         if let Some(archived) = &step.request.archived {
             released = compute_intersection(&released, archived);
         }

@@ -12,6 +12,7 @@ mod deletion;
 mod encoding;
 mod expiry;
 mod held;
+mod holds;
 mod pace;
 mod retirement;
 mod scrub;
@@ -48,7 +49,9 @@ const MAX_ROUNDS_PER_STEP: usize = 8;
 pub(crate) struct Step<'a> {
     pub(crate) request: &'a MaintenanceRequest,
     pub(crate) reader: &'a StoreReader,
-    /// G1. Unlike `request.stable`, these heights never decrease.
+    /// G4: `request.released`, less what is held again after an abandonment.
+    pub(crate) released: &'a [Height],
+    /// G1. Unlike `request.stable`, these heights decrease only when an abandonment ends.
     pub(crate) stable: &'a [Height],
     /// G5: by node, the releases that `stable` follows from.
     pub(crate) peer_releases: &'a [PeerRelease],
@@ -63,6 +66,8 @@ pub struct Maintainer {
     stable: Vec<Height>,
     /// Shared with steps and reports, because it has n² heights.
     peer_releases: Arc<Vec<PeerRelease>>,
+    /// The minimum of `peer_releases` over the peers that are not abandoned.
+    released_by_peers: Vec<Height>,
     spares: SparePool,
     checkpoints: Checkpoints,
     compaction: Compaction,
@@ -87,6 +92,7 @@ impl Maintainer {
         Ok(Self {
             stable,
             peer_releases: peer_releases.into(),
+            released_by_peers: Vec::new(),
             spares: SparePool::default(),
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
@@ -120,8 +126,10 @@ impl Maintainer {
                 known.proof = Some(proof.clone());
             }
         }
+        self.lower_stable_heights(request);
         let step = Step {
             request,
+            released: &self.compute_unheld_heights(request),
             reader: &StoreReader::new(self.store.clone()),
             stable: &self.stable.clone(),
             peer_releases: &self.peer_releases.clone(),
@@ -154,6 +162,7 @@ impl Maintainer {
         report.stable = self.stable.clone();
         report.digest_bytes = self.store.measure_digest_bytes(&request.horizon);
         report.snapshot_floor = Some(get_snapshot_floor(&step));
+        report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
         Ok(report)
     }
@@ -168,6 +177,7 @@ impl Maintainer {
         let (reader, stable) = (&StoreReader::new(self.store.clone()), &self.stable.clone());
         let step = Step {
             request: last_request,
+            released: &self.compute_unheld_heights(last_request),
             reader,
             stable,
             peer_releases: &self.peer_releases.clone(),

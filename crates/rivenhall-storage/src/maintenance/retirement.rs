@@ -52,7 +52,7 @@ impl Maintainer {
         let heights = segment.progress.to_heights();
         // The request's pins say nothing about later records.
         if segment.progress.last_index > step.request.last_index
-            || !covers_heights(&step.request.released, &heights)
+            || !covers_heights(step.released, &heights)
             || step.request.archived.as_ref().is_some_and(|it| !covers_heights(it, &heights))
         {
             return Ok(false);

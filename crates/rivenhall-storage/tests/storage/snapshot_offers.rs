@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, Hashed, Height, Holder, Member, NodeId, Progress, Settings, SnapshotOffer,
-    Warning,
+    CommitId, Committee, ConsumerName, Hashed, Height, Holder, Member, NodeId, Progress, Settings,
+    SnapshotOffer, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
@@ -215,20 +215,22 @@ fn g5_node_takes_a_snapshot_once_lost_shards_have_stalled_its_catch_up() {
     cluster.run_until_delivered();
 }
 
+fn list_warnings(cluster: &Cluster, node: NodeId) -> Vec<Warning> {
+    cluster.nodes[node.index()].replica.status_view().get_status().warnings
+}
+
+fn restart_with_rejoin(cluster: &mut Cluster, node: NodeId) {
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(node, cluster.nodes[node.index()].file_system.clone(), settings);
+}
+
 /// `LIAR` sends `node` nothing. Of the two other peers, only node 0 calls its floor stable.
-fn assert_rejoin_succeeds_with_two_offers(cluster: &mut Cluster, node: NodeId) {
+fn leave_two_offers(cluster: &mut Cluster, node: NodeId) {
     cluster.blocked_link = Some((LIAR, node));
     cluster.falsify_offer = |sender, offer| {
         offer.floor[0] = Height(if sender == NodeId(0) { 30 } else { 29 });
         offer.stable.clone_from(&offer.floor);
     };
-    let list_warnings =
-        |it: &Cluster| it.nodes[node.index()].replica.status_view().get_status().warnings;
-    cluster.run_until(|it| list_warnings(it).contains(&Warning::RejoinNeeded));
-    let settings = Settings { is_rejoining: true, ..Settings::default() };
-    cluster.restart_node(node, cluster.nodes[node.index()].file_system.clone(), settings);
-    cluster.run_until_delivered();
-    assert!(!list_warnings(cluster).contains(&Warning::RejoinNeeded));
 }
 
 #[test]
@@ -238,16 +240,131 @@ fn g5_abandoned_node_rejoins_although_f_peers_are_silent() {
     abandon_absent_node(&mut cluster);
     publish_batches(&mut cluster, 1..=30);
     cluster.reconnect_node();
-    assert_rejoin_succeeds_with_two_offers(&mut cluster, ABSENT);
+    leave_two_offers(&mut cluster, ABSENT);
+    cluster.run_until(|it| list_warnings(it, ABSENT).contains(&Warning::RejoinNeeded));
+    restart_with_rejoin(&mut cluster, ABSENT);
+    cluster.run_until_delivered();
+    assert!(!list_warnings(&cluster, ABSENT).contains(&Warning::RejoinNeeded));
 }
 
 #[test]
-fn g5_node_that_too_few_offers_block_asks_for_a_rejoin() {
+fn g5_forwarded_release_of_a_silent_member_proves_a_floor_stable() {
     let mut cluster = Cluster::new(OPTIONS);
     publish_batches(&mut cluster, 1..=30);
-    cluster.nodes[RECOVERING.index()].file_system = MemoryFileSystem::new();
-    cluster.reopen_node(RECOVERING, None);
-    assert_rejoin_succeeds_with_two_offers(&mut cluster, RECOVERING);
+    leave_two_offers(&mut cluster, RECOVERING);
+    replace_disk(&mut cluster, RECOVERING);
+    assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+    assert!(!list_warnings(&cluster, RECOVERING).contains(&Warning::RejoinNeeded));
+}
+
+/// Three of five floors are beyond what `ABSENT` has, as if those peers had lost their base.
+#[test]
+fn g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned() {
+    let mut cluster = create_seven_nodes(OPTIONS);
+    publish_across_departure(&mut cluster);
+    cluster.falsify_offer = |sender, offer| {
+        if sender > LIAR {
+            offer.floor.clone_from(&offer.released);
+        }
+    };
+    replace_disk(&mut cluster, RECOVERING);
+    restart_with_rejoin(&mut cluster, RECOVERING);
+    run_for(&mut cluster, 65);
+    assert!(
+        !cluster.nodes[RECOVERING.index()].reader.get_earliest_cursor().covers(create_id(0, 31))
+    );
+    assert_eq!(list_warnings(&cluster, RECOVERING), [Warning::SnapshotHeld(ABSENT)]);
+    let replica = &mut cluster.nodes[RECOVERING.index()].replica;
+    replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), true).unwrap();
+    cluster.run_until_delivered();
+}
+
+#[test]
+fn g5_rejoin_ends_once_the_node_is_current_even_if_a_peer_is_down() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.blocked_link = Some((LIAR, ABSENT));
+    restart_with_rejoin(&mut cluster, ABSENT);
+    publish_batches(&mut cluster, 1..=5);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 6..=40);
+    cluster.reconnect_node();
+    run_for(&mut cluster, 15);
+    assert_eq!(list_warnings(&cluster, ABSENT), [Warning::RejoinNeeded]);
+}
+
+/// Every peer offers a floor beyond `ABSENT` and still has all batches, as with an archive.
+#[test]
+fn g5_rejoin_is_neither_requested_nor_applied_while_catch_up_progresses() {
+    for is_rejoining in [false, true] {
+        let mut cluster = Cluster::new(SMALL_OPTIONS);
+        cluster.isolate_node(ABSENT);
+        abandon_absent_node(&mut cluster);
+        publish_batches(&mut cluster, 1..=30);
+        cluster.falsify_offer = |_, offer| offer.floor.clone_from(&offer.stable);
+        if is_rejoining {
+            restart_with_rejoin(&mut cluster, ABSENT);
+        }
+        // The first batch takes 10 s to arrive.
+        cluster.nodes[ABSENT.index()].replica.handle_disk_full(true);
+        cluster.reconnect_node();
+        run_for(&mut cluster, 10);
+        assert!(
+            !cluster.nodes[ABSENT.index()].reader.get_delivered_cursor().covers(create_id(0, 30))
+        );
+        assert_eq!(list_warnings(&cluster, ABSENT), []);
+        cluster.nodes[ABSENT.index()].replica.handle_disk_full(false);
+        cluster.run_until_delivered();
+        assert_eq!(read_retained(&cluster, ABSENT).len(), 30);
+    }
+}
+
+#[test]
+fn g1_empty_disk_learns_without_a_snapshot_what_an_absent_node_has_released() {
+    let mut cluster = create_seven_nodes(SMALL_OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.isolate_node(ABSENT);
+    replace_disk(&mut cluster, RECOVERING);
+    let status = cluster.nodes[RECOVERING.index()].replica.status_view().get_status();
+    assert_eq!(status.retention.shares.held_bytes.get("firm-0").copied().unwrap_or(0), 0);
+}
+
+#[test]
+fn g4_reinstated_node_holds_what_its_peers_still_have() {
+    let mut cluster = Cluster::new(REPLAY_OPTIONS);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 1..=30);
+    for node in [0, 1, 3].map(NodeId) {
+        let replica = &mut cluster.nodes[node.index()].replica;
+        replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), false).unwrap();
+        cluster.run_step();
+    }
+    cluster.reopen_node(NodeId(0), None);
+    run_for(&mut cluster, 45);
+    for node in [0, 1, 3].map(NodeId) {
+        assert_eq!(read_retained(&cluster, node).len(), 30, "node {node}");
+    }
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+}
+
+#[test]
+fn g4_consumer_holds_what_was_released_during_its_abandonment() {
+    let (mut cluster, name) = (Cluster::new(REPLAY_OPTIONS), ConsumerName::default());
+    let commit_cursor = |cluster: &mut Cluster, sequence| {
+        let cursor = [create_id(0, sequence)].into_iter().collect();
+        cluster.nodes[0].replica.commit_cursor(CommitId(0), name.clone(), cursor).unwrap();
+        run_for(cluster, 45);
+        read_retained(cluster, NodeId(0)).len()
+    };
+    cluster.nodes[0].replica.declare_consumers([name.clone()].into());
+    publish_batches(&mut cluster, 1..=2);
+    let holder = Holder::Consumer(name.clone());
+    cluster.nodes[0].replica.set_abandoned(CommitId(0), &holder, true).unwrap();
+    publish_batches(&mut cluster, 3..=40);
+    assert!(commit_cursor(&mut cluster, 2) >= 38);
+    assert!((10..20).contains(&commit_cursor(&mut cluster, 30)));
 }
 
 /// Returns whether `RECOVERING` catches up after a disk loss during which every peer restarts.

@@ -22,8 +22,8 @@ use super::peers::Peers;
 use super::retention::shares::follow_settling_peer;
 use crate::crypto::SigningKey;
 use crate::crypto::signed::{Hashed, Signed};
-use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::{Ack, AckStatement, Progress, ReleaseProof};
 use crate::types::batch::VerifiedBatch;
 use crate::types::header::{Header, Tip};
@@ -231,6 +231,9 @@ impl Recovery {
     pub(super) fn handle_lost_statement(&mut self, state: &mut DurableState, outbox: &mut Outbox) {
         if !state.is_recovering() {
             outbox.append_record(state, Record::DiskLoss);
+            if !self.can_sign() {
+                drop_uncertified_batches(state, outbox);
+            }
         }
         if self.can_sign() {
             self.mode = Mode::Halted;
@@ -282,6 +285,17 @@ impl Recovery {
         let ack = tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
         let proof = self.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
         ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())
+    }
+}
+
+/// S3: a backup may hold an unsynced batch that never left the node, which then signed another at
+/// that height. Keeping it would be evidence (B7). Peers return every batch that can be certified.
+pub(super) fn drop_uncertified_batches(state: &mut DurableState, outbox: &mut Outbox) {
+    let chain = state.own_chain();
+    let height = chain.certified_height();
+    if state.is_recovering() && chain.evidence.is_none() && chain.stored_height() > height {
+        let truncation = RecoveryRecord::Truncation { chain: state.node(), height };
+        outbox.append_record(state, Record::Recovery(truncation));
     }
 }
 

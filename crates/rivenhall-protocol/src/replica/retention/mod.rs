@@ -135,6 +135,9 @@ impl Retention {
             released: state.released_heights().to_vec(),
             archived: self.get_verified_heights(state),
             stable: self.peer_progress.stable.clone(),
+            holding_peers: self.peer_progress.holding_peers.clone(),
+            lagging_cursor: (state.list_lagging_consumers().map(|(_, cursor)| cursor.clone()))
+                .reduce(|first, second| first.intersect(&second)),
             released_by_all: snapshots.released_by_all.clone(),
             peer_releases,
             refetched: fetcher.refetcher.take_results(),
@@ -190,7 +193,11 @@ impl Retention {
             .filter(|(_, released)| !covers_heights(released, awaited))
             .map(|(peer, _)| Holder::Node(peer));
         let is_released = covers_heights(state.released_heights(), awaited);
+        let lagging = (state.list_lagging_consumers())
+            .filter(|_| is_released && report.awaited.is_some() && report.archive.is_none())
+            .map(|(name, _)| ReleaseBlocker::Consumer(name.clone()));
         let local = state.list_release_blockers().into_iter().filter(|_| !is_released);
+        let local = local.chain(lagging);
         let mut holders = Vec::from_iter(local.map(|blocker| match blocker {
             ReleaseBlocker::Consumer(name) => Holder::Consumer(name),
             ReleaseBlocker::Archive => Holder::Archive,

@@ -19,6 +19,7 @@ pub(super) struct PeerProgress {
     pub(super) stable: Vec<Height>,
     pub(super) quorum_delivered: Vec<Height>,
     pub(super) correctable: Vec<Height>,
+    pub(super) holding_peers: Vec<NodeId>,
     /// G5: the store raises the peers' releases to this only together with their proofs.
     released_by_all: Vec<Height>,
     next_scan_at: Duration,
@@ -32,9 +33,14 @@ impl PeerProgress {
         releases: Releases,
         released_by_all: &[Height],
     ) -> Vec<Option<ReleaseProof>> {
-        if now < self.next_scan_at && released_by_all == self.released_by_all {
+        let holding_peers = Vec::from_iter(releases.state.list_holding_peers());
+        if now < self.next_scan_at
+            && released_by_all == self.released_by_all
+            && holding_peers == self.holding_peers
+        {
             return Vec::new();
         }
+        self.holding_peers = holding_peers;
         let (tally, committee) = (releases.tally, releases.state.committee());
         self.next_scan_at = now + committee.scan_interval();
         released_by_all.clone_into(&mut self.released_by_all);
@@ -89,12 +95,10 @@ impl Releases<'_> {
 
     /// The peers that hold retention. The heights are empty while no release of a peer counts.
     pub(super) fn list_peer_releases(&self) -> impl Iterator<Item = (NodeId, &[Height])> {
-        (self.state.committee().node_ids())
-            .filter(|&peer| peer != self.state.node() && !self.state.is_abandoned(peer))
-            .map(|peer| {
-                let release = self.find_peer_release(peer);
-                (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
-            })
+        self.state.list_holding_peers().map(|peer| {
+            let release = self.find_peer_release(peer);
+            (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
+        })
     }
 }
 

@@ -7,7 +7,9 @@
 //! moving, and each transfer that it overtakes starts again, until `retention reinstate`.
 
 mod attester;
+mod catch_up;
 mod selection;
+mod stability;
 mod transfer;
 
 use std::sync::Arc;
@@ -26,8 +28,9 @@ use crate::types::committee::Committee;
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::output::{Outgoing, Output};
-use crate::types::position::{compute_intersection, is_within, raise_heights};
+use crate::types::position::{compute_intersection, compute_union, is_within, raise_heights};
 use crate::types::query::Query;
+use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
 use crate::wire::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer, SnapshotPart};
 
@@ -42,19 +45,21 @@ pub(super) struct Snapshots {
     selection: Selection,
     /// Deliveries pause while storage links the snapshot to the delivered batches (D3).
     pub(super) is_installing: bool,
-    /// G1: the part of the last snapshot that every node has released. An absent node cannot state
-    /// that again after this node's disk loss.
+    /// G1: what peers have shown every node to have released. An absent node cannot state that
+    /// again after this node's disk loss.
     pub(super) released_by_all: Vec<Height>,
+    /// Whether a recovery has happened since `2f + 1` peers last stated that.
+    is_release_lost: bool,
     /// The `released_by_all` of this node's offers, which reads n² heights, and when it was computed.
     offered_release: Option<(Duration, Vec<Height>)>,
     /// What an honest peer had delivered at the last tick.
     target: Vec<Height>,
-    /// Whether `2f + 1` peers had acked by then, so that liars could not lower `target`.
-    is_target_reliable: bool,
     /// Every peer answers a poll with an ack, which must not keep a lagging node behind.
     tick_interval: Duration,
     tick_at: Option<Duration>,
     transfer: Option<Transfer>,
+    /// Whether `transfer` skips batches that this node has not released.
+    is_rejoin_transfer: bool,
     progressed_at: Duration,
     stall_timeout: Duration,
     failed_searches: Vec<CopySearch>,
@@ -71,9 +76,17 @@ impl Snapshots {
         self.selection.raise_signed_release(&ack.progress.released);
     }
 
-    fn adopt_released_by_all(&mut self, snapshot_position: &[Height], committee: &Committee) {
-        let released = self.selection.find_released_by_all(committee);
-        let mut heights = compute_intersection(&released, snapshot_position);
+    /// `--rejoin` applies only to the absence before this start.
+    pub(super) fn handle_current(&mut self) {
+        self.selection.is_rejoining = false;
+    }
+
+    fn adopt_released_by_all(
+        &mut self,
+        snapshot_position: Option<&[Height]>,
+        state: &DurableState,
+    ) {
+        let mut heights = self.selection.find_released_by_all(snapshot_position, state);
         raise_heights(&mut heights, &self.released_by_all);
         self.released_by_all = heights;
     }
@@ -101,11 +114,20 @@ impl Snapshots {
                 if let Some(ack) = tally.get_newest_ack(peer).cloned().map(PeerMessage::Ack) {
                     outbox.push_output(Output::Send(peer, Outgoing::Message(ack)));
                 }
-                if let Some(offer) = self.create_offer(now, peer, report, state.committee()) {
+                if let Some(offer) = self.create_offer(now, peer, report, state) {
                     send_message(peer, SnapshotMessage::Offer(offer), outbox);
                 }
             }
             SnapshotMessage::Offer(offer) => self.selection.handle_offer(peer, offer, state),
+            SnapshotMessage::ReleaseRequest(member) => {
+                let release = report.peer_releases.get(member.index());
+                if let Some(proof) = release.and_then(|it| it.proof.clone()) {
+                    send_message(peer, SnapshotMessage::Release(Box::new(proof)), outbox);
+                }
+            }
+            SnapshotMessage::Release(proof) => {
+                self.selection.handle_release_proof(proof, state.committee());
+            }
             &SnapshotMessage::Request { ref chunk, is_body_needed } => {
                 if is_within(&chunk.position, &state.get_position()) {
                     let request = Request { peer, chunk: chunk.clone(), is_body_needed };
@@ -128,21 +150,25 @@ impl Snapshots {
         now: Duration,
         peer: NodeId,
         report: &MaintenanceReport,
-        committee: &Committee,
+        state: &DurableState,
     ) -> Option<SnapshotOffer> {
-        let floor = report.snapshot_floor.clone()?;
+        let (floor, committee) = (report.snapshot_floor.clone()?, state.committee());
         let release = report.peer_releases.get(peer.index())?.clone();
         self.offered_release.take_if(|(time, _)| now >= *time + committee.scan_interval());
         let (_, released_by_all) = self.offered_release.get_or_insert_with(|| {
-            let releases = report.peer_releases.iter().map(|it| &it.heights);
-            (now, releases.fold(report.stable.clone(), |all, it| compute_intersection(&all, it)))
+            // This node needs nothing below its floor, even before its consumers have committed.
+            let unneeded = compute_union(&report.stable, &floor);
+            let releases = committee.node_ids().zip(report.peer_releases.iter());
+            let releases = releases.filter(|&(member, _)| member != state.node());
+            (now, releases.fold(unneeded, |all, (_, it)| compute_intersection(&all, &it.heights)))
         });
         Some(SnapshotOffer {
             floor,
+            deleted: report.deleted.clone(),
             is_missing_shards: report.is_missing_shards,
             released: release.heights,
             release_proof: release.proof.map(Box::new),
-            stable: report.stable.clone(),
+            stable: compute_union(&report.stable, released_by_all),
             released_by_all: released_by_all.clone(),
         })
     }
@@ -174,11 +200,12 @@ impl Snapshots {
         }
     }
 
-    pub(super) fn is_rejoin_needed(&self) -> bool {
-        self.selection.is_rejoin_needed()
+    pub(super) fn list_warnings(&self) -> impl Iterator<Item = Warning> {
+        self.selection.warnings.iter().cloned()
     }
 
     pub(super) fn advance(&mut self, report: &MaintenanceReport, view: View, outbox: &mut Outbox) {
+        self.is_release_lost |= view.state.is_recovering();
         if self.tick_at.take_if(|time| *time <= view.now).is_some() {
             self.run_tick(report, view, outbox);
         }
@@ -198,7 +225,8 @@ impl Snapshots {
             if snapshot.headers.iter().any(|header| is_lost_header(header, state)) {
                 recovery.handle_lost_statement(state, outbox);
             }
-            self.adopt_released_by_all(&snapshot.headers.get_position(), state.committee());
+            self.adopt_released_by_all(Some(&snapshot.headers.get_position()), state);
+            self.selection.is_rejoining &= !self.is_rejoin_transfer;
             self.is_installing = true;
             outbox.push_output(Output::Query(Query::InstallSnapshot(snapshot)));
         }
@@ -212,25 +240,26 @@ impl Snapshots {
         let View { now, state, tally, .. } = view;
         let (committee, delivered) = (state.committee(), state.get_position());
         let is_lagging = !is_within(&self.target, &delivered);
-        self.selection.is_rejoining &= is_lagging || !self.is_target_reliable;
-        let peers = committee.node_ids().filter(|&peer| peer != state.node());
-        self.is_target_reliable = peers.filter_map(|peer| tally.get_newest_ack(peer)).count()
-            > 2 * committee.max_faulty();
         self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
-        // After a restart, only offers can show that no node needs the skipped batches.
-        if let Some(floor) = report.snapshot_floor.as_ref().filter(|_| report.is_missing_shards) {
-            self.adopt_released_by_all(floor, committee);
+        // After a disk loss or a skip, only offers can show what an absent node has released.
+        if self.is_release_lost || report.is_missing_shards {
+            self.adopt_released_by_all(None, state);
+            self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
-        if is_lagging || report.is_missing_shards {
+        if is_lagging || self.is_release_lost || report.is_missing_shards {
             let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
             outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
         } else {
             self.selection.clear_offers();
         }
-        let Self { selection, target, transfer, .. } = self;
-        let position = selection.select_position(now, target, transfer.is_some(), state);
+        let is_disk_full = outbox.space.is_low(state);
+        self.selection.update_catch_up(self.tick_interval, is_disk_full, &self.target, state);
+        let position = self.selection.select_position(&self.target, view);
         self.update_transfer(now, position, &delivered, state);
 
+        for (peer, member) in self.selection.list_release_requests() {
+            send_message(peer, SnapshotMessage::ReleaseRequest(member), outbox);
+        }
         for search in self.failed_searches.drain(..) {
             outbox.push_output(Output::Query(Query::FindCopies(Box::new(search))));
         }
@@ -250,6 +279,9 @@ impl Snapshots {
         state: &DurableState,
     ) {
         self.failed_searches.retain(|search| state.is_awaiting(search));
+        if self.is_rejoin_transfer && !self.selection.may_skip_unreleased(delivered) {
+            self.transfer.take_if(|transfer| !transfer.is_storing);
+        }
         match &self.transfer {
             None if self.is_installing => return,
             None => self.stall_timeout = MIN_STALL_TIMEOUT,
@@ -270,6 +302,8 @@ impl Snapshots {
                 SnapshotPart::Outlines { after: search.after.clone() },
             )
         };
+        self.is_rejoin_transfer = (position.as_ref())
+            .is_some_and(|it| !is_within(it, &self.selection.find_proven_release(state)));
         self.transfer = (position.map(|position| Transfer::new(position, SnapshotPart::Headers)))
             .or_else(|| self.failed_searches.first().map(create_repair));
         self.progressed_at = now;

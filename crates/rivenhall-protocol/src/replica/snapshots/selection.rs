@@ -5,80 +5,65 @@
 //! | Limit | Protects | Lifted |
 //! |---|---|---|
 //! | Delivered by an honest peer | The transfer, which peers must attest | Never |
-//! | Released by this node | Its named consumers | By `--rejoin` |
-//! | Stable at an honest peer | An absent node's batches (P1) | Once it has blocked the node |
+//! | Released by this node | Its named consumers | By `--rejoin`, once catch-up has failed |
+//! | Stable | An absent node's batches (P1) | By abandoning that node |
 //!
 //! With `2f + 1` honest floors, a false one adds no more batches than those differ by. If at most
 //! `f` peers lie, are stopped or lag, the floors of the other `2f` decide how the selection ends:
 //!
 //! - At most `f` are beyond what the node has delivered. The other `f` peers hold all that it
 //!   lacks, whole or as `k <= f` shards, so it needs no snapshot.
-//! - `f + 1` are within its release, and `2f + 1` peers respond. After the timeouts only the
-//!   release limits the position, and `f + 1` of the earliest floors belong to peers that attest
-//!   it.
-//! - Otherwise the status asks for `--rejoin`, which leads to the previous case.
+//! - `f + 1` are within its release and stable, which their peers prove. Then `f + 1` of the
+//!   earliest floors belong to peers that attest the position.
+//! - Otherwise the status asks for `--rejoin`, or names the member that has not released a floor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::catch_up::CatchUp;
+use super::stability::MemberReleases;
+use crate::replica::view::View;
 use crate::state::DurableState;
+use crate::types::ack::ReleaseProof;
 use crate::types::committee::Committee;
 use crate::types::ids::{Height, NodeId};
 use crate::types::position::{compute_intersection, compute_union, is_within, raise_heights};
+use crate::types::warning::Warning;
 use crate::wire::snapshot_message::SnapshotOffer;
 
-/// How long the peers get to agree on what is stable. Their offers differ in age, and each follows
-/// a maintenance step, which an idle node runs once a second.
-const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the peers get to send their offers and proofs. Each offer follows a maintenance step,
+/// which an idle node runs once a second.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long they get to attest a chunk. It is far above the time for building one.
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long catch-up (R5) gets to deliver a batch. It is far above the time for one range.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
-/// By then no position that the node may take has been attested.
-const WARNING_TIMEOUT: Duration = ATTESTATION_TIMEOUT.saturating_mul(2);
+/// How long `--rejoin` tries the `f + 1` earliest floors, before it assumes a liar among them.
+const EARLIEST_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Selection {
-    /// The operator allows this node to skip to any position that peers attest.
+    /// The operator allows this node one skip over batches that it has not released.
     pub(super) is_rejoining: bool,
-    /// The result of the last [`Self::select_position`].
-    is_rejoin_needed: bool,
+    /// The results of the last [`Self::select_position`].
+    pub(super) warnings: Vec<Warning>,
+    /// By peer, the members that are not known to have released its floor.
+    floor_holders: BTreeMap<NodeId, Vec<NodeId>>,
     /// The most that this node has released in the acks that peers have returned to it.
     signed_release: Vec<Height>,
+    member_releases: MemberReleases,
+    request_round: usize,
     offers: BTreeMap<NodeId, SnapshotOffer>,
+    /// The peers that have sent an offer since the last tick that counted as a stall.
+    recent_responders: BTreeSet<NodeId>,
     /// Since when the node has needed a snapshot, without a chunk or another peer's first offer.
     blocked_since: Option<Duration>,
     catch_up: CatchUp,
 }
 
-/// The progress towards a fixed target, which a liar cannot feign by extending its chain.
-#[derive(Clone, Debug, Default)]
-struct CatchUp {
-    target: Vec<Height>,
-    reached: Vec<Height>,
-    progressed_at: Duration,
-}
-
-impl CatchUp {
-    fn update_progress(&mut self, now: Duration, delivered: &[Height], target: &[Height]) {
-        let is_complete = is_within(&self.target, delivered);
-        if is_complete {
-            self.target = target.to_vec();
-        }
-        let reached = compute_intersection(delivered, &self.target);
-        if is_complete || reached != self.reached {
-            (self.reached, self.progressed_at) = (reached, now);
-        }
-    }
-}
-
 impl Selection {
     pub(super) fn new(is_rejoining: bool) -> Self {
         Self { is_rejoining, ..Self::default() }
-    }
-
-    pub(super) fn is_rejoin_needed(&self) -> bool {
-        self.is_rejoin_needed
     }
 
     pub(super) fn raise_signed_release(&mut self, released: &[Height]) {
@@ -99,6 +84,7 @@ impl Selection {
         {
             self.raise_signed_release(&proof.progress.released);
         }
+        self.recent_responders.insert(peer);
         if self.offers.insert(peer, offer.clone()).is_none() {
             self.handle_progress();
         }
@@ -108,62 +94,134 @@ impl Selection {
         self.blocked_since = None;
     }
 
+    pub(super) fn count_offers(&self) -> usize {
+        self.offers.len()
+    }
+
     pub(super) fn clear_offers(&mut self) {
         self.offers.clear();
+    }
+
+    pub(super) fn handle_release_proof(&mut self, proof: &ReleaseProof, committee: &Committee) {
+        if !self.floor_holders.is_empty() {
+            self.member_releases.insert_proof(proof, committee);
+        }
+    }
+
+    /// Each peer whose floor is not known to be stable, with the next member to ask it about.
+    pub(super) fn list_release_requests(&mut self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.request_round += 1;
+        (self.floor_holders.iter())
+            .map(|(&peer, holders)| (peer, holders[self.request_round % holders.len()]))
+    }
+
+    /// Runs once per tick, which adds `tick_interval` to a stall if an honest peer has responded.
+    pub(super) fn update_catch_up(
+        &mut self,
+        tick_interval: Duration,
+        is_disk_full: bool,
+        target: &[Height],
+        state: &DurableState,
+    ) {
+        let (delivered, mut elapsed) = (state.get_position(), Duration::ZERO);
+        let is_connected = self.recent_responders.len() > state.committee().max_faulty();
+        if is_connected && !(is_disk_full && self.has_source(&delivered)) {
+            self.recent_responders.clear();
+            elapsed = tick_interval;
+        }
+        self.catch_up.update_progress(elapsed, &delivered, target);
+    }
+
+    /// Whether a peer claims to have every batch above `delivered`, in its log or its archive.
+    fn has_source(&self, delivered: &[Height]) -> bool {
+        self.offers.values().any(|offer| is_within(&offer.deleted, delivered))
+    }
+
+    /// For how long catch-up has counted as failed. A false source only delays that.
+    fn get_failure_duration(&self, delivered: &[Height]) -> Option<Duration> {
+        let timeout = if self.has_source(delivered) { CATCH_UP_TIMEOUT } else { OFFER_TIMEOUT };
+        self.catch_up.stall_duration.checked_sub(timeout)
+    }
+
+    pub(super) fn may_skip_unreleased(&self, delivered: &[Height]) -> bool {
+        self.is_rejoining && self.get_failure_duration(delivered).is_some()
     }
 
     /// The position of the snapshot that this node needs, if it needs one and may take it. An
     /// honest peer has delivered `target`.
     pub(super) fn select_position(
         &mut self,
-        now: Duration,
         target: &[Height],
-        is_transferring: bool,
-        state: &DurableState,
+        View { now, state, tally, .. }: View,
     ) -> Option<Vec<Height>> {
         let (committee, delivered) = (state.committee(), state.get_position());
-        self.catch_up.update_progress(now, &delivered, target);
-        if !self.is_snapshot_needed(now, &delivered, committee) {
-            (self.blocked_since, self.is_rejoin_needed) = (None, false);
+        self.warnings.clear();
+        self.floor_holders.clear();
+        if !self.is_snapshot_needed(&delivered, committee) {
+            self.blocked_since = None;
             return None;
         }
         let blocked_duration = now - *self.blocked_since.get_or_insert(now);
+        let failure_duration = self.get_failure_duration(&delivered);
         let released = self.find_proven_release(state);
         let mut limit = target.to_vec();
-        if !self.is_rejoining {
+        let mut floor_count = 2 * committee.max_faulty() + 1;
+        if !self.may_skip_unreleased(&delivered) {
             limit = compute_intersection(&limit, &released);
+        } else if failure_duration < Some(EARLIEST_POSITION_TIMEOUT) {
+            floor_count = committee.max_faulty() + 1;
         }
-        // Among 2f + 1 offers, f + 1 are honest, so liars alone cannot block the node.
-        let may_skip_unstable = self.is_rejoining || self.offers.len() > 2 * committee.max_faulty();
-        let timeout = if is_transferring { ATTESTATION_TIMEOUT } else { AGREEMENT_TIMEOUT };
-        if !may_skip_unstable || blocked_duration < timeout {
-            let stable = compute_union(&self.find_proven_stable(committee), &delivered);
-            limit = compute_intersection(&limit, &stable);
+        self.member_releases.insert_acks(tally, committee);
+        let stable = compute_union(&self.find_proven_stable(target, state), &delivered);
+        for (&peer, SnapshotOffer { floor, .. }) in &self.offers {
+            if is_within(floor, &limit) && !is_within(floor, &stable) {
+                self.floor_holders.insert(peer, self.member_releases.list_holders(floor, state));
+            }
         }
-        let floors = self.list_floors_within(&limit);
-        let is_floor_excluded = floors.len() < self.list_floors_within(target).len();
-        let position = unite_earliest_floors(floors, committee)
+        let floors = self.list_floors_within(&compute_intersection(&limit, &stable));
+        let position = unite_earliest_floors(floors, floor_count, committee)
             .filter(|position| !is_within(position, &delivered));
+
+        let is_unattested = blocked_duration >= ATTESTATION_TIMEOUT;
+        if failure_duration.is_some() && (position.is_none() || is_unattested) {
+            let holders = self.floor_holders.values().min_by_key(|holders| holders.len());
+            self.warnings.extend(holders.into_iter().flatten().copied().map(Warning::SnapshotHeld));
+        }
         let is_abandoned = position.is_none() && self.has_honest_floor_beyond(&released, committee);
-        self.is_rejoin_needed = !self.is_rejoining
-            && (is_abandoned || (is_floor_excluded && blocked_duration >= WARNING_TIMEOUT));
+        let is_floor_unreleased =
+            self.list_floors_within(&limit).len() < self.list_floors_within(target).len();
+        if !self.is_rejoining
+            && failure_duration.is_some()
+            && (is_abandoned
+                || (is_floor_unreleased && blocked_duration >= 2 * ATTESTATION_TIMEOUT))
+        {
+            self.warnings.push(Warning::RejoinNeeded);
+        }
         position
     }
 
-    /// What an honest peer knows every node to have released.
-    pub(super) fn find_released_by_all(&self, committee: &Committee) -> Vec<Height> {
+    /// What every node has released, according to an honest peer or, within `snapshot_position`, to
+    /// the members' signatures.
+    pub(super) fn find_released_by_all(
+        &self,
+        snapshot_position: Option<&[Height]>,
+        state: &DurableState,
+    ) -> Vec<Height> {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.released_by_all));
-        find_proven_position(&claims, committee)
+        let mut heights = find_proven_position(&claims, state.committee());
+        if let Some(position) = snapshot_position {
+            let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
+            raise_heights(
+                &mut heights,
+                &self.member_releases.compute_released_part(position, peers),
+            );
+        }
+        heights
     }
 
     /// Whether an honest peer has deleted what this node lacks, or may have lost it.
-    fn is_snapshot_needed(
-        &self,
-        now: Duration,
-        delivered: &[Height],
-        committee: &Committee,
-    ) -> bool {
-        let is_stalled = now >= self.catch_up.progressed_at + CATCH_UP_TIMEOUT;
+    fn is_snapshot_needed(&self, delivered: &[Height], committee: &Committee) -> bool {
+        let is_stalled = self.catch_up.stall_duration >= CATCH_UP_TIMEOUT;
         let lacks_data = |offer: &&SnapshotOffer| {
             !is_within(&offer.floor, delivered) || (offer.is_missing_shards && is_stalled)
         };
@@ -179,7 +237,7 @@ impl Selection {
     }
 
     /// What this node has surely released, so that none of its named consumers needs it.
-    fn find_proven_release(&self, state: &DurableState) -> Vec<Height> {
+    pub(super) fn find_proven_release(&self, state: &DurableState) -> Vec<Height> {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.released));
         let mut released = find_proven_position(&claims, state.committee());
         raise_heights(&mut released, &self.signed_release);
@@ -188,11 +246,12 @@ impl Selection {
         released
     }
 
-    /// What is stable at an honest peer, so that no other node needs this node's copy. Floors count
-    /// too: after its own disk loss, a peer's floor is all that it knows of an absent node's releases.
-    fn find_proven_stable(&self, committee: &Committee) -> Vec<Height> {
-        let claims = self.offers.values().map(|it| compute_union(&it.stable, &it.floor));
-        find_proven_position(&Vec::from_iter(claims), committee)
+    /// What no other node needs this node's copy of: it is stable at an honest peer, or within
+    /// `target` and released by every member that this node retains data for.
+    fn find_proven_stable(&self, target: &[Height], state: &DurableState) -> Vec<Height> {
+        let claims = Vec::from_iter(self.offers.values().map(|it| &it.stable));
+        let signed = self.member_releases.compute_released_part(target, state.list_holding_peers());
+        compute_union(&find_proven_position(&claims, state.committee()), &signed)
     }
 }
 
@@ -212,15 +271,19 @@ fn find_proven_position(positions: &[impl AsRef<[Height]>], committee: &Committe
     (0..committee.size()).map(|index| find_proven_height(list_heights(index), committee)).collect()
 }
 
-/// The union of the `2f + 1` earliest `floors`, or of all if there are fewer. So it covers those of
-/// `f + 1` peers that attest, if there are as many and at most `f` others.
-fn unite_earliest_floors(mut floors: Vec<&[Height]>, committee: &Committee) -> Option<Vec<Height>> {
+/// The union of the `floor_count` earliest `floors`, or of all if there are fewer. With `2f + 1`, it
+/// covers those of `f + 1` peers that attest, if there are as many and at most `f` others.
+fn unite_earliest_floors(
+    mut floors: Vec<&[Height]>,
+    floor_count: usize,
+    committee: &Committee,
+) -> Option<Vec<Height>> {
     // Only the excess counts, so that a liar cannot offset one late chain with early ones.
     let proven = find_proven_position(&floors, committee);
     floors.sort_by_cached_key(|floor| {
         floor.iter().zip(&proven).map(|(it, proven)| it.0.saturating_sub(proven.0)).sum::<u64>()
     });
-    floors.truncate(2 * committee.max_faulty() + 1);
+    floors.truncate(floor_count);
     let start = floors.get(committee.max_faulty())?.to_vec();
     Some(floors.into_iter().fold(start, |position, floor| compute_union(&position, floor)))
 }

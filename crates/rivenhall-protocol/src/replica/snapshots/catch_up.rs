@@ -1,0 +1,35 @@
+//! How long catch-up (R5) has been without progress, although peers respond.
+
+use std::time::Duration;
+
+use crate::types::ids::Height;
+use crate::types::position::{compute_intersection, is_within};
+
+/// The progress towards a fixed target, which a liar cannot feign by extending its chain.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CatchUp {
+    target: Vec<Height>,
+    reached: Vec<Height>,
+    /// A sum of ticks, so that a pause, a partition or a full disk is not blamed on the peers' data.
+    pub(super) stall_duration: Duration,
+}
+
+impl CatchUp {
+    /// `elapsed` is the time since the last call in which the node could have fetched batches.
+    pub(super) fn update_progress(
+        &mut self,
+        elapsed: Duration,
+        delivered: &[Height],
+        target: &[Height],
+    ) {
+        let is_complete = is_within(&self.target, delivered);
+        if is_complete {
+            self.target = target.to_vec();
+        }
+        self.stall_duration += elapsed;
+        let reached = compute_intersection(delivered, &self.target);
+        if is_complete || reached != self.reached {
+            (self.reached, self.stall_duration) = (reached, Duration::ZERO);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! G4: a holder whose abandonment has ended holds everything that it lacks and the log still has,
+//! although this node has released that or called it stable meanwhile.
+
+use rivenhall_protocol::position::{compute_intersection, compute_union};
+use rivenhall_protocol::{Height, MaintenanceRequest};
+
+use super::{Maintainer, Step};
+use crate::history::get_snapshot_floor;
+use crate::reader::StoreReader;
+
+impl Maintainer {
+    /// Lowers `stable` to what the peers that are not abandoned have released. The snapshot floor
+    /// stays stable, because this node can attest no earlier position.
+    pub(super) fn lower_stable_heights(&mut self, request: &MaintenanceRequest) {
+        if request.peer_releases.is_empty() {
+            return;
+        }
+        let releases = request.holding_peers.iter().map(|it| &self.peer_releases[it.index()]);
+        let unlimited = vec![Height(u64::MAX); self.stable.len()];
+        self.released_by_peers =
+            releases.fold(unlimited, |all, it| compute_intersection(&all, &it.heights));
+        let floor = get_snapshot_floor(&Step {
+            request,
+            reader: &StoreReader::new(self.store.clone()),
+            released: &request.released,
+            stable: &self.stable,
+            peer_releases: &self.peer_releases,
+            dispensable: &self.stable,
+            is_under_pressure: false,
+        });
+        self.stable =
+            compute_intersection(&self.stable, &compute_union(&self.released_by_peers, &floor));
+    }
+
+    /// What may leave the log: the part of `request.released` that no holder needs whole.
+    pub(super) fn compute_unheld_heights(&self, request: &MaintenanceRequest) -> Vec<Height> {
+        let mut heights = request.released.clone();
+        // G3: the archive serves peers and consumers.
+        if request.archived.is_some() {
+            return heights;
+        }
+        // What is stable gets no shard.
+        let limits = self.released_by_peers.iter().zip(&self.stable);
+        for (height, (released, stable)) in heights.iter_mut().zip(limits) {
+            if released < stable {
+                *height = *released.min(height);
+            }
+        }
+        let Some(cursor) = &request.lagging_cursor else { return heights };
+        let catalog = self.store.catalog.read();
+        let consumed_count =
+            catalog.sealed.partition_point(|it| cursor.includes(&it.progress.to_cursor()));
+        let consumed = catalog.sealed[..consumed_count].last();
+        let consumed = consumed.map_or(&catalog.retired, |it| &it.progress);
+        compute_intersection(&heights, &consumed.to_position(&self.store.committee))
+    }
+
+    /// The batches that this node has skipped, or deleted without keeping a shard. An archive is
+    /// assumed to have everything.
+    pub(super) fn compute_deleted_heights(&self, request: &MaintenanceRequest) -> Vec<Height> {
+        if request.archived.is_some() {
+            return vec![Height(0); self.stable.len()];
+        }
+        let (catalog, committee) = (self.store.catalog.read(), &self.store.committee);
+        let skipped = committee.node_ids().map(|chain| catalog.progress.get_skipped(chain).height);
+        let deleted = compute_intersection(&catalog.retired.to_position(committee), &self.stable);
+        compute_union(&deleted, &Vec::from_iter(skipped))
+    }
+}
