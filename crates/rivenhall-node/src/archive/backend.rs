@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
-use rivenhall_storage::ArchiveBackend;
+use rivenhall_storage::{ArchiveBackend, ArchiveOptions};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
+
+use super::transfers::TransferLimit;
 
 /// Bounds a call to a directory, such as a stalled NFS mount. An HTTP request times out earlier.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -24,6 +25,8 @@ pub(super) struct ObjectStoreBackend {
     directory: Option<PathBuf>,
     runtime: Handle,
     stop_token: CancellationToken,
+    uploads: TransferLimit,
+    downloads: TransferLimit,
 }
 
 impl ObjectStoreBackend {
@@ -33,40 +36,51 @@ impl ObjectStoreBackend {
         runtime: Handle,
         stop_token: CancellationToken,
     ) -> Self {
-        Self { store, directory, runtime, stop_token }
+        let [uploads, downloads] =
+            [(); 2].map(|()| TransferLimit::new(ArchiveOptions::default().part_bytes));
+        Self { store, directory, runtime, stop_token, uploads, downloads }
     }
 
-    fn run_call<T, E>(&self, call: impl Future<Output = Result<T, E>>) -> io::Result<T>
-    where
-        io::Error: From<E>,
-    {
-        let call = async {
-            match tokio::time::timeout(CALL_TIMEOUT, call).await {
-                Ok(result) => Ok(result?),
-                Err(error) => Err(io::Error::new(io::ErrorKind::TimedOut, error)),
-            }
-        };
-        (self.runtime.block_on(self.stop_token.run_until_cancelled(call)))
+    fn run_call<T, E: Into<io::Error>>(
+        &self,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> io::Result<T> {
+        self.run_until_stopped(apply_timeout(call))
+    }
+
+    fn run_until_stopped<T>(&self, calls: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        (self.runtime.block_on(self.stop_token.run_until_cancelled(calls)))
             .unwrap_or_else(|| Err(io::Error::other("the node is stopping")))
     }
 }
 
+async fn apply_timeout<T, E: Into<io::Error>>(
+    call: impl Future<Output = Result<T, E>>,
+) -> io::Result<T> {
+    tokio::time::timeout(CALL_TIMEOUT, call).await?.map_err(Into::into)
+}
+
 impl ArchiveBackend for ObjectStoreBackend {
     fn get_objects(&self, keys: &[&str]) -> io::Result<Vec<Option<Bytes>>> {
-        let get_object = async |&key: &&str| match self.store.get(&key.into()).await {
+        let get_object = async |key: &str| match self.store.get(&key.into()).await {
             Ok(response) => response.bytes().await.map(Some),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error),
         };
-        self.run_call(try_join_all(keys.iter().map(get_object)))
+        self.run_until_stopped(self.downloads.run_transfers(keys.iter().map(async |key| {
+            let content = apply_timeout(get_object(key)).await?;
+            let size_bytes = content.as_ref().map_or(0, Bytes::len);
+            Ok((content, size_bytes))
+        })))
     }
 
     fn put_objects(&self, objects: &[(String, Bytes)]) -> io::Result<()> {
         let put_object = async |(key, content): &(String, Bytes)| {
-            self.store.put(&key.as_str().into(), content.clone().into()).await
+            apply_timeout(self.store.put(&key.as_str().into(), content.clone().into())).await?;
+            Ok(((), content.len()))
         };
-        self.run_call(try_join_all(objects.iter().map(put_object)))?;
-        // The first write is the public committee file, so this precedes every payload.
+        self.run_until_stopped(self.uploads.run_transfers(objects.iter().map(put_object)))?;
+        // The first writes are the ID and the public committee file, so this precedes every payload.
         let name = objects.first().and_then(|(key, _)| key.split('/').next());
         let Some(path) = self.directory.as_ref().zip(name).map(|it| it.0.join(it.1)) else {
             return Ok(());

@@ -3,6 +3,7 @@
 mod backend;
 mod config;
 mod environment;
+mod transfers;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

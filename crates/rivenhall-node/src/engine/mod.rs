@@ -7,6 +7,7 @@ mod consumers;
 mod handle;
 mod log;
 mod maintenance;
+mod queries;
 mod stage_trace;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
 use self::log::{Log, LogThread};
 pub(crate) use self::maintenance::Maintenance;
+use self::queries::QueryRunner;
 use self::stage_trace::StageTrace;
 use crate::error::NodeError;
 use crate::moderation;
@@ -48,7 +50,7 @@ pub(crate) struct Engine {
     /// The replica's time is the duration since this instant.
     clock_origin: Instant,
     log: Log,
-    store: StoreReader,
+    query_runner: QueryRunner,
     /// Run on the blocking pool. The replica bounds their number.
     queries: FuturesUnordered<JoinHandle<Answer>>,
     supervisor: Supervisor,
@@ -88,7 +90,7 @@ impl Engine {
             replica,
             clock_origin: handle.clock_origin,
             log,
-            store,
+            query_runner: QueryRunner::new(store, supervisor.clone()),
             queries: FuturesUnordered::new(),
             supervisor,
             maintenance,
@@ -257,11 +259,7 @@ impl Engine {
                         sender.enqueue(outgoing.clone());
                     }
                 }
-                Output::Query(query) => {
-                    let store = self.store.clone();
-                    self.queries
-                        .push(self.supervisor.spawn_blocking(move || store.answer_query(query)));
-                }
+                Output::Query(query) => self.queries.push(self.query_runner.spawn_query(query)),
                 Output::Committed(id) => self.commits.finish_commit(id),
                 Output::Maintain(request) => self.maintenance.submit_request(request),
                 Output::Session(session, event) => {

@@ -61,6 +61,11 @@ pub struct Copies {
 }
 
 impl CopySearch {
+    /// Equal for a search and its repetitions.
+    pub fn to_key(&self) -> (LogIndex, Vec<Height>) {
+        (self.batch, self.until.clone())
+    }
+
     pub fn find_copies<H: History>(&self, history: &H) -> Result<Copies, H::Error> {
         let mut copies = Copies::default();
         for overlaps in self.overlaps.chunk_by(|first, second| first.sibling == second.sibling) {

@@ -137,6 +137,7 @@ impl HistoryReader<'_> {
         let result = self.reader.query_index(|it| is_reached(it.get_chain(chain)), list_deliveries);
         match (result, self.archive) {
             (Err(StorageError::Deleted), Some(archive)) => {
+                self.reader.check_archive_access()?;
                 let (chunk, _) = archive.find_delivery(chain, is_reached)?;
                 // The outlines of a rebuilt index are incomplete, so they count as lost.
                 if chunk.is_rebuilt() {

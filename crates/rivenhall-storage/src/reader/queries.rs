@@ -1,18 +1,30 @@
 //! Routes a replica's queries to the code that answers them.
 
-use rivenhall_protocol::{Answer, Query};
+use rivenhall_protocol::{Answer, Copies, CopySearch, Query};
 
-use super::StoreReader;
-use crate::error::Result;
+use super::{Medium, StoreReader};
+use crate::error::{Result, StorageError};
 
 impl StoreReader {
+    /// Returns `None` if the search needs the archive.
+    pub fn find_copies_locally(&self, search: &CopySearch) -> Option<Answer> {
+        match search.find_copies(&self.to_local().open_history()) {
+            Err(StorageError::NotLocal) => None,
+            result => Some(create_search_answer(search.clone().into(), result)),
+        }
+    }
+
+    /// Fails if this reader must not wait for the archive.
+    pub(crate) fn check_archive_access(&self) -> Result<()> {
+        self.check_medium(Medium::Archive)
+    }
+
     /// May block on the disk, and may run in parallel with other queries.
     pub fn answer_query(&self, query: Query) -> Answer {
         match query {
             Query::FindCopies(search) => {
-                let copies =
-                    log_failure(search.find_copies(&self.open_history()), "search for duplicates");
-                Answer::FindCopies(search, copies)
+                let result = search.find_copies(&self.open_history());
+                create_search_answer(search, result)
             }
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(&self.store.committee)),
             // A peer chooses the chunk, so a failure is not worth a log line.
@@ -27,6 +39,10 @@ impl StoreReader {
             }
         }
     }
+}
+
+fn create_search_answer(search: Box<CopySearch>, result: Result<Copies>) -> Answer {
+    Answer::FindCopies(search, log_failure(result, "search for duplicates"))
 }
 
 fn log_failure<T>(result: Result<T>, operation: &str) -> Option<T> {

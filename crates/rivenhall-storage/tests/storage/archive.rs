@@ -1,6 +1,7 @@
 //! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
 
 mod outages;
+mod repairs;
 mod tampering;
 
 use std::collections::BTreeSet;

@@ -149,7 +149,7 @@ pub(super) fn start_faulty_archive(
 }
 
 /// A retry of the first batch of node 0.
-fn create_retry(cluster: &Cluster) -> Comparison {
+pub(super) fn create_retry(cluster: &Cluster) -> Comparison {
     let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
     let batches = subscription.read_next(usize::MAX).unwrap();
     let batch = &batches.iter().find(|it| it.delivery.chain == NODE).unwrap().batch;
