@@ -3,26 +3,37 @@
 
 use futures::future::join_all;
 use rivenhall_api::GrpcClient;
-use rivenhall_api::proto::SetAbandonedRequest;
 use rivenhall_api::proto::set_abandoned_request::Holder;
+use rivenhall_api::proto::{SetAbandonedRequest, SetAbandonedResponse};
 use rivenhall_protocol::{ConsumerName, NodeId};
 
 use crate::{Client, Error};
 
-type NodeResults = Vec<(NodeId, Result<(), Error>)>;
+type NodeResults<T = ()> = Vec<(NodeId, Result<T, Error>)>;
 
 impl Client {
     /// While `node` is abandoned, the other nodes delete data that it has not delivered.
     pub async fn set_node_abandoned(&self, node: NodeId, is_abandoned: bool) -> NodeResults {
-        self.set_abandoned(Holder::Node(node.0.into()), is_abandoned).await
+        self.set_abandoned(Holder::Node(node.0.into()), is_abandoned, drop).await
+    }
+
+    /// Ends the abandonment of `node`. Each result says whether that node of the profile has already
+    /// deleted messages that `node` had not released.
+    pub async fn reinstate_node(&self, node: NodeId) -> NodeResults<bool> {
+        self.set_abandoned(Holder::Node(node.0.into()), false, |it| it.messages_deleted).await
     }
 
     /// Lets the nodes delete what the consumer has not committed, until it has caught up.
     pub async fn abandon_consumer(&self, name: ConsumerName) -> NodeResults {
-        self.set_abandoned(Holder::Consumer(name.into()), true).await
+        self.set_abandoned(Holder::Consumer(name.into()), true, drop).await
     }
 
-    async fn set_abandoned(&self, holder: Holder, abandoned: bool) -> NodeResults {
+    async fn set_abandoned<T>(
+        &self,
+        holder: Holder,
+        abandoned: bool,
+        convert_response: fn(SetAbandonedResponse) -> T,
+    ) -> NodeResults<T> {
         let mut selectors = self.select_each_node();
         if selectors.len() > 1 {
             selectors.retain(|selector| Holder::Node(selector.endpoint().node.0.into()) != holder);
@@ -32,7 +43,10 @@ impl Client {
             async move { connection.set_abandoned(request).await }
         };
         join_all(selectors.into_iter().map(|mut selector| async move {
-            (selector.endpoint().node, selector.call_without_failover(call).await.map(drop))
+            (
+                selector.endpoint().node,
+                selector.call_without_failover(call).await.map(convert_response),
+            )
         }))
         .await
     }

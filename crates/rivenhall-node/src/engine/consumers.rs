@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rivenhall_protocol::{
-    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, Holder, InvalidInput,
+    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, Holder, InvalidInput, NodeId,
     ReleaseBlocker, Replica,
 };
 use tokio::sync::oneshot;
@@ -16,6 +16,7 @@ pub(super) enum ConsumerRequest {
     Declare(BTreeSet<ConsumerName>, oneshot::Sender<()>),
     Commit(ConsumerName, Cursor, CommitReply),
     SetAbandoned(Holder, bool, oneshot::Sender<Result<(), InvalidInput>>),
+    HasDeletedUnreleased(NodeId, oneshot::Sender<bool>),
     List(oneshot::Sender<ConsumerList>),
 }
 
@@ -52,6 +53,11 @@ impl EngineHandle {
         self.call_engine(|reply| Request::Consumer(create_request(reply))).await
     }
 
+    pub(crate) async fn has_deleted_unreleased(&self, peer: NodeId) -> Result<bool, EngineStopped> {
+        let create_request = |reply| ConsumerRequest::HasDeletedUnreleased(peer, reply);
+        self.call_engine(|reply| Request::Consumer(create_request(reply))).await
+    }
+
     pub(crate) async fn list_consumers(&self) -> Result<ConsumerList, EngineStopped> {
         self.call_engine(|reply| Request::Consumer(ConsumerRequest::List(reply))).await
     }
@@ -76,6 +82,9 @@ impl PendingCommits {
             }
             ConsumerRequest::SetAbandoned(holder, is_abandoned, reply) => {
                 self.start_commit(reply, |id| replica.set_abandoned(id, &holder, is_abandoned));
+            }
+            ConsumerRequest::HasDeletedUnreleased(peer, reply) => {
+                let _ = reply.send(replica.status_view().has_deleted_unreleased(peer));
             }
             ConsumerRequest::List(reply) => {
                 let state = replica.durable_state();

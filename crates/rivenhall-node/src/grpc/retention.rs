@@ -22,7 +22,11 @@ pub(super) async fn set_abandoned(
     service.engine.set_abandoned(holder.clone(), request.abandoned).await?.map_err(reject_input)?;
     let (client, is_abandoned) = (&caller.name, request.abandoned);
     tracing::warn!(%client, %holder, is_abandoned, "an operator has changed retention");
-    Ok(proto::SetAbandonedResponse {})
+    let messages_deleted = match holder {
+        Holder::Node(peer) if !is_abandoned => service.engine.has_deleted_unreleased(peer).await?,
+        _ => false,
+    };
+    Ok(proto::SetAbandonedResponse { messages_deleted })
 }
 
 /// The metadata distinguishes it from gRPC's own OUT_OF_RANGE for an oversized message.

@@ -395,14 +395,14 @@ impl Replica {
     }
 
     /// G4: stops or resumes retaining data for `holder`. [`Output::Committed`] follows once that is
-    /// durable.
+    /// durable, and no maintenance step can delete what a reinstated node holds.
     pub fn set_abandoned(
         &mut self,
         id: CommitId,
         holder: &Holder,
         is_abandoned: bool,
     ) -> Result<(), InvalidInput> {
-        holders::set_abandoned(id, holder, is_abandoned, &mut self.state, &mut self.outbox)
+        self.retention.set_abandoned(id, holder, is_abandoned, &mut self.state, &mut self.outbox)
     }
 
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and

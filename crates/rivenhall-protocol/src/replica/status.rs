@@ -114,6 +114,11 @@ impl<'a> StatusView<'a> {
         ProducerProgress::new(node, producer, &self.0.state)
     }
 
+    /// G4: whether this node has deleted batches that `peer` is not known to have released.
+    pub fn has_deleted_unreleased(self, peer: NodeId) -> bool {
+        self.0.retention.has_deleted_unreleased(peer)
+    }
+
     pub fn get_buffer_usage(self, member: NodeId) -> BufferUsage {
         let Replica { state, intake, tally, .. } = self.0;
         let chain = state.get_chain(member);

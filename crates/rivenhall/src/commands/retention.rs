@@ -38,23 +38,37 @@ pub(crate) enum Command {
 pub(super) async fn run(command: Command) -> Result<()> {
     let (Command::Abandon { profile, .. } | Command::Reinstate { profile, .. }) = &command;
     let client = profile.connect_client().await?;
-    let (change, results) = match command {
+    match command {
         Command::Abandon { node: Some(node), .. } => {
-            (format!("abandoned node {node}"), client.set_node_abandoned(NodeId(node), true).await)
+            let results = client.set_node_abandoned(NodeId(node), true).await;
+            print_results(results, |()| format!("abandoned node {node}"))
         }
         Command::Abandon { consumer, .. } => {
             let name = consumer.expect("the argument group requires a holder");
-            (format!("abandoned consumer {name}"), client.abandon_consumer(name).await)
+            let results = client.abandon_consumer(name.clone()).await;
+            print_results(results, |()| format!("abandoned consumer {name}"))
         }
-        Command::Reinstate { node, .. } => (
-            format!("reinstated node {node}"),
-            client.set_node_abandoned(NodeId(node), false).await,
+        Command::Reinstate { node, .. } => print_results(
+            client.reinstate_node(NodeId(node)).await,
+            |has_deleted| match has_deleted {
+                false => format!("reinstated node {node}"),
+                true => format!(
+                    "reinstated node {node}, but has already deleted messages that it had not \
+                     released; if no peer has them, the status of node {node} asks for --rejoin"
+                ),
+            },
         ),
-    };
+    }
+}
+
+fn print_results<T>(
+    results: Vec<(NodeId, Result<T, rivenhall_client::Error>)>,
+    describe_change: impl Fn(T) -> String,
+) -> Result<()> {
     let mut errors = Vec::new();
     for (node, result) in results {
-        match result {
-            Ok(()) => print_line(format_args!("node {node} has {change}"))?,
+        match result.map(&describe_change) {
+            Ok(change) => print_line(format_args!("node {node} has {change}"))?,
             Err(error) => errors.push(error.to_string()),
         }
     }

@@ -121,3 +121,15 @@ async fn node_that_skips_what_an_absent_member_lacks_warns_of_missing_shards() {
     abandon_node(&cluster, &[1], 3).await;
     cluster.wait_for_status(1, "missing_shards", false).await;
 }
+
+#[tokio::test]
+async fn reinstate_reports_whether_messages_are_already_deleted() {
+    const REINSTATE: &str = "retention reinstate --profile node-0/client.toml --node 1";
+    let cluster = start_small_cluster(&[]).await;
+    cluster.kill_node(1).await;
+    abandon_node(&cluster, &[0], 1).await;
+    assert_eq!(cluster.run(REINSTATE).await.expect_success(), "node 0 has reinstated node 1\n");
+    abandon_node(&cluster, &[0, 2, 3], 1).await;
+    exceed_budget(&cluster).await;
+    assert!(cluster.run(REINSTATE).await.expect_success().contains("already deleted messages"));
+}

@@ -10,7 +10,7 @@ use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerStat
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::ids::{Height, NodeId};
-use crate::types::maintenance::Holder;
+use crate::types::maintenance::{Holder, covers_heights};
 use crate::types::output::Output;
 
 impl Retention {
@@ -90,23 +90,36 @@ fn get_consumer<'a>(
     state.consumers().get(name).ok_or_else(|| ConsumerError::Undeclared(name.clone()))
 }
 
-pub(crate) fn set_abandoned(
-    id: CommitId,
-    holder: &Holder,
-    is_abandoned: bool,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) -> Result<(), InvalidInput> {
-    let reject = |rule| InvalidInput::new("holder", holder, rule);
-    match holder {
-        Holder::Node(node) => set_node_abandoned(*node, is_abandoned, state, outbox),
-        Holder::Consumer(name) if is_abandoned => abandon_consumer(name.clone(), state, outbox)
-            .map_err(|_| reject("the node's node.toml does not declare it")),
-        Holder::Consumer(_) => Err(reject("a consumer holds data again once it has caught up")),
-        Holder::Archive => Err(reject("remove the archive from node.toml instead")),
-    }?;
-    outbox.push_output(Output::Committed(id));
-    Ok(())
+impl Retention {
+    pub(crate) fn set_abandoned(
+        &mut self,
+        id: CommitId,
+        holder: &Holder,
+        is_abandoned: bool,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) -> Result<(), InvalidInput> {
+        let reject = |rule| InvalidInput::new("holder", holder, rule);
+        match holder {
+            Holder::Node(node) => set_node_abandoned(*node, is_abandoned, state, outbox),
+            Holder::Consumer(name) if is_abandoned => abandon_consumer(name.clone(), state, outbox)
+                .map_err(|_| reject("the node's node.toml does not declare it")),
+            Holder::Consumer(_) => Err(reject("a consumer holds data again once it has caught up")),
+            Holder::Archive => Err(reject("remove the archive from node.toml instead")),
+        }?;
+        if is_abandoned {
+            outbox.push_output(Output::Committed(id));
+        } else {
+            self.queued_reinstatements.push(id);
+        }
+        Ok(())
+    }
+
+    /// Whether this node has deleted batches that the member `peer` is not known to have released.
+    pub(crate) fn has_deleted_unreleased(&self, peer: NodeId) -> bool {
+        let release = self.report.peer_releases.get(peer.index());
+        release.is_some_and(|it| !covers_heights(&it.heights, &self.report.deleted))
+    }
 }
 
 /// Only an operator reverts this, since a liar can claim to have caught up.

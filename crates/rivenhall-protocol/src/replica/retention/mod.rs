@@ -18,7 +18,7 @@ use super::outbox::Outbox;
 use super::recovery::Recovery;
 use super::snapshots::Snapshots;
 use crate::state::DurableState;
-use crate::types::consumer::{ConsumerName, ReleaseBlocker};
+use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
 use crate::types::ids::Height;
 use crate::types::maintenance::{
     Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
@@ -43,6 +43,10 @@ pub(super) struct Retention {
     peer_progress: PeerProgress,
     is_step_running: bool,
     next_step_at: Duration,
+    /// G4: a reinstatement is confirmed by the first step that respects it. These wait for the next
+    /// step, and for the running one.
+    queued_reinstatements: Vec<CommitId>,
+    running_reinstatements: Vec<CommitId>,
     pub(super) shares: Shares,
     /// The delivered heights at the last two samples, the older first.
     delivery_samples: [Vec<Height>; 2],
@@ -101,6 +105,9 @@ impl Retention {
             self.delivery_samples[1] = state.get_position();
         }
         self.report = report;
+        for id in self.running_reinstatements.drain(..) {
+            outbox.push_output(Output::Committed(id));
+        }
         (self.is_step_running, self.next_step_at) = (false, now + delay);
     }
 
@@ -118,6 +125,7 @@ impl Retention {
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= self.next_step_at
+            || !self.queued_reinstatements.is_empty()
             || fetcher.refetcher.has_patch()
             || outbox.space.unmeasured_bytes() > interval_bytes
             || fetcher.ranges.restoration.has_ranges();
@@ -150,6 +158,7 @@ impl Retention {
             checkpoint: report.is_checkpoint_due.then(|| state.clone()),
         };
         self.is_step_running = true;
+        self.running_reinstatements.append(&mut self.queued_reinstatements);
         outbox.space.start_measurement();
         outbox.push_output(Output::Maintain(Box::new(request)));
     }
