@@ -54,6 +54,7 @@ fn main() {
     round_trip_ms.rotate_left(arguments.region.into());
     round_trip_ms.iter_mut().for_each(|row| row.rotate_left(arguments.region.into()));
     let run = CatchUpRun {
+        link_bytes_per_second: None,
         node_count: arguments.nodes,
         service_time: Duration::from_millis(arguments.service_ms),
         round_trip_ms,

@@ -21,6 +21,7 @@ fn create_run(absence_seconds: u64, catch_up_seconds: u64, cpu_factor: f64) -> C
         range_bytes: 1 << 20,
         service_time: Duration::from_millis(10),
         core_count: LIVE_CORES * cpu_factor,
+        link_bytes_per_second: None,
         fault_period: Duration::from_secs(STOP_SECOND)..returns_at,
         is_restarted: true,
         is_region_down: false,
@@ -87,4 +88,25 @@ fn r5_slow_peers_do_not_reduce_a_follower_to_one_request_at_a_time() {
     let samples = CatchUpRun { service_time, ..create_run(16, 14, 3.0) }.measure_seconds();
     let lag = samples[samples.len() - 1].lag;
     assert!(lag < Duration::from_secs(4), "{lag:?}");
+}
+
+/// The load takes a third of the link, so the backlog needs 30 s at best.
+#[test]
+fn r5_node_behind_a_slow_link_catches_up_with_few_duplicates() {
+    for (node_count, max_payload_bytes) in [(4, 4000), (13, 8000)] {
+        let mut run = CatchUpRun {
+            node_count,
+            max_payload_bytes,
+            range_bytes: 2 << 20,
+            round_trip_ms: vec![vec![2]],
+            ..create_run(60, 60, 10.0)
+        };
+        run.link_bytes_per_second = Some(3 * run.get_load_bytes() as usize);
+        let samples = run.measure_seconds();
+        let received_bytes: usize = samples.iter().map(|it| it.received_body_bytes).sum();
+        let copy_count = received_bytes as f64 / run.get_load_bytes() / run.duration.as_secs_f64();
+        let lags = Vec::from_iter(samples.iter().step_by(10).map(|sample| sample.lag));
+        println!("{node_count} nodes: {copy_count:.2} copies, lags {lags:?}");
+        assert!(lags[lags.len() - 1] < Duration::from_secs(1) && copy_count < 1.2);
+    }
 }

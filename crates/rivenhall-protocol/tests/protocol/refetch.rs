@@ -44,3 +44,16 @@ fn s1_inflated_round_trip_does_not_stall_the_repair() {
     node.run_for(10 * SECOND);
     assert_eq!(node.list_requests(FetchKind::Batches), [1, 2, 3].map(|peer| (peer, 1..=1)));
 }
+
+#[test]
+fn s1_batch_that_is_long_in_transit_is_a_patch() {
+    let fixture = Fixture::new();
+    let certified = fixture.create_chain(1, 1, "a");
+    let mut node = report_damage(&fixture, 1);
+    node.run_for(20 * SECOND);
+    node.receive_certificate(&certified);
+    node.receive_batches(&certified);
+    node.replica.handle_maintenance(node.now, MaintenanceReport::default());
+    node.advance_replica();
+    assert!(node.maintenance_request.unwrap().refetched[0].patch.is_some());
+}

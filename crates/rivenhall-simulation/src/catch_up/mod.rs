@@ -39,6 +39,8 @@ pub struct CatchUpRun {
     /// How long a peer takes to answer a request.
     pub service_time: Duration,
     pub core_count: f64,
+    /// The node's inbound link, which its busy connections share equally.
+    pub link_bytes_per_second: Option<usize>,
     /// The node does nothing during this time.
     pub fault_period: Range<Duration>,
     /// Whether it is stopped, and not only paused.

@@ -28,6 +28,8 @@ struct Connection {
     requests: VecDeque<(Duration, PeerMessage)>,
     frames: VecDeque<(Duration, Encoded)>,
     queued_bytes: usize,
+    /// The part of `queued_bytes` that has crossed the node's link.
+    transferred_bytes: usize,
     /// For fair queueing, as in [`Ingress`](crate::ingress::Ingress).
     served_bytes: usize,
     stream: TcpStream,
@@ -67,18 +69,23 @@ impl<'a> ScriptedPeers<'a> {
     /// The next frame that has arrived, with its peer and the time that it has waited.
     pub(super) fn pop_frame(&mut self) -> Option<(NodeId, Duration, Encoded)> {
         let (&peer, connection) = (self.connections.iter_mut())
-            .filter(|(_, it)| it.frames.front().is_some_and(|frame| frame.0 <= self.now))
+            .filter(|(_, it)| {
+                it.frames.front().is_some_and(|(arrives_at, frame)| {
+                    *arrives_at <= self.now && frame.size_bytes() <= it.transferred_bytes
+                })
+            })
             .min_by_key(|(_, it)| it.served_bytes)?;
         let (arrived_at, frame) = connection.frames.pop_front()?;
         self.virtual_time = self.virtual_time.max(connection.served_bytes);
         connection.served_bytes = self.virtual_time + frame.size_bytes();
         connection.queued_bytes -= frame.size_bytes();
+        connection.transferred_bytes -= frame.size_bytes();
         Some((peer, self.now - arrived_at, frame))
     }
 
     pub(super) fn advance(&mut self, now: Duration) {
         (get_round(self.now) + 1..=get_round(now)).for_each(|it| self.script.sign_batches(it));
-        self.now = now;
+        let elapsed = now - std::mem::replace(&mut self.now, now);
         let mut connections = std::mem::take(&mut self.connections);
         for (&peer, connection) in &mut connections {
             let mut frames = self.forward_feeds(peer, connection);
@@ -88,6 +95,20 @@ impl<'a> ScriptedPeers<'a> {
             frames.into_iter().for_each(|frame| self.send_frame(peer, frame, connection));
         }
         self.connections = connections;
+        self.transfer_bytes(elapsed);
+    }
+
+    fn transfer_bytes(&mut self, elapsed: Duration) {
+        let rate = self.run.link_bytes_per_second;
+        let mut free_bytes = rate.map_or(usize::MAX, |it| it * elapsed.as_millis() as usize / 1000);
+        let mut connections = Vec::from_iter(self.connections.values_mut());
+        connections.sort_by_key(|it| it.queued_bytes - it.transferred_bytes);
+        for (sharer_count, connection) in (1..=connections.len()).rev().zip(connections) {
+            let waiting_bytes = connection.queued_bytes - connection.transferred_bytes;
+            let size_bytes = waiting_bytes.min(free_bytes / sharer_count);
+            connection.transferred_bytes += size_bytes;
+            free_bytes -= size_bytes;
+        }
     }
 
     fn send_frame(&self, peer: NodeId, frame: Encoded, connection: &mut Connection) {

@@ -95,6 +95,10 @@ impl Follower {
         self.is_following() || self.missing_count >= MIN_BACKLOG_COUNT * self.known_position.len()
     }
 
+    pub(super) fn is_current(&self, now: Duration) -> bool {
+        !self.has_backlog() && self.get_lag(now) < END_LAG
+    }
+
     pub(super) fn is_active(&self) -> bool {
         !self.samples.is_empty() || self.mode != Mode::Live
     }

@@ -166,6 +166,15 @@ impl GapFetcher {
             let is_step = step.is_some() && offer.first > gap.height;
             offer.last = if is_step { target } else { offer.last.min(target) };
         }
+        // Two unanswered requests suggest that the batches are far larger than estimated.
+        let unanswered = (self.attempts.iter()).filter(|&(&other, attempt)| {
+            other != peer
+                && attempt.height == gap.height
+                && scheduler.has_request(other, self.subject())
+        });
+        if self.kind == FetchKind::Batches && unanswered.count() >= 2 {
+            offer.last = offer.first;
+        }
         self.send_request(offer, view, outbox);
         let timeout = view.peers[peer].round_trip.unwrap_or_default()
             + compute_wait_time(size_bytes, view)
@@ -186,7 +195,7 @@ impl GapFetcher {
         }
         scheduler
             .get_progress_time(peer, self.subject())
-            .is_some_and(|time| view.now < time + timeout)
+            .is_some_and(|time| view.now < time + scheduler.extend_timeout(timeout))
     }
 
     /// The height up to which this node has the data.
@@ -409,9 +418,13 @@ impl GapFetcher {
             .filter(|offer| offer.last <= height || !self.is_awaiting_space(view));
         let subject = self.subject();
         let attempt = (self.attempts.get_mut(&peer))
-            .filter(|attempt| attempt.fetch == fetch && scheduler.has_request(peer, subject))?;
-        scheduler.finish_request(peer, subject, view);
+            .filter(|attempt| attempt.fetch == fetch && scheduler.has_request(peer, subject));
+        let Some(attempt) = attempt else {
+            scheduler.handle_late_response(peer, subject, view.now);
+            return None;
+        };
         let has_progressed = remaining.is_none_or(|it| it.first > attempt.first_needed.max(height));
+        scheduler.handle_response(peer, subject, has_progressed, view);
         if has_progressed {
             attempt.failure_count = 0;
         }

@@ -153,6 +153,9 @@ impl Fetcher {
         if is_scan_due || ranges.has_input {
             ranges.advance(follower, scheduler, view, outbox);
         }
+        if is_scan_due && follower.is_current(view.now) && !scheduler.has_bulk_requests() {
+            scheduler.forget_response_times();
+        }
         asked_peer
     }
 
@@ -164,6 +167,7 @@ impl Fetcher {
         view: View,
         outbox: &mut Outbox,
     ) {
+        self.refetcher.handle_done(peer, fetch);
         let Self { scheduler, follower, ranges, .. } = self;
         let Some(gap) = self.gaps.get_mut(&(fetch.chain, fetch.kind)) else { return };
         let Some(has_progressed) = gap.handle_done(peer, fetch, scheduler, view) else { return };
@@ -182,7 +186,8 @@ impl Fetcher {
         response: RangeResponse,
         view: View,
     ) {
-        self.scheduler.finish_request(peer, Subject::Range(response.id()), view);
+        let has_data = !matches!(response, RangeResponse::Absent(_));
+        self.scheduler.handle_response(peer, Subject::Range(response.id()), has_data, view);
         self.ranges.handle_response(view.now, peer, response, &mut self.scheduler);
     }
 

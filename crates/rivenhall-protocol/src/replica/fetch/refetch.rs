@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::scheduler::{REQUEST_TIMEOUT, Scheduler};
+use super::scheduler::{MAX_TIMEOUT_EXTENSION, REQUEST_TIMEOUT, Scheduler};
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::batch::VerifiedBatch;
@@ -29,6 +29,8 @@ pub(crate) struct Refetcher {
 #[derive(Clone, Debug, Default)]
 struct Attempt {
     asked_peers: Vec<NodeId>,
+    /// The asked peers whose responses have not ended, with the time of each request.
+    unanswered: BTreeMap<NodeId, Duration>,
     timeout: Duration,
     batch: Option<Arc<VerifiedBatch>>,
     certificate: Option<Arc<VerifiedCertificate>>,
@@ -68,10 +70,20 @@ impl Refetcher {
         }
     }
 
+    pub(super) fn handle_done(&mut self, peer: NodeId, fetch: Fetch) {
+        let id = BatchId { chain: fetch.chain, height: fetch.first };
+        if let Some(attempt) =
+            self.attempts.get_mut(&id).filter(|_| fetch.kind == FetchKind::Batches)
+        {
+            attempt.unanswered.remove(&peer);
+        }
+    }
+
     pub(super) fn advance(&mut self, scheduler: &Scheduler, view: View, outbox: &mut Outbox) {
         self.attempts.retain(|&id, attempt| {
-            let is_open =
-                view.now < attempt.timeout || attempt.ask_next_peer(id, scheduler, view, outbox);
+            let is_open = view.now < attempt.timeout
+                || attempt.ask_next_peer(id, scheduler, view, outbox)
+                || attempt.extend_timeout(view);
             if !is_open {
                 self.results.push(Refetched { id, patch: None });
             }
@@ -93,6 +105,18 @@ impl Refetcher {
 }
 
 impl Attempt {
+    /// Waits while the responses of more peers than can lie are in transit, and returns whether so.
+    fn extend_timeout(&mut self, View { now, peers, state, .. }: View) -> bool {
+        let in_transit = self.unanswered.iter().filter(|&(&peer, &sent_at)| {
+            peers[peer].is_connected
+                && peers.get_transit_time(peer, sent_at, now)
+                    >= PEER_TIMEOUT.max((now - sent_at) / 2)
+                && now < sent_at + MAX_TIMEOUT_EXTENSION
+        });
+        self.timeout = now + PEER_TIMEOUT;
+        in_transit.count() > state.committee().max_faulty()
+    }
+
     /// Returns false if no peer is left.
     fn ask_next_peer(
         &mut self,
@@ -104,6 +128,7 @@ impl Attempt {
         let candidates = view.peers.connected_ids().filter(|peer| !self.asked_peers.contains(peer));
         let Some(peer) = scheduler.choose_peer(candidates, 0, view) else { return false };
         self.asked_peers.push(peer);
+        self.unanswered.insert(peer, view.now);
         // A peer can inflate its round trip without limit.
         let round_trip = view.peers[peer].round_trip.unwrap_or_default().min(REQUEST_TIMEOUT);
         self.timeout = view.now + PEER_TIMEOUT + round_trip;

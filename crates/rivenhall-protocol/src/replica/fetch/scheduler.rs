@@ -1,6 +1,10 @@
 //! All outstanding requests: the choice of the peer for each, their timeout and their byte budget.
+//!
+//! A timeout cancels nothing, so on a full link a retry only adds to the queue. Once `f + 1` peers
+//! are slow, the cause is no liar, and all timeouts grow with their response times.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,6 +21,10 @@ use crate::wire::{FetchKind, MAX_REQUESTS_PER_PEER};
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// TCP slow start needs this many round trips for a default range.
 const TIMEOUT_ROUND_TRIPS: u32 = 6;
+/// Responses that share a link differ in size, and in their index in a peer's queue.
+const RESPONSE_TIME_FACTOR: u32 = 3;
+/// With it, a default range may arrive at 140 kbit/s.
+pub(super) const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(120);
 /// A peer that timed out is preferred again to one at 100 ms after 20 s.
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
 /// Keeps a proven liar the last choice for over a minute.
@@ -57,6 +65,10 @@ struct Request {
 #[derive(Clone, Debug, Default)]
 struct Source {
     requests: BTreeMap<Subject, Request>,
+    /// Those that have timed out and may still be answered, oldest first.
+    overdue: VecDeque<(Subject, Request)>,
+    /// The longest since this node was last current. It decays as data arrives quickly.
+    response_time: Duration,
     /// The longest recent response time beyond the round trip, or penalty, as of `delayed_at`.
     peak_delay: Duration,
     delayed_at: Duration,
@@ -78,8 +90,20 @@ impl Source {
         duration * (1 << level)
     }
 
+    /// A peer answers in order, so the earlier overdue requests are lost.
+    fn take_overdue(&mut self, subject: Subject) -> Option<Request> {
+        let index = self.overdue.iter().position(|&(overdue, _)| overdue == subject)?;
+        self.overdue.drain(..=index).next_back().map(|(_, request)| request)
+    }
+
+    fn find_oldest_send_time(&self) -> Option<Duration> {
+        let overdue = self.overdue.iter().map(|(_, request)| request);
+        overdue.chain(self.requests.values()).map(|request| request.sent_at).min()
+    }
+
     fn get_delay(&self, now: Duration) -> Duration {
-        let halving_count = (now - self.delayed_at).as_secs() / DELAY_HALF_LIFE.as_secs();
+        let halving_count =
+            now.saturating_sub(self.delayed_at).as_secs() / DELAY_HALF_LIFE.as_secs();
         self.peak_delay / (1 << halving_count.min(31))
     }
 }
@@ -92,6 +116,12 @@ pub(super) struct Scheduler {
     /// From the first to the last attempt of each subject whose best candidate was busy.
     wait_periods: BTreeMap<Subject, Range<Duration>>,
     outstanding_bytes: usize,
+    /// Of the overdue requests that the present timeout would not have ended.
+    overdue_bytes: usize,
+    /// Added to every timeout, so that it covers the time that `f + 1` peers need.
+    timeout_extension: Duration,
+    /// For how long `f + 1` peers had a response in transit at the last scan.
+    transit_time: Duration,
     /// Grows with each quick response and shrinks with each slow one, so that a slow link, CPU or
     /// disk causes no timeouts.
     budget_bytes: usize,
@@ -99,7 +129,7 @@ pub(super) struct Scheduler {
     pub(super) rebuild_count: usize,
 }
 
-fn get_timeout(peer: NodeId, view: View) -> Duration {
+fn get_base_timeout(peer: NodeId, view: View) -> Duration {
     REQUEST_TIMEOUT + view.peers.get_bounded_round_trip(peer) * TIMEOUT_ROUND_TRIPS
 }
 
@@ -110,9 +140,22 @@ impl Scheduler {
             sources: vec![Source::default(); committee.size()],
             wait_periods: BTreeMap::new(),
             outstanding_bytes: 0,
+            overdue_bytes: 0,
+            timeout_extension: Duration::ZERO,
+            transit_time: Duration::ZERO,
             budget_bytes: MAX_BUDGET_BYTES / 8,
             rebuild_count: 0,
         }
+    }
+
+    /// How long a request that should make progress within `timeout` waits for another peer's help.
+    pub(super) fn extend_timeout(&self, timeout: Duration) -> Duration {
+        (timeout + self.timeout_extension).max(RESPONSE_TIME_FACTOR * self.transit_time)
+    }
+
+    /// A node that is current must not wait for a liar as long as it had to for its backlog.
+    pub(super) fn forget_response_times(&mut self) {
+        self.sources.iter_mut().for_each(|source| source.response_time = Duration::ZERO);
     }
 
     pub(super) fn has_requests(&self) -> bool {
@@ -145,7 +188,7 @@ impl Scheduler {
     }
 
     pub(super) fn has_capacity(&self) -> bool {
-        self.outstanding_bytes <= self.budget_bytes
+        self.outstanding_bytes + self.overdue_bytes <= self.budget_bytes
     }
 
     /// The candidate that is expected to answer first, in this region if one there is responsive.
@@ -212,19 +255,52 @@ impl Scheduler {
         Some(peer)
     }
 
-    pub(super) fn finish_request(&mut self, peer: NodeId, subject: Subject, view: View) {
-        let request = self.sources[peer.index()].requests.remove(&subject);
-        let Some(Request { sent_at, size_bytes, .. }) = request else { return };
+    /// Takes the end of a response, which may be late.
+    pub(super) fn handle_response(
+        &mut self,
+        peer: NodeId,
+        subject: Subject,
+        has_data: bool,
+        view: View,
+    ) {
+        self.handle_late_response(peer, subject, view.now);
+        let Some(request) = self.sources[peer.index()].requests.remove(&subject) else { return };
+        let duration = view.now - request.sent_at;
+        if has_data && duration < REQUEST_TIMEOUT / 2 {
+            // The link may have become faster, and the peers that were slow are not asked again.
+            let factor = 1.0 - request.size_bytes as f64 / MAX_BUDGET_BYTES as f64;
+            for source in &mut self.sources {
+                source.response_time = source.response_time.mul_f64(factor);
+            }
+        }
+        let source = &mut self.sources[peer.index()];
+        source.overdue.retain(|(_, overdue)| overdue.sent_at >= request.sent_at);
+        source.response_time = source.response_time.max(duration);
+        self.finish_request(peer, request, view);
+    }
+
+    pub(super) fn handle_late_response(&mut self, peer: NodeId, subject: Subject, now: Duration) {
+        let source = &mut self.sources[peer.index()];
+        // A repeated request may be the one that is answered, so it gives no sample.
+        if let Some(request) = source.take_overdue(subject)
+            && !source.requests.contains_key(&subject)
+        {
+            source.response_time = source.response_time.max(now - request.sent_at);
+        }
+    }
+
+    fn finish_request(&mut self, peer: NodeId, request: Request, view: View) {
+        let Request { sent_at, size_bytes, .. } = request;
         let round_trip = view.peers.get_bounded_round_trip(peer);
         let delay = view.now.saturating_sub(sent_at + round_trip + view.peers.input_delay());
         // A backlog queues at this end, and meets slow start. Neither is a reason to change the peer.
-        if size_bytes == 0 || delay > get_timeout(peer, view) / 3 {
+        if size_bytes == 0 || delay > get_base_timeout(peer, view) / 3 {
             self.record_delay(peer, delay, view.now);
         }
         self.outstanding_bytes -= size_bytes;
         let limit_bytes = match view.now - sent_at {
             duration if duration < MAX_QUEUE_DELAY + 3 * round_trip => MAX_BUDGET_BYTES,
-            duration if duration < get_timeout(peer, view) / 2 => BUSY_BUDGET_BYTES,
+            duration if duration < get_base_timeout(peer, view) / 2 => BUSY_BUDGET_BYTES,
             _ => MIN_BUDGET_BYTES,
         };
         let (budget_bytes, step_bytes) = (self.budget_bytes, size_bytes / 2);
@@ -246,17 +322,53 @@ impl Scheduler {
         outbox: &mut Outbox,
     ) -> Vec<(NodeId, Subject)> {
         self.wait_periods.retain(|_, period| view.now < period.end + BUSY_PEER_TIMEOUT);
+        self.update_timeouts(view);
+        self.overdue_bytes = 0;
         let mut expired = Vec::new();
-        for (peer, source) in (0..).map(NodeId).zip(&self.sources) {
-            let timeout = get_timeout(peer, view) * u32::from(view.peers[peer].is_connected);
-            let requests =
-                source.requests.iter().filter(|(_, it)| view.now >= it.sent_at + timeout);
-            expired.extend(requests.map(|(&subject, _)| (peer, subject)));
+        for (peer, source) in (0..).map(NodeId).zip(&mut self.sources) {
+            let [timeout, max_age] =
+                [self.timeout_extension, MAX_TIMEOUT_EXTENSION].map(|extension| {
+                    (get_base_timeout(peer, view) + extension)
+                        * u32::from(view.peers[peer].is_connected)
+                });
+            let is_expired = |request: &Request| view.now >= request.sent_at + timeout;
+            let mut requests =
+                Vec::from_iter(source.requests.extract_if(.., |_, it| is_expired(it)));
+            expired.extend(requests.iter().map(|&(subject, request)| (peer, subject, request)));
+            requests.sort_by_key(|(_, request)| request.sent_at);
+            source.overdue.extend(requests);
+            source.overdue.retain(|(_, request)| view.now < request.sent_at + max_age);
+            source.overdue.truncate(2 * MAX_REQUESTS_PER_PEER);
+            let arriving = source.overdue.iter().filter(|(_, request)| !is_expired(request));
+            self.overdue_bytes += arriving.map(|(_, request)| request.size_bytes).sum::<usize>();
         }
-        for &(peer, subject) in &expired {
+        for &(peer, _, request) in &expired {
             outbox.counters.increment(Counter::FetchUnanswered);
-            self.finish_request(peer, subject, view);
+            self.finish_request(peer, request, view);
+            // R3: the penalty lasts for so long that all liars together take a third of the time.
+            let factor = 2 * view.state.committee().max_faulty() as u32;
+            let delayed_at = &mut self.sources[peer.index()].delayed_at;
+            if *delayed_at == view.now && view.peers[peer].is_connected {
+                *delayed_at += self.timeout_extension * factor;
+            }
         }
-        expired
+        expired.into_iter().map(|(peer, subject, _)| (peer, subject)).collect()
+    }
+
+    /// R3: one of `f + 1` peers is honest, so liars alone extend no timeout.
+    fn update_timeouts(&mut self, View { now, peers, state, .. }: View) {
+        let list_times = |(peer, source): (NodeId, &Source)| {
+            let sent_at = source.find_oldest_send_time().unwrap_or(now);
+            let transit_time = peers.get_transit_time(peer, sent_at, now);
+            [transit_time, transit_time.max(source.response_time)]
+                .map(|it| it * u32::from(peers[peer].is_connected))
+        };
+        let mut times = Vec::from_iter((0..).map(NodeId).zip(&self.sources).map(list_times));
+        let rank = state.committee().max_faulty();
+        let [transit_time, response_time] = [0, 1]
+            .map(|index| times.select_nth_unstable_by_key(rank, |it| Reverse(it[index])).1[index]);
+        let extension = (RESPONSE_TIME_FACTOR * response_time).saturating_sub(REQUEST_TIMEOUT);
+        self.timeout_extension = extension.min(MAX_TIMEOUT_EXTENSION);
+        self.transit_time = transit_time;
     }
 }

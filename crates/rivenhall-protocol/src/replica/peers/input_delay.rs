@@ -63,6 +63,10 @@ impl InputDelayMeter {
         self.connections[peer.index()].recent_bytes > 0
     }
 
+    pub(super) fn get_delay(&self, peer: NodeId) -> Duration {
+        self.connections[peer.index()].delay
+    }
+
     /// Returns the previous delay.
     pub(super) fn replace_delay(&mut self, peer: NodeId, delay: Duration) -> Duration {
         std::mem::replace(&mut self.connections[peer.index()].delay, delay)

@@ -45,6 +45,8 @@ pub(super) struct Peer {
     /// Whether it is among the most overloaded relays of its region.
     is_excluded: bool,
     health: Health,
+    /// When a message of it last arrived without having waited in a queue.
+    drained_at: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -148,6 +150,17 @@ impl Peers {
         self[peer].health.last_received_at
     }
 
+    /// For how long the response to a request of `sent_at` may have been in transit. Later messages
+    /// of `peer` would wait behind it, so a timely one shows that it was not.
+    pub(super) fn get_transit_time(
+        &self,
+        peer: NodeId,
+        sent_at: Duration,
+        now: Duration,
+    ) -> Duration {
+        now.saturating_sub(sent_at.max(self[peer].drained_at))
+    }
+
     pub(super) fn handle_queue_delay(&mut self, peer: NodeId, delay: Duration) {
         let increase = delay.saturating_sub(self.input_delay_meter.replace_delay(peer, delay));
         // With parity, only the connections without a feed stall, which delays nothing.
@@ -163,11 +176,14 @@ impl Peers {
 
     pub(super) fn handle_message(&mut self, now: Duration, peer: NodeId) {
         self[peer].health.last_received_at = now;
+        if self.input_delay_meter.get_delay(peer) < MIN_STALL_TIMEOUT {
+            self[peer].drained_at = now;
+        }
     }
 
     pub(super) fn handle_new_ack(&mut self, now: Duration, signer: NodeId) {
         self.last_activity_at = now;
-        self.handle_message(now, signer);
+        self[signer].health.last_received_at = now;
     }
 
     /// Fetches and leases often meet a connection in slow start, which is no congestion.

@@ -176,6 +176,10 @@ impl Download {
         now: Duration,
         scheduler: &mut Scheduler,
     ) {
+        // It may answer an earlier download of this range, which timed out.
+        if let RangeResponse::Whole(_) = response {
+            self.attempts.entry(peer).or_insert(Attempt::TimedOut);
+        }
         let Some(attempt) = self.attempts.get_mut(&peer).filter(|it| **it != Attempt::Lied) else {
             return;
         };
