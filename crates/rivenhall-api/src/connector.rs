@@ -22,6 +22,8 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
+use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
+use crate::monitored_channel::MonitoredChannel;
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
 use crate::{
     CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, ReadAheadSocket, load_toml,
@@ -34,12 +36,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller may give up this early, and each of a host's addresses must have been tried by then.
 const SHORTEST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// How long a connection may be silent before it is probed with a PING.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A PING waits behind the connection's data, so it is the `SilenceTimer` that detects a dead node.
+const PING_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// With the interval, this detects a paused or unreachable node within 4 s, and still tolerates
-/// three TCP retransmissions.
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A cursor's entry in each of the status probes of one failover timeout.
+const PROBE_BYTES_PER_NODE: u64 = 128;
 
 /// 160 ms of a subscription at 100 MB/s. On a machine that is short of CPU, even a local round trip
 /// takes tens of milliseconds.
@@ -50,7 +51,8 @@ const RESPONSE_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 
 /// The generated client on one connection. Clones share the connection.
-pub type GrpcClient = BroadcastServiceClient<InterceptedService<Channel, CommitteeMetadata>>;
+pub type GrpcClient =
+    BroadcastServiceClient<InterceptedService<MonitoredChannel, CommitteeMetadata>>;
 
 /// A client profile with its committee and credentials loaded.
 ///
@@ -140,16 +142,38 @@ impl Connector {
 
     /// Opens a new connection to `endpoint`.
     pub async fn connect(&self, endpoint: &NodeEndpoint) -> Result<GrpcClient, ConnectError> {
-        let channel = self.open_channel(endpoint).await?;
+        Ok(self.connect_with_monitor(endpoint).await?.0)
+    }
+
+    /// Like [`Self::connect`], and also returns the monitor of the connection's input.
+    pub async fn connect_with_monitor(
+        &self,
+        endpoint: &NodeEndpoint,
+    ) -> Result<(GrpcClient, InputMonitor), ConnectError> {
+        let channel = self.open_monitored_channel(endpoint).await?;
+        let monitor = channel.monitor.clone();
         let digest = self.committee.digest().to_string().parse().expect("hex is ASCII");
-        Ok(BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
-            .max_decoding_message_size(transport::get_max_request_bytes(&self.committee)))
+        let client =
+            BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
+                .max_decoding_message_size(transport::get_max_request_bytes(&self.committee));
+        Ok((client, monitor))
     }
 
     /// Opens a new connection to `endpoint` for any of its services, such as the health service.
     pub async fn open_channel(&self, endpoint: &NodeEndpoint) -> Result<Channel, ConnectError> {
-        let (source, target) = (self.clone(), endpoint.clone());
-        let connector = tower::service_fn(move |_| open_tls_stream(source.clone(), target.clone()));
+        Ok(self.open_monitored_channel(endpoint).await?.channel)
+    }
+
+    async fn open_monitored_channel(
+        &self,
+        endpoint: &NodeEndpoint,
+    ) -> Result<MonitoredChannel, ConnectError> {
+        let monitor = InputMonitor::new(PROBE_BYTES_PER_NODE * self.committee.size() as u64);
+        let arguments = (self.clone(), endpoint.clone(), monitor.clone());
+        let connector = tower::service_fn(move |_| {
+            let (connector, endpoint, monitor) = arguments.clone();
+            open_tls_stream(connector, endpoint, monitor)
+        });
         // tonic would add its own TLS layer to an https endpoint, so only the origin has that scheme.
         let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
         Endpoint::from_static("http://rivenhall")
@@ -158,10 +182,11 @@ impl Connector {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
             .connect_with_connector(connector)
             .await
+            .map(|channel| MonitoredChannel { channel, monitor })
             .map_err(|error| self.classify_error(endpoint.clone(), &error))
     }
 
@@ -293,12 +318,16 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileErr
 async fn open_tls_stream(
     connector: Connector,
     endpoint: NodeEndpoint,
+    monitor: InputMonitor,
 ) -> io::Result<TokioIo<TlsStream<ReadAheadSocket>>> {
     let handshake = async {
         let addresses = lookup_host(&endpoint.address).await?.collect();
         let connector = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
         let connect = |address| connect_address(&connector, endpoint.node, address);
-        race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await.map(TokioIo::new)
+        let mut stream = race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await?;
+        stream.get_mut().0.set_monitor(monitor);
+        stream.get_mut().0.start_silence_timer();
+        Ok(TokioIo::new(stream))
     };
     tokio::time::timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
         Err(io::Error::other(format!("the handshake timed out after {CONNECT_TIMEOUT:?}")))

@@ -7,6 +7,8 @@ mod connector;
 mod convert;
 mod dial;
 mod file;
+mod input_monitor;
+mod monitored_channel;
 mod profile;
 mod socket;
 mod status_report;
@@ -20,12 +22,14 @@ pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, desc
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use dial::race_addresses;
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
+pub use input_monitor::{InputMonitor, InputSample};
+pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
 pub use socket::ReadAheadSocket;
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
-    MAX_SUBJECT_PATTERNS, STREAM_WINDOW_BYTES, get_max_request_bytes,
+    MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES, get_max_request_bytes,
 };
 
 /// The code generated from `proto/rivenhall/v1`.

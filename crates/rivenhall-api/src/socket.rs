@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 
+use crate::input_monitor::{InputMonitor, SilenceTimer};
+
 const DEFAULT_CAPACITY_BYTES: usize = 64 << 10;
 
 thread_local! {
@@ -27,6 +29,8 @@ pub struct ReadAheadSocket {
     capacity_bytes: usize,
     buffer: Vec<u8>,
     consumed_bytes: usize,
+    monitor: Option<InputMonitor>,
+    silence_timer: Option<SilenceTimer>,
 }
 
 impl ReadAheadSocket {
@@ -36,7 +40,24 @@ impl ReadAheadSocket {
 
     pub fn with_capacity(capacity_bytes: usize, socket: TcpStream) -> Self {
         let runtime_id = Handle::current().id();
-        Self { socket, runtime_id, capacity_bytes, buffer: Vec::new(), consumed_bytes: 0 }
+        Self {
+            socket,
+            runtime_id,
+            capacity_bytes,
+            buffer: Vec::new(),
+            consumed_bytes: 0,
+            monitor: None,
+            silence_timer: None,
+        }
+    }
+
+    pub fn set_monitor(&mut self, monitor: InputMonitor) {
+        self.monitor = Some(monitor);
+    }
+
+    /// Makes a read fail once the monitor has seen no input for the keepalive timeout.
+    pub(crate) fn start_silence_timer(&mut self) {
+        self.silence_timer = Some(SilenceTimer::new());
     }
 
     pub fn get_ref(&self) -> &TcpStream {
@@ -61,12 +82,18 @@ impl AsyncRead for ReadAheadSocket {
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.register_with_current_runtime()?;
-        let Self { socket, capacity_bytes, buffer, consumed_bytes, .. } = self.get_mut();
+        let Self { socket, capacity_bytes, buffer, consumed_bytes, monitor, silence_timer, .. } =
+            self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if buffer.is_empty() {
             *buffer = SPARE_BUFFER.take();
             buffer.reserve_exact(*capacity_bytes);
             result = pin!(socket.read_buf(buffer)).poll(context).map_ok(drop);
+            match (monitor, silence_timer) {
+                (Some(monitor), _) if result.is_ready() => monitor.record_input(buffer.len()),
+                (Some(monitor), Some(timer)) => timer.check_silence(monitor, context)?,
+                _ => {}
+            }
         }
         let size_bytes = output.remaining().min(buffer.len() - *consumed_bytes);
         output.put_slice(&buffer[*consumed_bytes..][..size_bytes]);

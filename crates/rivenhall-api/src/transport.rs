@@ -7,6 +7,10 @@ use rivenhall_protocol::Committee;
 /// The metadata entry in which a client sends its committee's digest, in hex.
 pub const COMMITTEE_DIGEST_KEY: &str = "rivenhall-committee-digest";
 
+/// With this metadata entry, a Publish stream gets responses without a result while a request is
+/// arriving and no earlier one awaits its receipts.
+pub const PROGRESS_REPORTS_KEY: &str = "rivenhall-progress-reports";
+
 /// The limit on `PublishRequest.dependency_timeout_ms`. A waiting request occupies the node's queue.
 pub const MAX_DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(600);
 

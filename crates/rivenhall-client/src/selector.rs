@@ -1,18 +1,21 @@
 //! Chooses which of the profile's nodes gets a call, and owns the connections to them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::{Connector, GrpcClient, NodeEndpoint};
+use rivenhall_api::{Connector, GrpcClient, InputMonitor, NodeEndpoint};
 use rivenhall_protocol::{InvalidInput, NodeId};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::{Response, Status};
 
 use crate::Error;
 
 /// A paused process still accepts TCP connections, so only a timeout skips it. This one covers the
-/// four round trips of connecting and calling between any two continents, twice.
+/// four round trips of connecting and calling between any two continents, twice. For a stream it
+/// doubles with each consecutive timeout, because a retry of a slow read starts from the beginning.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(48);
 
 /// The least time that a node gets to respond, even if that exceeds a deadline. Otherwise a call
 /// that starts just before the deadline would hide the real cause of the failure.
@@ -29,11 +32,14 @@ pub(crate) struct NodeSelector {
     /// In the order of the profile's endpoints.
     nodes: Vec<NodeState>,
     selected_index: usize,
+    /// Whether the input of its connections can only be for its own calls.
+    is_exclusive: bool,
 }
 
 #[derive(Clone)]
 struct NodeState {
-    connection: Option<GrpcClient>,
+    connection: Option<(GrpcClient, InputMonitor)>,
+    max_call_timeout: Duration,
     /// The earliest time for the next call.
     retry_time: Instant,
 }
@@ -51,8 +57,17 @@ impl NodeSelector {
                 .ok_or_else(|| InvalidInput::new("preferred_node", node, rule))
         };
         let selected_index = preferred_node.map_or(Ok(0), find_index)?;
-        let state = NodeState { connection: None, retry_time: Instant::now() };
-        Ok(Self { nodes: vec![state; endpoints.len()], selected_index, connector })
+        let state = NodeState {
+            connection: None,
+            max_call_timeout: CALL_TIMEOUT,
+            retry_time: Instant::now(),
+        };
+        Ok(Self {
+            nodes: vec![state; endpoints.len()],
+            selected_index,
+            connector,
+            is_exclusive: false,
+        })
     }
 
     /// Returns a selector for a new producer or subscriber. It starts at `preferred_node`, or else at
@@ -65,12 +80,18 @@ impl NodeSelector {
         let mut selector = Self::new(self.connector.clone(), Some(node))?;
         let index = selector.selected_index;
         selector.nodes[index].connection = self.nodes[index].connection.take();
-        Ok(selector)
+        Ok(Self { is_exclusive: true, ..selector })
     }
 
     /// The selected node: after a successful call, the one that responded.
     pub(crate) fn endpoint(&self) -> &NodeEndpoint {
         &self.connector.endpoints()[self.selected_index]
+    }
+
+    /// That of the connection on which the last call succeeded.
+    pub(crate) fn get_input_monitor(&self) -> InputMonitor {
+        let connection = self.nodes[self.selected_index].connection.as_ref();
+        connection.expect("a call has just succeeded").1.clone()
     }
 
     pub(crate) fn node_count(&self) -> usize {
@@ -145,7 +166,8 @@ impl NodeSelector {
         self.call_selected_node(Instant::now() + CALL_TIMEOUT, 1, call).await
     }
 
-    /// The node shares the time until `deadline` equally with the other untried nodes.
+    /// The node shares the time until `deadline` equally with the other untried nodes. The timeout
+    /// starts again while a response is arriving.
     async fn call_selected_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &mut self,
         deadline: Instant,
@@ -157,24 +179,39 @@ impl NodeSelector {
         if Instant::now() < node.retry_time {
             sleep_until(deadline.min(node.retry_time)).await;
         }
-        let response = async {
-            let connection = match node.connection.take() {
-                Some(connection) => connection,
-                None => {
-                    self.connector.connect(endpoint).await.map_err(Error::from_connect_error)?
-                }
-            };
-            // A timeout keeps the connection, since a handshake adds to the load of a slow node.
-            node.connection = Some(connection.clone());
-            let response = call(connection).await.inspect_err(|_| node.connection = None);
-            response
-                .map(Response::into_inner)
-                .map_err(|status| Error::from_status(endpoint, &status))
-        };
         let share = (deadline - Instant::now()) / untried_count;
-        let call_timeout = share.clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
-        (timeout(call_timeout, response).await)
-            .unwrap_or_else(|_| Err(Error::new_unresponsive(endpoint, call_timeout)))
+        let call_timeout = share.clamp(MIN_CALL_TIMEOUT, node.max_call_timeout);
+        let mut call_deadline = Instant::now() + call_timeout;
+        let create_timeout_error = || Error::new_unresponsive(endpoint, call_timeout);
+        let (connection, input) = match node.connection.clone() {
+            Some(connection) => connection,
+            None => timeout_at(call_deadline, self.connector.connect_with_monitor(endpoint))
+                .await
+                .map_err(|_| create_timeout_error())?
+                .map_err(Error::from_connect_error)?,
+        };
+        // A timeout keeps the connection, since a handshake adds to the load of a slow node.
+        node.connection = Some((connection.clone(), input.clone()));
+        let mut response = pin!(call(connection));
+        loop {
+            let start = input.take_sample();
+            if let Ok(result) = timeout_at(call_deadline, &mut response).await {
+                node.max_call_timeout = CALL_TIMEOUT;
+                node.connection.take_if(|_| result.is_err());
+                return result
+                    .map(Response::into_inner)
+                    .map_err(|status| Error::from_status(endpoint, &status));
+            }
+            if !(input.has_transfer_since(start) && (self.is_exclusive || call_deadline < deadline))
+            {
+                if self.is_exclusive {
+                    node.max_call_timeout =
+                        (2 * call_timeout).clamp(CALL_TIMEOUT, MAX_CALL_TIMEOUT);
+                }
+                return Err(create_timeout_error());
+            }
+            call_deadline = Instant::now() + call_timeout;
+        }
     }
 }
 

@@ -3,12 +3,13 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use rivenhall_api::{GrpcClient, NodeEndpoint, proto};
+use rivenhall_api::{GrpcClient, InputMonitor, NodeEndpoint, PROGRESS_REPORTS_KEY, proto};
 use rivenhall_protocol::{CertificateVerifier, NodeId, ProducerName, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Response, Status, Streaming};
+use tonic::metadata::MetadataValue;
+use tonic::{Request, Response, Status, Streaming};
 
 use super::Shared;
 use super::retry::Progress;
@@ -34,7 +35,9 @@ impl PublishStream {
         // With one slot, messages accumulate in the window while the connection is busy, and then
         // leave in one request. That batches under load without any timer.
         let (requests, receiver) = mpsc::channel(1);
-        let response = connection.publish(ReceiverStream::new(receiver)).await?;
+        let mut request = Request::new(ReceiverStream::new(receiver));
+        request.metadata_mut().insert(PROGRESS_REPORTS_KEY, MetadataValue::from_static("1"));
+        let response = connection.publish(request).await?;
         Ok(response.map(|responses| Self { connection, requests, responses }))
     }
 }
@@ -52,6 +55,7 @@ pub(super) enum AttemptEnd {
 pub(super) struct Attempt<'a> {
     pub(super) shared: &'a Shared,
     pub(super) endpoint: &'a NodeEndpoint,
+    pub(super) input: &'a InputMonitor,
     pub(super) node_count: usize,
     pub(super) progress: &'a mut Progress,
 }
@@ -75,9 +79,17 @@ impl Attempt<'_> {
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
         let mut refusal = None;
-        let (shared, node) = (self.shared, self.endpoint.node);
+        let (shared, node, input) = (self.shared, self.endpoint.node, self.input);
+        // The failover timeout starts again while a request or a response is crossing the link.
+        let mut last_transfer = input.take_sample();
         let create_probe = |failover_timeout| {
-            wait_until_unusable(shared, node, &connection, failover_timeout / PROBE_TIMEOUT_DIVISOR)
+            wait_until_unusable(
+                shared,
+                node,
+                &connection,
+                input,
+                failover_timeout / PROBE_TIMEOUT_DIVISOR,
+            )
         };
         let mut probe = pin!(create_probe(self.compute_failover_timeout()));
         loop {
@@ -92,7 +104,7 @@ impl Attempt<'_> {
                 }
                 (window.is_empty(), refusal.is_none() && window.can_send())
             };
-            let wait_start_time = start_time.max(self.progress.time);
+            let wait_start_time = last_transfer.time.max(self.progress.time);
             let deadline = self.compute_stall_deadline(start_time, wait_start_time);
             let event = tokio::select! {
                 biased;
@@ -106,16 +118,23 @@ impl Attempt<'_> {
             };
             if is_idle {
                 *self.progress = Progress::new();
+                last_transfer = input.take_sample();
             }
             match event {
                 Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
                 Event::Response(response) => {
                     self.handle_response(response?, &name, &mut refusal).await?;
                     probe.set(create_probe(self.compute_failover_timeout()));
+                    last_transfer = input.take_sample();
                 }
                 // Checked on every event, so that constant publishing cannot starve the timer.
                 _ if !is_idle && deadline <= Instant::now() => {
-                    return Ok(AttemptEnd::Stalled(wait_start_time.elapsed()));
+                    if !input.has_transfer_since(last_transfer) {
+                        return Ok(AttemptEnd::Stalled(
+                            start_time.max(self.progress.time).elapsed(),
+                        ));
+                    }
+                    last_transfer = input.take_sample();
                 }
                 Event::Writable(permit) => permit.send(self.build_request()),
                 Event::WindowChanged | Event::Timeout => {}
@@ -190,7 +209,7 @@ impl Attempt<'_> {
                 }
                 *stream_refusal = Some(refusal);
             }
-            // A newer node may send kinds of response that this client does not know.
+            // A progress report, or a newer node's kind of response that this client does not know.
             _ => {}
         }
         Ok(())
@@ -253,13 +272,15 @@ async fn wait_until_unusable(
     shared: &Shared,
     node: NodeId,
     connection: &GrpcClient,
+    input: &InputMonitor,
     probe_timeout: Duration,
 ) {
     loop {
         sleep(probe_timeout).await;
-        let Ok(status) = timeout(probe_timeout, request_availability(connection.clone())).await
-        else {
-            return;
+        let status = tokio::select! {
+            biased;
+            status = request_availability(connection.clone()) => status,
+            () = input.wait_for_stall(probe_timeout) => return,
         };
         // Leaving before the node can refuse a missing dependency would make the outcome unknown.
         if status.is_ok_and(|it| !it.get_ref().current) && !shared.has_unproven_dependency() {

@@ -96,7 +96,8 @@ impl RetryLoop {
                 shared.window.lock().counters.failover_count += 1;
             }
 
-            let attempt = Attempt { shared, endpoint, node_count, progress: &mut progress };
+            let input = &selector.get_input_monitor();
+            let attempt = Attempt { shared, endpoint, input, node_count, progress: &mut progress };
             let (failure, policy) = match attempt.run(stream).await {
                 AttemptEnd::Idle => return Ok(()),
                 AttemptEnd::Refused(refusal) => {

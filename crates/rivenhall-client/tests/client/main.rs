@@ -9,6 +9,7 @@ mod outcomes;
 mod publishing;
 mod retries;
 mod scripted;
+mod slow_links;
 mod subscriptions;
 mod timeouts;
 

@@ -14,13 +14,13 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
-use rivenhall_api::{MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES};
+use rivenhall_api::{InputMonitor, MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES};
 use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
@@ -188,6 +188,8 @@ impl ConnectionServer {
         client: Arc<ClientQuotas>,
         task: Arc<Task>,
     ) -> Result<(), ConnectionError> {
+        let input = InputMonitor::new(0);
+        stream.get_mut().0.set_monitor(input.clone());
         let mut http2 = self.http2.clone();
         let large_frame_permit = self.large_frame_permits.try_acquire();
         if large_frame_permit.is_ok() {
@@ -195,8 +197,9 @@ impl ConnectionServer {
             stream.get_mut().1.set_buffer_limit(Some(2 * MAX_HTTP2_FRAME_BYTES as usize));
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, http2.handshake(stream)).await??;
-        let mut keepalive =
-            pin!(send_pings(connection.ping_pong().expect("it is taken once")).fuse());
+        let mut keepalive = pin!(
+            send_pings(connection.ping_pong().expect("it is taken once"), input.clone()).fuse()
+        );
         let close_token = CancellationToken::new();
         let mut closed = pin!(close_token.cancelled().fuse());
         let mut request_readers = FuturesUnordered::new();
@@ -208,7 +211,7 @@ impl ConnectionServer {
                     let Some((mut request, response)) = call.transpose()? else { return Ok(()) };
                     request.extensions_mut().insert(caller.clone());
                     let (client, connection) = (client.clone(), close_token.clone());
-                    let responder = Responder { response, client, connection, task: task.create_child() };
+                    let responder = Responder { response, client, connection, input: input.clone(), task: task.create_child() };
                     request_readers.extend(self.start_call(request, responder));
                 }
                 () = request_readers.select_next_some() => {}
@@ -294,11 +297,15 @@ impl ConnectionServer {
     }
 }
 
-/// Returns only an error, once the client misses a PING.
-async fn send_pings(mut pings: PingPong) -> Result<(), ConnectionError> {
+/// Returns only an error, once the client misses a PING. Its answer may wait behind its requests.
+async fn send_pings(mut pings: PingPong, input: InputMonitor) -> Result<(), ConnectionError> {
     loop {
-        sleep(KEEPALIVE_INTERVAL).await;
-        timeout(KEEPALIVE_TIMEOUT, pings.ping(Ping::opaque())).await??;
+        input.wait_for_stall(KEEPALIVE_INTERVAL).await;
+        tokio::select! {
+            biased;
+            result = pings.ping(Ping::opaque()) => result?,
+            () = input.wait_for_stall(KEEPALIVE_TIMEOUT) => return Err("the client missed a PING".into()),
+        };
     }
 }
 

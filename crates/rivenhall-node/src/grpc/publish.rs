@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use futures::future::OptionFuture;
 use prost::Message;
+use rivenhall_api::InputMonitor;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
 use rivenhall_protocol::{ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
@@ -60,6 +61,9 @@ pub(super) struct PublishStream {
     client: ClientId,
     decoder: RequestDecoder,
     drain_token: CancellationToken,
+    /// The connection's, if the client has asked for progress reports.
+    input: Option<InputMonitor>,
+    is_progress_report_due: bool,
     /// `None` once the client has finished or a message is refused.
     requests: Option<RequestReceiver>,
     /// Waits for space in `unresolved_bytes`. It is not hashed until then.
@@ -68,6 +72,8 @@ pub(super) struct PublishStream {
     is_refusal_pending: bool,
     unresolved: VecDeque<UnresolvedRequest>,
     unresolved_bytes: Account,
+    /// The session holds refused submissions until the stream ends, which its client can delay.
+    refused: Vec<UnresolvedRequest>,
     /// Receipts of one session event that did not fit in the previous response.
     unsent_receipts: VecDeque<Receipt>,
     /// Sent once nothing is unresolved. Until then the engine may refuse an earlier message, and
@@ -82,6 +88,7 @@ impl PublishStream {
         client: &ClientQuotas,
         caller: Arc<Caller>,
         drain_token: CancellationToken,
+        input: Option<InputMonitor>,
     ) -> Self {
         Self {
             session: service.engine.open_session(),
@@ -89,11 +96,14 @@ impl PublishStream {
             client: client.id,
             decoder: RequestDecoder::new(caller),
             drain_token,
+            input,
+            is_progress_report_due: false,
             requests: Some(requests),
             next_request: None,
             is_refusal_pending: false,
             unresolved: VecDeque::new(),
             unresolved_bytes: client.unresolved_bytes.open_subaccount(),
+            refused: Vec::new(),
             unsent_receipts: VecDeque::new(),
             last_response: None,
         }
@@ -102,6 +112,9 @@ impl PublishStream {
     pub(super) async fn run(mut self, responses: ResponseSender) -> Result<(), Status> {
         while self.requests.is_some() || !self.unresolved.is_empty() || self.is_refusal_pending {
             match self.wait_for_event().await? {
+                None if std::mem::take(&mut self.is_progress_report_due) => {
+                    responses.reserve_and_send(&PublishResponse::default()).await;
+                }
                 None => {}
                 Some(SessionEvent::Certified(receipts)) => self.unsent_receipts = receipts.into(),
                 Some(SessionEvent::Compare(comparison)) => {
@@ -141,6 +154,9 @@ impl PublishStream {
                 .await
                 .map(drop)
         };
+        // A report must not keep the client waiting for a request that has arrived.
+        let input = self.input.as_ref().filter(|_| self.unresolved.is_empty());
+        let transfer = OptionFuture::from(input.map(InputMonitor::wait_for_transfer));
         let admit = async { self.next_request.take().zip(charge.flatten()) };
         tokio::select! {
             biased;
@@ -162,6 +178,7 @@ impl PublishStream {
                 Some(Err(status)) => self.handle_request_error(status).await?,
                 None => self.requests = None,
             },
+            Some(()) = transfer, if is_reading => self.is_progress_report_due = true,
         }
         Ok(None)
     }
@@ -263,10 +280,11 @@ impl PublishStream {
     ) {
         (self.requests, self.next_request, self.is_refusal_pending) = (None, None, false);
         self.last_response = last_response;
-        self.unresolved.retain_mut(|request| {
+        let kept_count = self.unresolved.partition_point(|it| it.numbers.start < end_number);
+        self.refused.extend(self.unresolved.drain(kept_count..));
+        if let Some(request) = self.unresolved.back_mut() {
             request.numbers.end = request.numbers.end.min(end_number);
-            !request.numbers.is_empty()
-        });
+        }
     }
 
     /// Sends as many of the unsent receipts as fit in one response, and returns how many.

@@ -12,6 +12,7 @@ use h2::server::SendResponse;
 use h2::{Reason, SendStream};
 use parking_lot::Mutex;
 use prost::Message;
+use rivenhall_api::InputMonitor;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -48,6 +49,7 @@ pub(super) struct Responder {
     pub(super) client: Arc<ClientQuotas>,
     /// Cancelling it closes the connection.
     pub(super) connection: CancellationToken,
+    pub(super) input: InputMonitor,
     pub(super) task: Arc<Task>,
 }
 

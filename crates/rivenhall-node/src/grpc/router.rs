@@ -8,9 +8,9 @@ use std::sync::{Arc, OnceLock};
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Frame;
-use rivenhall_api::COMMITTEE_DIGEST_KEY;
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY};
 use rivenhall_protocol::InvalidInput;
 use tonic::body::Body;
 use tonic::codegen::Service;
@@ -70,8 +70,9 @@ impl Router {
         };
         match method {
             Method::Publish => {
+                let has_progress_reports = head.headers.contains_key(PROGRESS_REPORTS_KEY);
                 drop(head);
-                self.serve_publish(requests, responder, caller).await;
+                self.serve_publish(requests, responder, caller, has_progress_reports).await;
             }
             Method::Subscribe => {
                 drop(head);
@@ -128,6 +129,7 @@ impl Router {
         requests: RequestReceiver,
         responder: Responder,
         caller: Arc<Caller>,
+        has_progress_reports: bool,
     ) {
         let supervisor = &self.service.supervisor;
         let (_drain_delay, drain_token) =
@@ -141,6 +143,7 @@ impl Router {
             &responder.client,
             caller,
             drain_token,
+            has_progress_reports.then(|| responder.input.clone()),
         );
         responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
     }
