@@ -172,6 +172,13 @@ impl Archive {
         layout.list_spans(floor.clone()).last().map_or(floor, |(_, start, _)| start)
     }
 
+    /// Never blocks. False also while the archive has not answered.
+    pub(crate) fn may_hold(&self, id: BatchId) -> bool {
+        self.layout.lock().as_ref().is_some_and(|layout| {
+            layout.list_holding_generations(id.chain, |it| it.height >= id.height).next().is_some()
+        })
+    }
+
     /// Whether the archiver knows what the archive holds, and who owns it.
     pub(crate) fn is_open(&self) -> bool {
         self.status.lock().is_owner.is_some()

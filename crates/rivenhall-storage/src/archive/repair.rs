@@ -23,7 +23,7 @@ pub(super) struct Repairer {
 
 impl Repairer {
     pub(super) fn run_step(&mut self, archive: &Archive, reader: &StoreReader) -> Result<()> {
-        self.patch_log(archive, reader)?;
+        self.patch_log(reader)?;
         self.patch_archive(archive, reader)?;
         let lost_number = archive.lost_number.lock().take();
         if let Some(number) = lost_number
@@ -58,17 +58,13 @@ impl Repairer {
     }
 
     /// Maintenance writes the patches, and readers use them meanwhile.
-    fn patch_log(&mut self, archive: &Archive, reader: &StoreReader) -> Result<()> {
+    fn patch_log(&mut self, reader: &StoreReader) -> Result<()> {
         let damage = &reader.store.damage;
         for id in damage.list_first() {
             if !damage.has_unwritten_capacity() || self.unreadable.contains(&id) {
                 continue;
             }
-            let found = archive.find_delivery(id.chain, |chain| chain.height >= id.height);
-            let patch = found.and_then(|(chunk, delivery)| {
-                reader.open_delivery_in(Some(chunk), delivery).create_patch()
-            });
-            match ignore_lost(patch)?.flatten().filter(|patch| patch.id() == id) {
+            match reader.read_archived_patch(id)? {
                 Some(patch) => damage.insert_unwritten(&patch),
                 None => drop(self.unreadable.insert(id)),
             }

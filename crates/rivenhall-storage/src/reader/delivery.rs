@@ -10,7 +10,7 @@ use rivenhall_protocol::{
 
 use super::{StoreReader, StoredBatch};
 use crate::archive::{Archive, Chunk};
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_lost};
 use crate::scan::decode_record;
 use crate::segment::Extent;
 use crate::summary::ChainProgress;
@@ -70,6 +70,15 @@ impl StoreReader {
         Ok(self.open_delivery_in(Some(chunk), delivery))
     }
 
+    /// Returns `None` unless the archive holds the batch and its certificate intact.
+    pub(crate) fn read_archived_patch(&self, id: BatchId) -> Result<Option<Patch>> {
+        if !self.store.archive.get().is_some_and(|archive| archive.may_hold(id)) {
+            return Ok(None);
+        }
+        let delivery = self.locate_archived(id.chain, |chain| chain.height >= id.height);
+        Ok(ignore_lost(delivery.and_then(|delivery| delivery.create_patch()))?.flatten())
+    }
+
     /// Reads from the disk, never from a cache.
     pub(crate) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
         Ok(self.read_stored(index, extent)?.1)
@@ -122,7 +131,10 @@ impl StoredDelivery<'_> {
         if let Some(batch) = cache.get(self.batch) {
             return Ok(StoredBatch::Replayed(batch));
         }
-        let batch = Arc::new(self.load_raw_batch()?);
+        let batch = Arc::new(match self.load_raw_batch() {
+            Err(error) if error.is_damage() => self.load_archived_patch(error)?.batch().to_batch(),
+            result => result?,
+        });
         cache.insert(self.batch, batch.clone());
         Ok(StoredBatch::Replayed(batch))
     }
@@ -197,10 +209,20 @@ impl StoredDelivery<'_> {
             None => (store.read_patch(id)?, &store.damage),
             Some((archive, _)) => (archive.read_patch(id)?, &archive.damage),
         };
-        if patch.is_none() {
-            damage.insert(self, &error);
+        if let Some(patch) = patch {
+            return Ok(read_patch(patch));
         }
-        patch.map(read_patch).ok_or(error)
+        damage.insert(self, &error);
+        if self.may_read_archive {
+            self.load_archived_patch(error).map(read_patch)
+        } else {
+            Err(error)
+        }
+    }
+
+    /// Reads a batch that is damaged in the log. Fails with `error` if the archive lacks it too.
+    fn load_archived_patch(&self, error: StorageError) -> Result<Patch> {
+        self.reader.read_archived_patch(BatchId::from(&**self))?.ok_or(error)
     }
 
     pub(super) fn committee(&self) -> &Committee {

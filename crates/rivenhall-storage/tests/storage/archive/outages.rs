@@ -21,6 +21,8 @@ pub(super) enum Fault {
     /// Every request goes to a bare mount point.
     Unmounted,
     EmptyListing,
+    /// Indexes are listed, but a read finds none.
+    MissingIndexes,
     /// A write takes effect nevertheless.
     Timeout,
     CorruptedBody,
@@ -80,6 +82,9 @@ impl ArchiveBackend for FaultyArchive {
             let mut objects = archive.get_objects(keys)?;
             if fault == Some(Fault::CorruptedBody) {
                 objects.iter_mut().flatten().for_each(|object| object.truncate(object.len() / 2));
+            }
+            if fault == Some(Fault::MissingIndexes) && keys[0].contains("/chunks/") {
+                objects.fill(None);
             }
             Ok(objects)
         });
@@ -259,6 +264,7 @@ fn fault_while_a_new_disk_opens_the_archive_hides_no_history() {
         for first_request in 0..12 {
             println!("{fault:?} from request {first_request}");
             let (mut cluster, archive) = start_faulty_archive(Cluster::new(OPTIONS), 18);
+            cluster.delete_history();
             let retry = create_retry(&cluster);
             cluster.nodes[0].file_system = MemoryFileSystem::new();
             archive.schedule_fault(fault, first_request..first_request + 3 + first_request % 3 * 4);
@@ -267,6 +273,26 @@ fn fault_while_a_new_disk_opens_the_archive_hides_no_history() {
             assert_eq!(check_answers(cluster.reader(), &[], &retry), 0);
             cluster.assert_history_is_complete();
         }
+    }
+}
+
+#[test]
+fn indexes_that_are_unreadable_at_a_start_do_not_count_as_deleted() {
+    for is_disk_lost in [false, true] {
+        let (mut cluster, archive) = start_faulty_archive(Cluster::new(OPTIONS), 18);
+        cluster.delete_history();
+        let retry = create_retry(&cluster);
+        if is_disk_lost {
+            cluster.nodes[0].file_system = MemoryFileSystem::new();
+        }
+        archive.start_fault(Fault::MissingIndexes);
+        cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+        cluster.publish_rounds(1);
+        assert_eq!(check_answers(cluster.reader(), &[], &retry), 3);
+        archive.clear_fault();
+        assert_eq!(check_answers(cluster.reader(), &[], &retry), 0);
+        cluster.archive_rounds(1);
+        cluster.assert_history_is_complete();
     }
 }
 

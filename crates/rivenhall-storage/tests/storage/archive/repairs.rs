@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Answer, ChunkId, CommitId, Comparison, Cursor, Holder, MessageId, NodeId, Query, SnapshotPart,
+    Answer, ChunkId, CommitId, Comparison, Cursor, Holder, MaintenanceReport, MessageId, Query,
+    SnapshotPart,
 };
 use rivenhall_storage::{ArchiveBackend, ArchiveOptions, Archiver, MemoryArchive};
 
@@ -43,6 +44,8 @@ fn damaged_log_batch_that_no_peer_has_is_patched_from_the_archive() {
     let (mut cluster, expected) = create_last_holder(Some(&archive));
     damage_first_batch(&mut cluster);
     cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_step();
+    assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
     cluster.run_until(|it| it.get_damage_status().repaired_count > 0);
     archive.fail_after_requests(0);
     assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
@@ -66,15 +69,14 @@ fn new_archive_passes_a_damaged_batch_that_no_peer_has() {
 
 #[test]
 fn new_archive_is_the_holder_of_what_was_released_before_it() {
-    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
-    cluster.isolate_node(NodeId(3));
-    cluster.publish(NODE, "orders", 1..=1, |_| vec![1]);
-    run_for(&mut cluster, 1);
-    archive.fail_after_requests(0);
-    cluster.reopen_node(NODE, Some(&archive));
-    cluster.run_until(|it| {
-        it.nodes[0].replica.status_view().get_status().retention.holders.contains(&Holder::Archive)
-    });
+    let mut cluster = Cluster::with_traffic(SMALL_OPTIONS, 2);
+    cluster.reopen_node(NODE, Some(&MemoryArchive::default()));
+    let replica = &mut cluster.nodes[0].replica;
+    let awaited = Some(replica.durable_state().released_heights().to_vec());
+    let report =
+        MaintenanceReport { awaited, archive: Some(Default::default()), ..Default::default() };
+    replica.handle_maintenance(cluster.now, report);
+    assert_eq!(replica.status_view().get_status().retention.holders, [Holder::Archive]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rivenhall_storage::{ArchiveBackend, MemoryArchive, MemoryFileSystem, update_checksums};
 
-use super::outages::{read_objects, remove_objects, start_faulty_archive};
+use super::outages::{create_retry, read_objects, remove_objects, start_faulty_archive};
 use super::{create_cluster, create_cluster_with_retaining_peer};
 use crate::fixture::{NODE, audit_messages, create_id};
 
@@ -23,6 +23,17 @@ fn replace_bytes(archive: &MemoryArchive, pattern: &str, old: &[u8], new: &[u8])
         }));
     assert!(!objects.is_empty(), "no object in {pattern} contains {old:?}");
     archive.put_objects(&objects).unwrap();
+}
+
+#[test]
+fn index_with_an_altered_producer_is_an_error_for_a_retry() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(20);
+    let retry = create_retry(&cluster);
+    let hash = retry.producer.to_key().hash;
+    replace_bytes(&archive, "/chunks/", &hash, &hash.map(|byte| !byte));
+    cluster.reopen_node(NODE, Some(&archive));
+    assert!(cluster.reader().resolve_comparison(&retry).unwrap_err().is_damage());
 }
 
 #[test]
