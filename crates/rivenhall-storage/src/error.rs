@@ -52,6 +52,11 @@ pub enum StorageError {
     /// G1: the requested data is below the retention floor.
     #[error("the requested data is older than what the node retains")]
     Deleted,
+    /// D3: no order of a subscription's messages respects both their chains and their dependencies.
+    #[error(
+        "the messages that `until` covers have no causal order, because it omits the first copy of a retried message; pass a cursor that a subscription or the status returned"
+    )]
+    CyclicEnd,
     /// From a reader that must not wait for the archive.
     #[error("the requested data is in the archive, which is busy")]
     NotLocal,

@@ -5,6 +5,7 @@ mod idle;
 mod message;
 mod stream;
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -73,8 +74,8 @@ pub struct Subscriber {
     updates: mpsc::UnboundedReceiver<Result<Update, Error>>,
     /// The unread messages of the current update.
     messages: vec::IntoIter<DeliveredMessage>,
-    /// Its `batch_ends`, which the cursor may cover only once `messages` is empty.
-    batch_ends: Vec<MessageId>,
+    /// Its `batch_ends` that the cursor has not passed.
+    batch_ends: VecDeque<BatchEnd>,
     cursor: Cursor,
     observed: ObservedCursor,
     node_id: Option<NodeId>,
@@ -87,14 +88,21 @@ pub struct Subscriber {
 struct Update {
     node: NodeId,
     messages: Vec<DeliveredMessage>,
-    /// The last ID of each batch, which may be filtered out or a hidden copy (D3).
-    batch_ends: Vec<MessageId>,
+    batch_ends: Vec<BatchEnd>,
     _capacity: OwnedSemaphorePermit,
+}
+
+struct BatchEnd {
+    /// The batch's last message, which may be filtered out or a hidden copy (D3).
+    id: MessageId,
+    /// How many messages of the response follow the batch.
+    later_message_count: usize,
 }
 
 impl Subscriber {
     pub(crate) fn start(client: &Client, options: SubscribeOptions) -> Result<Self, Error> {
         options.cursor.validate(client.committee())?;
+        options.until.iter().try_for_each(|until| until.validate(client.committee()))?;
         if options.subjects.len() > MAX_SUBJECT_PATTERNS {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS} patterns");
             return Err(InvalidInput::new("subjects count", options.subjects.len(), rule).into());
@@ -106,7 +114,7 @@ impl Subscriber {
         Ok(Self {
             updates,
             messages: vec::IntoIter::default(),
-            batch_ends: Vec::new(),
+            batch_ends: VecDeque::new(),
             cursor,
             observed: client.observed.clone(),
             node_id: None,
@@ -172,7 +180,7 @@ impl Subscriber {
                 self.failover_count += 1;
             }
             self.messages = update.messages.into_iter();
-            self.batch_ends = update.batch_ends;
+            self.batch_ends = update.batch_ends.into();
             self.advance_cursor(&[]);
         }
         Poll::Ready(Ok(()))
@@ -182,8 +190,10 @@ impl Subscriber {
         let ids = returned.iter().map(DeliveredMessage::id);
         self.observed.extend(ids.clone());
         self.cursor.extend(ids);
-        if self.messages.len() == 0 {
-            self.cursor.extend(self.batch_ends.drain(..));
+        let unread_count = self.messages.len();
+        let is_passed = |end: &mut BatchEnd| end.later_message_count >= unread_count;
+        while let Some(end) = self.batch_ends.pop_front_if(is_passed) {
+            self.cursor.advance(end.id);
         }
     }
 }

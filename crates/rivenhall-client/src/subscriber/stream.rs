@@ -14,7 +14,7 @@ use tonic::{Response, Status, Streaming};
 
 use super::idle::{Progress, wait_until_idle};
 use super::message::decode_text;
-use super::{DeliveredMessage, SubscribeOptions, Update};
+use super::{BatchEnd, DeliveredMessage, SubscribeOptions, Update};
 use crate::client::request_availability;
 use crate::error::require_response;
 use crate::selector::{NodeSelector, compute_deadline};
@@ -163,7 +163,7 @@ impl SubscriptionStream {
     fn decode_response(
         &mut self,
         response: proto::SubscribeResponse,
-    ) -> Result<(Vec<DeliveredMessage>, Vec<MessageId>), InvalidInput> {
+    ) -> Result<(Vec<DeliveredMessage>, Vec<BatchEnd>), InvalidInput> {
         let cursor = &mut self.options.cursor;
         let message_count = response.batches.iter().map(|batch| batch.messages.len()).sum();
         let mut messages = Vec::with_capacity(message_count);
@@ -183,14 +183,14 @@ impl SubscriptionStream {
                 cursor.advance(message.id());
                 messages.push(message);
             }
-            let batch_end = MessageId { sender, sequence: Sequence(batch.last_sequence) };
-            cursor.advance(batch_end);
-            batch_ends.push(batch_end);
+            let id = MessageId { sender, sequence: Sequence(batch.last_sequence) };
+            cursor.advance(id);
+            batch_ends.push(BatchEnd { id, later_message_count: message_count - messages.len() });
         }
         Ok((messages, batch_ends))
     }
 
-    async fn queue_messages(&self, messages: Vec<DeliveredMessage>, batch_ends: Vec<MessageId>) {
+    async fn queue_messages(&self, messages: Vec<DeliveredMessage>, batch_ends: Vec<BatchEnd>) {
         let payload_bytes: usize = messages.iter().map(|message| message.payload().len()).sum();
         let size_bytes = payload_bytes + (1 + messages.len() + batch_ends.len()) * ENTRY_BYTES;
         // Any two responses fit, so that one is decoded while the application processes another.

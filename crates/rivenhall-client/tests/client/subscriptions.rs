@@ -50,6 +50,22 @@ async fn cursor_covers_only_returned_and_hidden_messages() {
 }
 
 #[tokio::test]
+async fn cursor_of_a_message_covers_the_hidden_batches_before_it_in_its_response() {
+    let mut firm = ScriptedFirm::start().await;
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    let mut response = create_response(0, &[1], 1);
+    for later in [create_response(1, &[], 1), create_response(2, &[1, 2], 3)] {
+        response.batches.extend(later.batches);
+    }
+    call.send_response(response);
+    for expected in ["0:1 1:1", "0:1 1:1 2:1", "0:1 1:1 2:3"] {
+        read_id(&mut subscriber).await;
+        assert_eq!(*subscriber.cursor(), parse_cursor(expected));
+    }
+}
+
+#[tokio::test]
 async fn many_small_responses_are_received_without_a_turn_of_the_application() {
     let mut firm = ScriptedFirm::start().await;
     let _subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();

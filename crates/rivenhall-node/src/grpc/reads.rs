@@ -34,12 +34,13 @@ pub(super) async fn read_store<T: Send + 'static>(
 ) -> Result<(T, Permit), Status> {
     responses.wait_for_slot().await;
     let result = responses.task.prioritize(read_any_medium(service, responses, read)).await?;
-    result.map_err(|error| {
-        if let StorageError::Deleted = error {
-            return create_deleted_status(service);
+    result.map_err(|error| match error {
+        StorageError::Deleted => create_deleted_status(service),
+        StorageError::CyclicEnd => Status::invalid_argument(error.to_string()),
+        error => {
+            error!(%error, "cannot read the log for a client");
+            Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
         }
-        error!(%error, "cannot read the log for a client");
-        Status::unavailable(format!("the node cannot read its log; use another node: {error}"))
     })
 }
 

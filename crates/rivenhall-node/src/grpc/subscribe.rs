@@ -110,7 +110,10 @@ impl SubscribeStream {
             self.deliveries.mark_unchanged();
             let delivered = self.service.store.get_delivered_cursor();
             // D3: a cursor is served only once everything that it covers is delivered.
-            let waiting_for = self.cursor.entries().find(|&id| !delivered.covers(id));
+            let awaited_id =
+                self.subscription.as_ref().and_then(|it| it.get_awaited_id(&delivered));
+            let waiting_for =
+                self.cursor.entries().find(|&id| !delivered.covers(id)).or(awaited_id);
             let ready = self.readiness.borrow_and_update().is_ready();
             let availability = Availability { waiting_for, ready };
             let is_reported =
@@ -119,7 +122,8 @@ impl SubscribeStream {
             let batches = std::mem::take(&mut self.skipped);
             let response = SubscribeResponse { batches, waiting_for, ready };
             let is_finished = self.until.as_ref().is_some_and(|until| self.cursor.includes(until));
-            let has_unread = self.check_unread(&delivered, responses.client.id);
+            let has_unread =
+                awaited_id.is_none() && self.check_unread(&delivered, responses.client.id);
             if response.batches.is_empty() && !is_finished && has_unread {
                 lag_probe.start(Instant::now(), delivered);
                 self.send_deliveries(response, &mut responses).await?;
@@ -132,7 +136,8 @@ impl SubscribeStream {
                 return Ok(());
             } else {
                 lag_probe.handle_idle();
-                let matches = self.registration.as_ref().map(Registration::wait_for_change);
+                let registration = self.registration.as_ref().filter(|_| awaited_id.is_none());
+                let matches = registration.map(Registration::wait_for_change);
                 let change = tokio::select! {
                     change = self.deliveries.changed(), if matches.is_none() => change,
                     Some(()) = OptionFuture::from(matches) => Ok(()),

@@ -164,6 +164,23 @@ async fn cursor_ahead_of_the_node_waits_and_says_so() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_whose_end_may_cover_an_undelivered_copy_waits_and_says_so() {
+    let (cluster, client) = start_quorum().await;
+    let mut after = Vec::new();
+    for node in 1..3 {
+        let request = PublishRequest { after, ..create_request("limits", 1..=1) };
+        publish_all(&cluster.connect_client(node).await, [request]).await.assert_certified(1..=1);
+        after = vec![create_id(1, 1)];
+    }
+    let end = [create_id(0, 2), create_id(2, 1)];
+    let mut subscription = SubscribeCall::open_until(&client, &end, "settlement.*").await;
+    while subscription.read_response().await.unwrap().waiting_for != Some(end[0]) {}
+
+    publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
+    assert_eq!(list_numbers(&subscription.read_until(&end).await), [1, 1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn subscriber_learns_when_the_quorum_is_lost_and_regained() {
     let (mut cluster, client) = start_quorum().await;
     let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();

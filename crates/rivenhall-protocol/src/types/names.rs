@@ -111,7 +111,7 @@ pub struct ProducerKey {
 }
 
 impl ProducerKey {
-    pub(crate) fn new(name: &str) -> Self {
+    pub fn new(name: &str) -> Self {
         let digest = Domain::PRODUCER.hash(name.as_bytes());
         Self {
             created_unix_ms: parse_creation_time(name).unwrap_or(u64::MAX),

@@ -9,9 +9,12 @@ use rivenhall_protocol::{
     VerifiedBatch,
 };
 
+use super::bounded_order::contains_index;
+
 #[derive(Clone, Debug)]
 pub struct DeliveredBatch {
-    /// Where the log, or a chunk of the archive, has `delivery`.
+    /// Where the log, or a chunk of the archive, has `delivery`. If a subscription with an end
+    /// shows the batch ahead of the local order, it is the index of the next delivery in that order.
     pub index: LogIndex,
     pub delivery: Arc<Delivery>,
     pub batch: StoredBatch,
@@ -24,8 +27,7 @@ pub struct DeliveredBatch {
 
 impl DeliveredBatch {
     pub fn is_visible(&self, message_index: usize) -> bool {
-        let skipped_count = self.visible.partition_point(|range| range.end <= message_index);
-        self.visible.get(skipped_count).is_some_and(|range| range.contains(&message_index))
+        contains_index(&self.visible, message_index)
     }
 
     /// Hides the messages outside `indexes`.

@@ -1,5 +1,6 @@
 //! The read side of a store: finding and loading indexes, records and batches.
 
+mod bounded_order;
 mod certificates;
 mod delivered_batch;
 mod delivery;

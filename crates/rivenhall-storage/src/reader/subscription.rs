@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
 
+use super::bounded_order::{LateCopies, Precondition};
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -14,15 +15,19 @@ use crate::summary::ChainProgress;
 
 /// A position in the log. It holds no batch, so a stalled subscriber costs no queue.
 pub struct Subscription {
-    reader: StoreReader,
-    cursor: Cursor,
+    pub(super) reader: StoreReader,
+    pub(super) cursor: Cursor,
     /// Includes the starting cursor. `cursor` passes later messages too, but those hide no copy.
-    end: Option<Cursor>,
+    pub(super) end: Option<Cursor>,
+    /// Loaded once per source, when the subscription has passed a message beyond the end.
+    pub(super) late_copies: Option<LateCopies>,
+    /// The entry of the end at which a read last stopped.
+    awaited_id: Option<MessageId>,
     source: Source,
     /// The source has no delivery to show before this index.
     next_index: LogIndex,
     /// By chain, the ascending and disjoint sequence ranges of the originals of which the cursor
-    /// covered another copy when the source was chosen.
+    /// covers a later copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
 }
 
@@ -67,6 +72,8 @@ impl StoreReader {
             reader: self.clone(),
             end: until.map(|until| until.entries().chain(cursor.entries()).collect()),
             cursor,
+            late_copies: None,
+            awaited_id: None,
             source: Source::Unknown,
             next_index: LogIndex(0),
             seen_originals: BTreeMap::new(),
@@ -104,7 +111,11 @@ impl StoreReader {
 
     /// Visits the deliveries in the log that may link a covered message to an uncovered one. An
     /// original is delivered before its duplicates, so there is none in a covered segment.
-    fn visit_links(&self, cursor: &Cursor, mut visit: impl FnMut(&Delivery)) -> Result<()> {
+    pub(super) fn visit_links(
+        &self,
+        cursor: &Cursor,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<()> {
         let segments = self.list_segments(|summary| {
             summary.first_duplicates.iter().any(|&id| cursor.covers(id))
                 && !cursor.includes(&summary.progress.to_cursor())
@@ -125,13 +136,18 @@ impl Subscription {
         &self.cursor
     }
 
+    /// An entry of the end that the node must deliver before the subscription can continue.
+    pub fn get_awaited_id(&self, delivered: &Cursor) -> Option<MessageId> {
+        self.awaited_id.filter(|&id| !delivered.covers(id))
+    }
+
     /// Continues with `reader`, which must be of the same store.
     pub fn set_reader(&mut self, reader: StoreReader) {
         self.reader = reader;
     }
 
     /// Returns the next batches, stopping once their bodies reach `max_bytes`. The result is empty
-    /// only if the subscription is current. An error skips nothing.
+    /// only if the subscription is current or awaits a delivery. An error skips nothing.
     pub fn read_next(&mut self, max_bytes: usize) -> Result<Vec<DeliveredBatch>> {
         let (mut batches, mut body_bytes) = (Vec::new(), 0);
         let result = self.visit_batches(&mut |delivered: DeliveredBatch| {
@@ -196,17 +212,8 @@ impl Subscription {
         if !reader.get_delivered_cursor().includes(cursor) {
             return Ok(false);
         }
-        let mut originals = BTreeMap::<_, Vec<_>>::new();
-        let mut add_links = |delivery: &Delivery| {
-            for run in &delivery.duplicates {
-                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
-                let covered_count = self.count_shown(first, run.count);
-                if covered_count > self.count_shown(run.original, run.count) {
-                    let range = to_range(run.original.sequence, covered_count);
-                    originals.entry(run.original.sender).or_default().push(range);
-                }
-            }
-        };
+        let mut originals = BTreeMap::new();
+        let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
         reader.visit_links(cursor, &mut add_links)?;
         (self.source, self.next_index) = match ignore_deleted(reader.find_first_uncovered(cursor))?
@@ -218,8 +225,24 @@ impl Subscription {
             }
         };
         originals.values_mut().for_each(merge_ranges);
-        self.seen_originals = originals;
+        (self.seen_originals, self.late_copies) = (originals, None);
         Ok(true)
+    }
+
+    /// Adds the uncovered originals of the covered messages of `delivery`.
+    fn add_seen_originals(
+        &self,
+        delivery: &Delivery,
+        originals: &mut BTreeMap<NodeId, Vec<Range<u64>>>,
+    ) {
+        for run in &delivery.duplicates {
+            let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+            let covered_count = self.count_shown(first, run.count);
+            if covered_count > self.count_shown(run.original, run.count) {
+                let range = to_range(run.original.sequence, covered_count);
+                originals.entry(run.original.sender).or_default().push(range);
+            }
+        }
     }
 
     /// Visits the next batches until `visit` ends the read or the subscription is current. An error
@@ -303,50 +326,96 @@ impl Subscription {
         for IndexedDelivery { index, delivery } in entries {
             self.next_index = *index;
             // This also skips empty batches.
-            if self.cursor.covers(get_last_id(delivery)) {
-                continue;
-            }
-            if self.end.as_ref().is_some_and(|end| self.cursor.includes(end)) {
-                return Ok(false);
-            }
-            let last_sequence = self.get_last_sequence(delivery);
-            if last_sequence <= self.cursor.get(delivery.chain) {
-                self.cursor.advance(get_last_id(delivery));
-                continue;
-            }
-            if delivery.is_skip() {
-                return Err(StorageError::Deleted);
-            }
-            if delivery.first_sequence.0 - 1 > self.cursor.get(delivery.chain).0 {
-                return Err(StorageError::from_record(*index, "its index lacks earlier messages"));
-            }
-            let reader = &self.reader;
-            let load_batch =
-                |chunk| reader.open_delivery_in(chunk, delivery.clone()).load_stored_batch();
-            let batch = match tier {
-                Tier::Cache => match reader.get_cached_batch(delivery.batch) {
-                    Some(batch) => StoredBatch::Cached(batch),
-                    None => return Ok(false),
-                },
-                Tier::Log => load_batch(None)?,
-                Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
-            };
-            let visible = self.compute_visible(delivery);
-            let flow = visit(DeliveredBatch {
-                index: *index,
-                delivery: delivery.clone(),
-                batch,
-                visible,
-                last_sequence,
-            });
-            let sequence = flow.break_value().filter(|&sequence| sequence < last_sequence);
-            let sequence = sequence.unwrap_or(get_last_id(delivery).sequence);
-            self.cursor.advance(MessageId { sender: delivery.chain, sequence });
-            if flow.is_break() {
-                return Ok(false);
+            while !self.cursor.covers(get_last_id(delivery)) {
+                if !self.read_delivery(*index, delivery, tier, visit)? {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)
+    }
+
+    /// Takes one step towards passing `delivery`. Returns false if the read ends.
+    fn read_delivery(
+        &mut self,
+        index: LogIndex,
+        delivery: &Arc<Delivery>,
+        tier: Tier,
+        visit: &mut impl BatchVisitor,
+    ) -> Result<bool> {
+        if self.end.as_ref().is_some_and(|end| self.cursor.includes(end)) {
+            return Ok(false);
+        }
+        if self.get_last_sequence(delivery) <= self.cursor.get(delivery.chain) {
+            self.cursor.advance(get_last_id(delivery));
+            return Ok(true);
+        }
+        if delivery.is_skip() {
+            return Err(StorageError::Deleted);
+        }
+        if delivery.first_sequence.0 - 1 > self.cursor.get(delivery.chain).0 {
+            return Err(StorageError::from_record(index, "its index lacks earlier messages"));
+        }
+        let needs_check = match (self.find_precondition(delivery.chain), tier) {
+            (Precondition::None, _) => false,
+            (Precondition::Delivery(id), _) => {
+                self.awaited_id = Some(id);
+                return Ok(false);
+            }
+            (_, Tier::Cache) => return Ok(false),
+            (Precondition::Search, _) => return self.load_late_copies().map(|()| true),
+            (Precondition::DependencyCheck, _) => true,
+        };
+        let reader = &self.reader;
+        let load_batch =
+            |chunk| reader.open_delivery_in(chunk, delivery.clone()).load_stored_batch();
+        let batch = match tier {
+            Tier::Cache => match reader.get_cached_batch(delivery.batch) {
+                Some(batch) => StoredBatch::Cached(batch),
+                None => return Ok(false),
+            },
+            Tier::Log => load_batch(None)?,
+            Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
+        };
+        if needs_check && self.is_blocked(delivery, &batch, false)? {
+            return self.show_unblocked(index, visit);
+        }
+        Ok(self.show_batch(index, delivery.clone(), batch, visit))
+    }
+
+    /// Shows one batch ahead of the blocked delivery at `index`. Returns false if the read ends.
+    fn show_unblocked(&mut self, index: LogIndex, visit: &mut impl BatchVisitor) -> Result<bool> {
+        let reader = self.reader.clone();
+        let delivered = reader.get_delivered_cursor();
+        let undelivered_id = self.get_end().entries().find(|&id| !delivered.covers(id));
+        if undelivered_id.is_some() {
+            self.awaited_id = undelivered_id;
+            return Ok(false);
+        }
+        self.load_late_copies()?;
+        let (delivery, batch) = self.find_unblocked(&reader)?;
+        let continues = self.show_batch(index, Delivery::clone(&delivery).into(), batch, visit);
+        let mut originals = std::mem::take(&mut self.seen_originals);
+        self.add_seen_originals(&delivery, &mut originals);
+        originals.values_mut().for_each(merge_ranges);
+        self.seen_originals = originals;
+        Ok(continues)
+    }
+
+    /// Returns false if `visit` ends the read.
+    fn show_batch(
+        &mut self,
+        index: LogIndex,
+        delivery: Arc<Delivery>,
+        batch: StoredBatch,
+        visit: &mut impl BatchVisitor,
+    ) -> bool {
+        let (last_id, last_sequence) = (get_last_id(&delivery), self.get_last_sequence(&delivery));
+        let visible = self.compute_visible(&delivery);
+        let flow = visit(DeliveredBatch { index, delivery, batch, visible, last_sequence });
+        let sequence = flow.break_value().filter(|&sequence| sequence < last_sequence);
+        self.cursor.advance(sequence.map_or(last_id, |sequence| MessageId { sequence, ..last_id }));
+        flow.is_continue()
     }
 
     /// The last sequence of `delivery` that is not beyond the end.
@@ -364,7 +433,7 @@ impl Subscription {
         count_covered(&self.cursor, first, count)
     }
 
-    fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {
+    pub(super) fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {
         let sequences = delivery.first_sequence.0..self.get_last_sequence(delivery).0 + 1;
         let seen = self.seen_originals.get(&delivery.chain).map_or(&[][..], Vec::as_slice);
         let seen = seen[seen.partition_point(|range| range.end <= sequences.start)..]
@@ -375,12 +444,13 @@ impl Subscription {
         let duplicates = delivery
             .duplicates
             .iter()
-            .map(|run| to_range(run.first_sequence, self.count_shown(run.original, run.count)));
+            .map(|run| to_range(run.first_sequence, self.count_shown(run.original, run.count)))
+            .filter(|range| range.start < sequences.end);
         let mut hidden: Vec<_> = duplicates.chain(seen.cloned()).collect();
         merge_ranges(&mut hidden);
 
         let mut visible = Vec::new();
-        let mut start = self.cursor.get(delivery.chain).0 + 1;
+        let mut start = sequences.start.max(self.cursor.get(delivery.chain).0 + 1);
         for range in hidden.into_iter().chain(std::iter::once(sequences.end..sequences.end)) {
             if start < range.start {
                 visible.push(
@@ -393,16 +463,16 @@ impl Subscription {
     }
 }
 
-fn get_last_id(delivery: &Delivery) -> MessageId {
+pub(super) fn get_last_id(delivery: &Delivery) -> MessageId {
     MessageId { sender: delivery.chain, sequence: ChainProgress::from(delivery).sequence }
 }
 
 /// How many of the `count` messages from `first` on `cursor` covers.
-fn count_covered(cursor: &Cursor, first: MessageId, count: u32) -> u32 {
-    (cursor.get(first.sender).0 + 1).saturating_sub(first.sequence.0).min(count.into()) as u32
+pub(super) fn count_covered(cursor: &Cursor, first: MessageId, count: u32) -> u32 {
+    cursor.get(first.sender).0.saturating_sub(first.sequence.0 - 1).min(count.into()) as u32
 }
 
-fn to_range(first: Sequence, count: u32) -> Range<u64> {
+pub(super) fn to_range(first: Sequence, count: u32) -> Range<u64> {
     first.0..first.0 + u64::from(count)
 }
 

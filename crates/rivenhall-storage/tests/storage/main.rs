@@ -1,6 +1,7 @@
 //! Tests of the store through its public API, on records that real replicas produce.
 
 mod archive;
+mod bounded_reads;
 mod budget;
 mod clock_steps;
 mod cluster;
@@ -14,6 +15,7 @@ mod fixture;
 mod lookups;
 mod memory_file_system;
 mod power_loss;
+mod random_history;
 mod refetch;
 mod shards;
 mod shares;

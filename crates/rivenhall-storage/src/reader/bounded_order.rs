@@ -1,0 +1,301 @@
+//! The order of a subscription with an end cursor (D3).
+//!
+//! The end may cover only a later copy of a message, and batches that depend on the earlier one.
+//! Showing the earlier copy would move the subscriber's cursor past messages that it has not seen.
+//! So the covered copy and what it depends on are shown ahead of the local order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rivenhall_protocol::{
+    Cursor, Delivery, DuplicateRun, Header, MessageId, NodeId, ProducerKey, Sequence,
+};
+
+use super::subscription::{count_covered, get_last_id, to_range};
+use super::{StoreReader, StoredBatch, StoredDelivery, Subscription};
+use crate::error::{Result, StorageError, ignore_deleted};
+
+/// The duplicates that the end covers while it does not cover their originals.
+pub(super) struct LateCopies {
+    /// What the node had delivered before the search.
+    delivered: Cursor,
+    /// Each with the chain of its duplicates.
+    runs: Vec<(NodeId, DuplicateRun)>,
+}
+
+/// What the next delivery of the local order needs before it is shown.
+pub(super) enum Precondition {
+    None,
+    /// The node must deliver this entry of the end, whose chain may hold a late copy.
+    Delivery(MessageId),
+    /// [`Subscription::load_late_copies`]
+    Search,
+    /// [`Subscription::is_blocked`]
+    DependencyCheck,
+}
+
+/// The highest required number, by the first node of a firm and a producer.
+type RequiredNumbers = BTreeMap<(NodeId, ProducerKey), u64>;
+
+impl Subscription {
+    /// For the next delivery of the local order, which is of `chain`. Reads nothing from the disk.
+    pub(super) fn find_precondition(&self, chain: NodeId) -> Precondition {
+        let Some(end) = &self.end else { return Precondition::None };
+        let has_passed_end = |&node: &NodeId| self.cursor.get(node) > end.get(node);
+        let committee = &self.reader.store.committee;
+        for id in end.entries().filter(|&id| !self.cursor.covers(id)) {
+            if !committee.get_firm_of(id.sender).iter().any(has_passed_end) {
+                continue;
+            }
+            // A later batch of `chain` cannot be shown first, so the read does not wait for one.
+            let is_known = |delivered: &Cursor| id.sender == chain || delivered.covers(id);
+            if !self.late_copies.as_ref().is_some_and(|it| is_known(&it.delivered)) {
+                let is_delivered = is_known(&self.reader.get_delivered_cursor());
+                return if is_delivered {
+                    Precondition::Search
+                } else {
+                    Precondition::Delivery(id)
+                };
+            }
+        }
+        match self.list_late_copies(&self.cursor).next() {
+            Some(_) => Precondition::DependencyCheck,
+            None => Precondition::None,
+        }
+    }
+
+    pub(super) fn load_late_copies(&mut self) -> Result<()> {
+        let (reader, end) = (&self.reader, self.get_end());
+        if self.late_copies.as_ref().is_some_and(|it| it.delivered.includes(end)) {
+            return Ok(());
+        }
+        let (delivered, mut runs) = (reader.get_delivered_cursor(), Vec::new());
+        let mut add_runs = |delivery: &Delivery| {
+            for run in &delivery.duplicates {
+                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+                let count = count_covered(end, first, run.count);
+                if count > count_covered(end, run.original, run.count) {
+                    runs.push((delivery.chain, DuplicateRun { count, ..*run }));
+                }
+            }
+        };
+        // The log is first: the links that it deletes meanwhile are then read from the archive.
+        reader.visit_links(end, &mut add_runs)?;
+        let floor = reader.get_floor_cursor();
+        if !self.cursor.includes(&floor) {
+            ignore_deleted(reader.get_archive()?.plan_replay(end, floor, add_runs))?;
+        }
+        self.late_copies = Some(LateCopies { delivered, runs });
+        Ok(())
+    }
+
+    /// The next delivery of any chain that is not blocked. The node has delivered the whole end.
+    /// Showing a batch blocks no other, so this fails only if no order exists.
+    pub(super) fn find_unblocked<'a>(
+        &self,
+        reader: &'a StoreReader,
+    ) -> Result<(StoredDelivery<'a>, StoredBatch)> {
+        for id in self.get_end().entries().filter(|&id| !self.cursor.covers(id)) {
+            let delivery = reader.locate_message(id.sender, self.cursor.get(id.sender).0 + 1)?;
+            let batch = delivery.load_stored_batch()?;
+            if !self.is_blocked(&delivery, &batch, true)? {
+                return Ok((delivery, batch));
+            }
+        }
+        Err(StorageError::CyclicEnd)
+    }
+
+    /// Whether `batch`, the next of its chain, depends on a message that is still to be shown.
+    /// `is_ahead` says that the local order has such messages before it.
+    pub(super) fn is_blocked(
+        &self,
+        delivery: &Delivery,
+        batch: &StoredBatch,
+        is_ahead: bool,
+    ) -> Result<bool> {
+        let visible = self.compute_visible(delivery);
+        Ok(!visible.is_empty()
+            && (self.has_unshown_dependency(batch.header())?
+                || self.has_unshown_requirement(batch, &visible, is_ahead)?))
+    }
+
+    /// B5: the header's dependencies, by any of their copies.
+    fn has_unshown_dependency(&self, header: &Header) -> Result<bool> {
+        let (reader, end) = (&self.reader, self.get_end());
+        let mut past = Cursor::default();
+        for chain in reader.store.committee.node_ids().filter(|&it| it != header.sender) {
+            let shown = self.cursor.get(chain).min(end.get(chain));
+            let height = header.dependencies[chain.index()];
+            let next = reader.locate_delivery(chain, |it| it.sequence > shown)?;
+            if next.is_none_or(|next| next.height > height) {
+                continue;
+            }
+            if shown < end.get(chain) {
+                return Ok(true);
+            }
+            let last = reader.locate_delivery(chain, |it| it.height >= height)?;
+            past.extend(last.map(|last| get_last_id(&last)));
+        }
+        let mut copies = Vec::from_iter(self.list_late_copies(&past));
+        for MessageId { sender, sequence } in past.entries() {
+            let sequences = self.cursor.get(sender).0 + 1..sequence.0 + 1;
+            for delivery in reader.list_chain_deliveries(sender, sequences) {
+                let to_original = |run: &DuplicateRun| {
+                    (run.original.sender, to_range(run.original.sequence, run.count))
+                };
+                copies.extend(delivery?.duplicates.iter().map(to_original));
+            }
+        }
+        for (chain, sequences) in copies {
+            for delivery in self.list_unshown_deliveries(chain, &sequences) {
+                if !self.compute_visible_within(&*delivery?, &sequences).is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// D5: requirements hold even if a faulty sender omits them from its header.
+    fn has_unshown_requirement(
+        &self,
+        batch: &StoredBatch,
+        visible: &[Range<usize>],
+        is_ahead: bool,
+    ) -> Result<bool> {
+        let (committee, header) = (&self.reader.store.committee, batch.header());
+        let get_firm = |chain| committee.get_firm_of(chain)[0];
+        let required = self.list_required_numbers(batch, visible);
+        let is_required_firm = |chain| required.keys().any(|&(firm, _)| firm == get_firm(chain));
+        let has_required = |other: &StoredBatch, visible: &[Range<usize>]| {
+            let firm = get_firm(other.header().sender);
+            other.messages().enumerate().any(|(index, message)| {
+                contains_index(visible, index)
+                    && (required.get(&(firm, ProducerKey::new(message.producer))))
+                        .is_some_and(|&number| message.producer_sequence <= number)
+            })
+        };
+        let delivered = self.reader.get_delivered_cursor();
+        let copies = self.list_late_copies(if is_ahead { &delivered } else { &self.cursor });
+        for (chain, sequences) in copies.filter(|&(chain, _)| is_required_firm(chain)) {
+            for delivery in self.list_unshown_deliveries(chain, &sequences) {
+                let delivery = delivery?;
+                let visible = self.compute_visible_within(&delivery, &sequences);
+                if has_required(&delivery.load_stored_batch()?, &visible) {
+                    return Ok(true);
+                }
+            }
+        }
+        if !is_ahead {
+            return Ok(false);
+        }
+        for chain in committee.node_ids().filter(|&it| it != header.sender && is_required_firm(it))
+        {
+            for delivery in self.list_unshown_deliveries(chain, &(0..u64::MAX)) {
+                let delivery = delivery?;
+                let other = delivery.load_stored_batch()?;
+                // From here on, every node has delivered the chain after `batch`.
+                if other.header().dependencies[header.sender.index()] >= header.height {
+                    break;
+                }
+                if has_required(&other, &self.compute_visible(&delivery)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// What the `visible` messages require, predecessors included, and `batch` does not provide.
+    fn list_required_numbers(
+        &self,
+        batch: &StoredBatch,
+        visible: &[Range<usize>],
+    ) -> RequiredNumbers {
+        let committee = &self.reader.store.committee;
+        let own_firm = committee.get_firm_of(batch.header().sender)[0];
+        let (mut required, mut reached) = (RequiredNumbers::new(), RequiredNumbers::new());
+        for (index, message) in batch.messages().enumerate() {
+            let own_key = (own_firm, ProducerKey::new(message.producer));
+            let requirements = message.requires.iter().map(|it| {
+                (
+                    (committee.get_firm_nodes(&it.firm)[0], it.producer.to_key()),
+                    it.producer_sequence,
+                )
+            });
+            for (key, number) in requirements.chain([(own_key, message.producer_sequence - 1)]) {
+                if contains_index(visible, index) && number > *reached.get(&key).unwrap_or(&0) {
+                    let highest = required.entry(key).or_default();
+                    *highest = number.max(*highest);
+                }
+            }
+            reached.insert(own_key, message.producer_sequence);
+        }
+        required
+    }
+
+    /// The late copies that the subscription has not passed, of the originals that `past` covers.
+    fn list_late_copies(&self, past: &Cursor) -> impl Iterator<Item = (NodeId, Range<u64>)> {
+        self.late_copies.iter().flat_map(|it| &it.runs).filter_map(move |&(chain, run)| {
+            let first = MessageId { sender: chain, sequence: run.first_sequence };
+            let count = count_covered(past, run.original, run.count);
+            (count > count_covered(&self.cursor, first, count))
+                .then(|| (chain, to_range(run.first_sequence, count)))
+        })
+    }
+
+    /// The deliveries with those of `sequences` that are after the cursor and within the end.
+    fn list_unshown_deliveries(
+        &self,
+        chain: NodeId,
+        sequences: &Range<u64>,
+    ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
+        let start = sequences.start.max(self.cursor.get(chain).0 + 1);
+        let end = sequences.end.min(self.get_end().get(chain).0.saturating_add(1));
+        self.reader.list_chain_deliveries(chain, start..end)
+    }
+
+    /// The indexes of the messages to show whose sequence is in `sequences`.
+    fn compute_visible_within(
+        &self,
+        delivery: &Delivery,
+        sequences: &Range<u64>,
+    ) -> Vec<Range<usize>> {
+        let to_index = |sequence: u64| sequence.saturating_sub(delivery.first_sequence.0) as usize;
+        let (start, end) = (to_index(sequences.start), to_index(sequences.end));
+        let visible = self.compute_visible(delivery).into_iter();
+        visible.map(|it| it.start.max(start)..it.end.min(end)).filter(|it| !it.is_empty()).collect()
+    }
+
+    pub(super) fn get_end(&self) -> &Cursor {
+        self.end.as_ref().expect("only a subscription with an end has a precondition")
+    }
+}
+
+impl StoreReader {
+    /// The node has delivered the message with `sequence`.
+    fn locate_message(&self, chain: NodeId, sequence: u64) -> Result<StoredDelivery<'_>> {
+        let delivery = self.locate_delivery(chain, |it| it.sequence >= Sequence(sequence))?;
+        delivery.ok_or(StorageError::Deleted)
+    }
+
+    /// The node has delivered `sequences`. The iterator ends after an error.
+    fn list_chain_deliveries(
+        &self,
+        chain: NodeId,
+        mut sequences: Range<u64>,
+    ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
+        std::iter::from_fn(move || {
+            let delivery = self.locate_message(chain, sequences.next()?);
+            sequences.start =
+                delivery.as_ref().map_or(sequences.end, |it| get_last_id(it).sequence.0 + 1);
+            Some(delivery)
+        })
+    }
+}
+
+/// `ranges` are ascending and disjoint.
+pub(super) fn contains_index(ranges: &[Range<usize>], index: usize) -> bool {
+    let skipped_count = ranges.partition_point(|range| range.end <= index);
+    ranges.get(skipped_count).is_some_and(|range| range.contains(&index))
+}

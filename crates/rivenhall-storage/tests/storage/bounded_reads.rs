@@ -1,0 +1,239 @@
+//! D3: a read between two cursors shows exactly the instructions of which the end covers a copy and
+//! the start none, each once and after its dependencies, on every node.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rivenhall_protocol::{Cursor, Height, MaintenanceRequest, NodeId, Record};
+use rivenhall_storage::{
+    ArchiveOptions, Archiver, DeliveredBatch, Maintainer, MemoryArchive, MemoryFileSystem,
+    StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
+};
+
+use crate::fixture::{SMALL_OPTIONS, create_id};
+use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch};
+
+const SEED_COUNT: u64 = 200;
+
+fn create_store(node: NodeId, options: StoreOptions) -> (StoreWriter, StoreReader) {
+    let file_system = Arc::new(MemoryFileSystem::new());
+    format_store(file_system.clone(), &COMMITTEE, node, [0; 32]).unwrap();
+    let (_, writer, reader) = open_store(file_system, COMMITTEE.clone(), node, options).unwrap();
+    (writer, reader)
+}
+
+/// Node 0 reads from its cache, and node 1 from its log. The others have deleted part of their logs,
+/// and have archives.
+fn store_history(history: &RandomHistory, node: NodeId) -> StoreReader {
+    let options = match node.0 {
+        0 => StoreOptions::default(),
+        _ => StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS },
+    };
+    let ((mut writer, reader), groups) = (create_store(node, options), history.create_groups(node));
+    groups.iter().for_each(|group| writer.commit(group.clone()).unwrap());
+    if node.0 < 2 {
+        return reader;
+    }
+    let options = ArchiveOptions {
+        chunk_bytes: 4 << 10,
+        flush_interval: Duration::ZERO,
+        ..ArchiveOptions::default()
+    };
+    let mut archiver =
+        Archiver::new(&reader, Arc::new(MemoryArchive::default()), Default::default(), options)
+            .unwrap();
+    for seconds in 0..20 {
+        archiver.run_step(Duration::from_secs(seconds)).unwrap();
+    }
+    let mut stable = vec![Height(0); COMMITTEE.size()];
+    for (_, record) in groups.iter().take(4 * node.index()).flatten() {
+        if let Record::Delivery(delivery) = record {
+            stable[delivery.chain.index()] = delivery.height;
+        }
+    }
+    let request = MaintenanceRequest {
+        last_index: groups.concat().last().unwrap().0,
+        released: stable.clone(),
+        archived: Some(stable.clone()),
+        stable,
+        ..MaintenanceRequest::default()
+    };
+    let mut maintainer = Maintainer::new(&reader).unwrap();
+    (0..20).for_each(|_| drop(maintainer.run_step(&request, 1).unwrap()));
+    assert_ne!(reader.get_floor_cursor(), Cursor::default());
+    reader
+}
+
+/// A subscriber's cursor. It may omit the latest hidden copies, as those of release 7fc9b6a do.
+fn choose_subscriber_cursor(history: &RandomHistory, random: &mut StdRng) -> Cursor {
+    let deliveries = history.list_deliveries(NodeId(random.random_range(0..5)));
+    let count = random.random_range(0..=deliveries.len());
+    let (complete_count, mut shown) = (random.random_range(0..=count), BTreeSet::new());
+    let passed = deliveries[..count].iter().enumerate();
+    let covered = passed.filter(|(index, it)| shown.insert(it.1) || *index < complete_count);
+    covered.map(|(_, it)| it.0).collect()
+}
+
+fn choose_arbitrary_cursor(history: &RandomHistory, random: &mut StdRng) -> Cursor {
+    let (deliveries, count) = (history.list_deliveries(NodeId(0)), random.random_range(0..6));
+    deliveries.sample(random, count).map(|it| it.0).collect()
+}
+
+/// A subscriber that checks each message against the naive model.
+#[derive(Clone)]
+struct CheckedRead<'a> {
+    history: &'a RandomHistory,
+    cursor: Cursor,
+    end: Cursor,
+    unshown: BTreeSet<Instruction>,
+}
+
+impl<'a> CheckedRead<'a> {
+    fn new(history: &'a RandomHistory, cursor: Cursor, end: Cursor) -> Self {
+        println!("read from {cursor:?} until {end:?}");
+        let list_covered = |cursor: &Cursor| {
+            let messages = history.batches.iter().flat_map(|it| &it.messages);
+            BTreeSet::from_iter(messages.filter(|it| cursor.covers(it.0)).map(|it| it.1))
+        };
+        Self { history, unshown: &list_covered(&end) - &list_covered(&cursor), cursor, end }
+    }
+
+    /// Returns false if `instruction` is not to be shown, or depends on one that still is.
+    fn try_show(&mut self, batch: &SentBatch, instruction: Instruction) -> bool {
+        let dependencies = &batch.batch.header().dependencies;
+        let past = self.history.batches.iter().filter(|it| {
+            it.batch.header().height <= dependencies[it.batch.header().sender.index()]
+        });
+        self.unshown.remove(&instruction)
+            && past.flat_map(|it| &it.messages).all(|it| !self.unshown.contains(&it.1))
+            && (self.history.list_requirements(instruction).into_iter())
+                .all(|required| !self.unshown.iter().any(|it| it.is_up_to(required)))
+    }
+
+    /// Whether the remaining batches have any valid order.
+    fn has_order(mut self) -> bool {
+        for batch in self.history.batches.iter().cycle().take(self.history.batches.len().pow(2)) {
+            let (mut next, first_id) = (self.clone(), batch.messages[0].0);
+            let is_next = first_id.sequence.0 <= self.cursor.get(first_id.sender).0 + 1;
+            let mut covered = batch.messages.iter().filter(|it| self.end.covers(it.0));
+            if is_next
+                && covered.all(|&(id, instruction)| {
+                    next.cursor.advance(id);
+                    !next.unshown.contains(&instruction) || next.try_show(batch, instruction)
+                })
+            {
+                self = next;
+            }
+        }
+        self.unshown.is_empty()
+    }
+
+    /// Reads like one response, which may end inside a batch. Returns whether it had a batch.
+    fn read_response(
+        &mut self,
+        subscription: &mut Subscription,
+        random: &mut StdRng,
+    ) -> Result<bool, StorageError> {
+        let (history, start) = (self.history, self.cursor.clone());
+        let mut visit = |delivered: DeliveredBatch| {
+            let header = delivered.batch.header();
+            let batch = history.batches.iter().find(|it| it.batch.header() == header).unwrap();
+            for (index, _) in delivered.visible_messages() {
+                let (id, instruction) = batch.messages[index];
+                assert!(self.end.covers(id) && !self.cursor.covers(id), "{id} is out of range");
+                assert!(self.try_show(batch, instruction), "{id} is repeated or out of order");
+                self.cursor.advance(id);
+                if random.random_bool(0.2) {
+                    return ControlFlow::Break(id.sequence);
+                }
+            }
+            self.cursor.advance(delivered.last_id());
+            ControlFlow::Continue(())
+        };
+        subscription.visit_cached_batches(&mut visit);
+        subscription.visit_batches(&mut visit)?;
+        Ok(self.cursor != start)
+    }
+
+    /// Moves between `readers` at random.
+    fn read_to_end(
+        &mut self,
+        readers: &[StoreReader],
+        random: &mut StdRng,
+    ) -> Result<(), StorageError> {
+        while !self.cursor.includes(&self.end) {
+            let reader = readers.choose(random).unwrap();
+            let mut subscription =
+                reader.subscribe_until(self.cursor.clone(), Some(&self.end))?.unwrap();
+            assert!(self.read_response(&mut subscription, random)?, "the read has stalled");
+            while random.random_bool(0.7) && self.read_response(&mut subscription, random)? {}
+        }
+        assert_eq!(self.unshown, BTreeSet::new());
+        Ok(())
+    }
+}
+
+fn check_histories(check: impl Fn(&RandomHistory, &mut StdRng)) {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let liar = random.random_bool(0.5).then(|| NodeId(random.random_range(0..5)));
+        check(&RandomHistory::generate(random, liar), random);
+    }
+}
+
+#[test]
+fn d3_read_between_subscriber_cursors_shows_each_instruction_once_in_causal_order() {
+    check_histories(|history, random| {
+        let readers = Vec::from_iter(COMMITTEE.node_ids().map(|it| store_history(history, it)));
+        for index in 0..40 {
+            let [start, end] = [(); 2].map(|()| choose_subscriber_cursor(history, random));
+            let start = if index % 2 == 0 { Cursor::default() } else { start };
+            CheckedRead::new(history, start, end).read_to_end(&readers, random).unwrap();
+        }
+    });
+}
+
+#[test]
+fn d3_read_between_arbitrary_cursors_fails_only_if_no_causal_order_exists() {
+    check_histories(|history, random| {
+        let readers = Vec::from_iter(COMMITTEE.node_ids().map(|it| store_history(history, it)));
+        for _ in 0..40 {
+            let [start, end] = [(); 2].map(|()| choose_arbitrary_cursor(history, random));
+            let mut read = CheckedRead::new(history, start, end);
+            match read.read_to_end(&readers, random) {
+                Err(StorageError::CyclicEnd) => assert!(!read.has_order()),
+                result => result.unwrap(),
+            }
+        }
+    });
+}
+
+#[test]
+fn d3_read_keeps_the_causal_order_while_the_node_is_still_delivering_its_end() {
+    check_histories(|history, random| {
+        for index in 0..20 {
+            let end = match index {
+                0 => (0..5).map(|sender| create_id(sender, u64::MAX)).collect(),
+                _ => choose_subscriber_cursor(history, random),
+            };
+            let node = NodeId(random.random_range(0..5));
+            let (mut writer, reader) = create_store(node, StoreOptions::default());
+            let mut subscription =
+                reader.subscribe_until(Cursor::default(), Some(&end)).unwrap().unwrap();
+            let mut read = CheckedRead::new(history, Cursor::default(), end);
+            for group in history.create_groups(node) {
+                writer.commit(group).unwrap();
+                while subscription.get_awaited_id(&reader.get_delivered_cursor()).is_none()
+                    && read.read_response(&mut subscription, random).unwrap()
+                {}
+            }
+            assert_eq!(read.unshown, BTreeSet::new());
+        }
+    });
+}

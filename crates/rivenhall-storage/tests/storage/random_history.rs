@@ -1,0 +1,211 @@
+//! Random histories in which siblings send copies and every node delivers in its own order.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rivenhall_protocol::{
+    Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
+    Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, Progress, Record,
+    Requirement, Tip, VerifiedBatch, VerifiedCertificate,
+};
+
+use crate::cluster::{SUBJECT, create_key};
+use crate::fixture::{Group, create_id};
+
+pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+    let members =
+        ["bank", "bank", "bank", "broker", "broker"].into_iter().zip(0..).map(|(firm, node)| {
+            Member { firm: firm.into(), public_key: create_key(NodeId(node)).public_key() }
+        });
+    Arc::new(Committee::new(members.collect(), Limits::default()).unwrap())
+});
+
+/// What all copies of a message share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Instruction {
+    firm: &'static str,
+    producer: &'static str,
+    number: u64,
+}
+
+impl Instruction {
+    /// Whether it is `other`, or an earlier message of the same producer.
+    pub(crate) fn is_up_to(self, other: Self) -> bool {
+        (self.firm, self.producer) == (other.firm, other.producer) && self.number <= other.number
+    }
+}
+
+pub(crate) struct SentBatch {
+    pub(crate) batch: Arc<VerifiedBatch>,
+    certificate: Arc<VerifiedCertificate>,
+    pub(crate) messages: Vec<(MessageId, Instruction)>,
+}
+
+pub(crate) struct RandomHistory {
+    /// In the order of their creation.
+    pub(crate) batches: Vec<SentBatch>,
+    /// By node, indexes into `batches`.
+    orders: Vec<Vec<usize>>,
+    requirements: BTreeMap<Instruction, Option<Instruction>>,
+}
+
+impl RandomHistory {
+    /// The headers of `liar` name no dependency.
+    pub(crate) fn generate(random: &mut StdRng, liar: Option<NodeId>) -> Self {
+        let orders = vec![Vec::new(); COMMITTEE.size()];
+        let mut history = Self { batches: Vec::new(), orders, requirements: BTreeMap::new() };
+        while history.batches.len() < 16 {
+            let node = NodeId(random.random_range(0..5));
+            (0..random.random_range(0..6)).for_each(|_| history.deliver_batch(node, random));
+            history.send_batch(node, liar == Some(node), random);
+        }
+        for node in COMMITTEE.node_ids() {
+            (0..history.batches.len()).for_each(|_| history.deliver_batch(node, random));
+        }
+        history
+    }
+
+    pub(crate) fn list_deliveries(&self, node: NodeId) -> Vec<(MessageId, Instruction)> {
+        self.orders[node.index()].iter().flat_map(|&it| self.batches[it].messages.clone()).collect()
+    }
+
+    /// Its predecessor and its `requires`.
+    pub(crate) fn list_requirements(&self, instruction: Instruction) -> Vec<Instruction> {
+        let predecessor = Instruction { number: instruction.number - 1, ..instruction };
+        let requirements = self.requirements[&instruction].into_iter().chain([predecessor]);
+        requirements.filter(|it| it.number > 0).collect()
+    }
+
+    /// The log of `node`, with one group per delivery.
+    pub(crate) fn create_groups(&self, node: NodeId) -> Vec<Group> {
+        let (mut groups, mut delivered) = (Vec::new(), Vec::<(MessageId, Instruction)>::new());
+        for (&batch_index, index) in self.orders[node.index()].iter().zip((1..).step_by(3)) {
+            let SentBatch { batch, certificate, messages } = &self.batches[batch_index];
+            let mut duplicates = Vec::<DuplicateRun>::new();
+            for &(id, instruction) in messages {
+                for &(original, _) in delivered.iter().filter(|it| it.1 == instruction) {
+                    let is_continued = |run: &&mut DuplicateRun| {
+                        let count = u64::from(run.count);
+                        run.first_sequence.0 + count == id.sequence.0
+                            && run.original.sender == original.sender
+                            && run.original.sequence.0 + count == original.sequence.0
+                    };
+                    match duplicates.iter_mut().find(is_continued) {
+                        Some(run) => run.count += 1,
+                        None => duplicates.push(DuplicateRun {
+                            first_sequence: id.sequence,
+                            original,
+                            count: 1,
+                        }),
+                    }
+                }
+            }
+            delivered.extend(messages);
+            let header = batch.header();
+            let delivery = Delivery {
+                chain: header.sender,
+                height: header.height,
+                first_sequence: header.first_sequence,
+                message_count: header.message_count,
+                range: header.range,
+                batch: LogIndex(index),
+                proof: LogIndex(index + 1),
+                duplicates,
+                conflict_count: 0,
+                producers: Outline::from_batch(batch).runs,
+                is_own_firm: COMMITTEE.get_firm_of(node).contains(&header.sender),
+                snapshot_cursor: None,
+            };
+            let records = [
+                Record::Batch(batch.clone()),
+                Record::Certificate(certificate.clone()),
+                Record::Delivery(delivery),
+            ];
+            groups.push((index..).map(LogIndex).zip(records).collect());
+        }
+        groups
+    }
+
+    fn get_position(&self, node: NodeId) -> Vec<Height> {
+        let mut position = vec![Height(0); COMMITTEE.size()];
+        for header in self.orders[node.index()].iter().map(|&it| self.batches[it].batch.header()) {
+            position[header.sender.index()] = header.height;
+        }
+        position
+    }
+
+    /// B5
+    fn deliver_batch(&mut self, node: NodeId, random: &mut StdRng) {
+        let (position, delivered) = (self.get_position(node), self.list_deliveries(node));
+        let is_deliverable = |&index: &usize| {
+            let SentBatch { batch, messages, .. } = &self.batches[index];
+            let header = batch.header();
+            header.height == position[header.sender.index()].next()
+                && header.dependencies.iter().zip(&position).all(|(needed, own)| needed <= own)
+                && (messages.iter().flat_map(|it| self.list_requirements(it.1)))
+                    .all(|required| delivered.iter().chain(messages).any(|it| it.1 == required))
+        };
+        let indexes = Vec::from_iter((0..self.batches.len()).filter(is_deliverable));
+        self.orders[node.index()].extend(indexes.choose(random));
+    }
+
+    /// Uses the next numbers that `node` knows of. One that a sibling has used becomes a copy.
+    fn send_batch(&mut self, node: NodeId, is_liar: bool, random: &mut StdRng) {
+        let mut own_batches = self.batches.iter().filter(|it| it.batch.header().sender == node);
+        let mut known = self.list_deliveries(node);
+        known.extend(own_batches.clone().flat_map(|it| &it.messages));
+        let parent = own_batches.next_back().map(|it| it.batch.header());
+        let dependencies =
+            if is_liar { vec![Height(0); COMMITTEE.size()] } else { self.get_position(node) };
+        let fields = HeaderFields::new_child(&COMMITTEE, node, parent, dependencies);
+        let (mut builder, mut messages) = (BatchBuilder::default(), Vec::new());
+        for _ in 0..random.random_range(1..=4) {
+            let (firm, producer) =
+                (COMMITTEE.firm_name(node), *["a", "b", "c"].choose(random).unwrap());
+            let earlier = known.iter().filter(|(_, it)| (it.firm, it.producer) == (firm, producer));
+            let number = 1 + earlier.map(|(_, it)| it.number).max().unwrap_or(0);
+            let instruction = Instruction { firm, producer, number };
+            let candidate = known.choose(random).map(|it| it.1).filter(|_| random.random_bool(0.5));
+            let required = *self.requirements.entry(instruction).or_insert(candidate);
+            if required.is_some_and(|required| known.iter().all(|it| it.1 != required)) {
+                continue;
+            }
+            let requires = Vec::from_iter(required.map(|it| Requirement {
+                firm: it.firm.into(),
+                producer: it.producer.parse().unwrap(),
+                producer_sequence: it.number,
+            }));
+            let (producer_sequence, requires) = (number, requires.into());
+            builder.push(
+                firm,
+                &Message { producer, producer_sequence, subject: SUBJECT, requires, payload: &[] },
+            );
+            let id = create_id(node.0, fields.first_sequence.0 + messages.len() as u64);
+            messages.push((id, instruction));
+            known.push((id, instruction));
+        }
+        if !messages.is_empty() {
+            let batch = builder.sign(fields, &COMMITTEE, &create_key(node));
+            let batch = Arc::new(batch.verify(&COMMITTEE).unwrap());
+            self.batches.push(SentBatch { certificate: certify_batch(&batch), batch, messages });
+        }
+    }
+}
+
+fn certify_batch(batch: &VerifiedBatch) -> Arc<VerifiedCertificate> {
+    let header = batch.header();
+    let mut tips = vec![Tip::default(); COMMITTEE.size()];
+    tips[header.sender.index()] = header.tip();
+    let sign_proof = |signer| {
+        let heights = vec![Height(0); COMMITTEE.size()];
+        let progress = Progress { released: heights.clone(), delivered: heights };
+        let key = create_key(signer);
+        Ack::sign(signer, 1, Knowledge::default(), tips.clone(), progress, &COMMITTEE, &key)
+            .prove_tip(header.sender)
+    };
+    let acks = COMMITTEE.node_ids().take(COMMITTEE.quorum()).map(sign_proof).collect();
+    Certificate { headers: vec![header.clone()], acks }.verify(&COMMITTEE).unwrap().into()
+}
