@@ -37,6 +37,10 @@ pub enum NodeError {
     Signal(io::Error),
     #[error("cannot start the {name} thread: {error}")]
     Thread { name: &'static str, error: io::Error },
+    #[error(
+        "the node's threads did not stop within {0:?}; check whether its disk or archive hangs"
+    )]
+    ShutdownTimeout(std::time::Duration),
     #[error("{}", Phase::Halted)]
     Halted,
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -13,6 +14,9 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::{NodeError, Result};
+
+/// With the 5 s for the last receipts, this is below the 30 s after which service managers kill.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Default)]
 pub(crate) struct Supervisor {
@@ -119,9 +123,12 @@ impl Supervisor {
     }
 
     /// Returns the first failure, if any, once every task and thread has released its resources.
+    /// A thread that hangs in I/O is abandoned, which is as safe as a crash.
     pub(crate) async fn shutdown(&self) -> Result<()> {
         self.stop_token.cancel();
-        self.wait_until_stopped().await;
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, self.wait_until_stopped()).await.is_err() {
+            self.report_failure(NodeError::ShutdownTimeout(SHUTDOWN_TIMEOUT));
+        }
         self.first_failure.lock().take().map_or(Ok(()), Err)
     }
 }
@@ -129,6 +136,14 @@ impl Supervisor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn shutdown_abandons_a_thread_that_hangs() {
+        let (supervisor, (_sender, receiver)) = (Supervisor::default(), std::sync::mpsc::channel());
+        supervisor.spawn_thread("log", move || receiver.recv().or(Ok(()))).unwrap();
+        let shutdown = tokio::time::timeout(Duration::from_secs(24), supervisor.shutdown());
+        assert!(matches!(shutdown.await.unwrap(), Err(NodeError::ShutdownTimeout(_))));
+    }
 
     #[tokio::test]
     async fn panic_stops_the_other_services_and_is_reported() {
