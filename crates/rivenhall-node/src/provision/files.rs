@@ -36,12 +36,18 @@ pub(super) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Resu
 
 pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || -> io::Result<()> {
+        let previous = fs::metadata(path).ok();
+        // Others may read the target of a symbolic link.
+        let path = if previous.is_some() { &fs::canonicalize(path)? } else { path };
         let directory = path.with_file_name(".");
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
             .tempfile_in(&directory)?;
         // The service's user must still be able to read a key that root has renewed.
-        if let Ok(previous) = fs::metadata(path) {
-            fchown(&file, Some(previous.uid()), None)?;
+        if let Some(previous) = previous {
+            // The owner may not be a member of a group that has no rights of its own.
+            let has_group_rights = (previous.mode() >> 3 ^ previous.mode()) & 0o7 != 0;
+            fchown(&file, Some(previous.uid()), has_group_rights.then(|| previous.gid()))?;
+            file.as_file().set_permissions(previous.permissions())?;
         }
         file.write_all(text.as_bytes())?;
         let content = file.as_file();
@@ -64,4 +70,27 @@ pub(super) fn create_empty_directory(path: &Path) -> Result<()> {
         return Err(NodeError::AlreadyExists(path.to_owned()));
     }
     create_private_directory(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_group_its_mode_and_the_link_to_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["node.key", "link.key"].map(|name| directory.path().join(name));
+        write_file(&path, "old", PRIVATE_MODE).unwrap();
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::fs::chown(&path, None, Some(4242)).unwrap();
+        }
+        let read_access = || fs::metadata(&path).map(|it| (it.gid(), it.mode())).unwrap();
+        let expected = read_access();
+        for (target, text) in [(&path, "new"), (&link, "newer")] {
+            write_file(target, text, PRIVATE_MODE).unwrap();
+            assert_eq!((read_access(), &*fs::read_to_string(&path).unwrap()), (expected, text));
+        }
+    }
 }
