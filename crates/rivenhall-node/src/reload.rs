@@ -19,8 +19,15 @@ use crate::peer::SocketOptions;
 use crate::trust::SharedTrust;
 
 /// Top-level keys and tables. Any other setting takes effect only at a restart.
-const RELOADABLE_KEYS: &[&str] =
-    &["clients", "committee", "consumers", "listen", "signing_key", "tls"];
+const RELOADABLE_KEYS: &[&str] = &[
+    "clients",
+    "committee",
+    "consumers",
+    "discard_unread_messages",
+    "listen",
+    "signing_key",
+    "tls",
+];
 
 pub(crate) struct Reloader {
     pub(crate) start_config: NodeConfig,

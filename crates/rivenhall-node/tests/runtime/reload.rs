@@ -230,3 +230,12 @@ async fn failed_reload_names_the_cause_and_changes_nothing() {
     cluster.reload_node(0).await.unwrap();
     assert_contains(connect_and_call(&connector).await.unwrap_err(), "revoked");
 }
+
+#[tokio::test]
+async fn discarding_unread_messages_needs_no_restart() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    let mut config = cluster.load_config(0);
+    config.discard_unread_messages = !config.discard_unread_messages;
+    assert_eq!(cluster.get_node(0).reload_config(config).await.unwrap(), [].into());
+}
