@@ -60,11 +60,16 @@ impl SocketOptions {
         if self.congestion_control.as_deref() != Some(BBR) {
             return std::future::pending().await;
         }
+        // A new connection's minimum round trip is current.
+        let mut is_allowed = true;
         loop {
-            // Selecting the current algorithm has no effect, and every kernel allows Reno.
-            self.log_failure(set_tcp_congestion(&socket, "reno"));
-            self.log_failure(set_tcp_congestion(&socket, BBR));
+            if is_allowed {
+                // Selecting the current algorithm has no effect, and every kernel allows Reno.
+                self.log_failure(set_tcp_congestion(&socket, "reno"));
+                self.log_failure(set_tcp_congestion(&socket, BBR));
+            }
             tokio::time::sleep(BBR_RESTART_INTERVAL).await;
+            is_allowed = read_statistics(&socket.as_fd()).is_ok_and(|it| it.allows_bbr_restart());
         }
     }
 
@@ -129,7 +134,16 @@ pub(super) struct TcpStatistics {
     pub(super) stall_count: u32,
     /// The round trip beyond its minimum.
     pub(super) queue_delay: Duration,
+    pub(super) min_round_trip: Duration,
     pub(super) segment_bytes: usize,
+}
+
+impl TcpStatistics {
+    /// A restart takes the socket's minimum round trip, which is up to five minutes old. BBR's window
+    /// covers twice that time, so it collapses on a route that has become twice as long.
+    fn allows_bbr_restart(&self) -> bool {
+        self.queue_delay <= self.min_round_trip / 4
+    }
 }
 
 #[expect(unsafe_code, reason = "neither rustix nor socket2 has TCP_INFO")]
@@ -150,6 +164,7 @@ pub(super) fn read_statistics(socket: &impl AsRawFd) -> io::Result<TcpStatistics
         retransmission_count: info.tcpi_total_retrans,
         stall_count: info.tcpi_dsack_dups.wrapping_add(info.tcpi_total_rto.into()),
         queue_delay: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+        min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         segment_bytes: info.tcpi_snd_mss as usize,
     })
 }
@@ -160,6 +175,16 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn bbr_is_not_restarted_with_an_outdated_minimum_round_trip() {
+        let verdicts = [(200, 10), (20, 10), (20, 80)].map(|(minimum_ms, increase_ms)| {
+            let [min_round_trip, queue_delay] =
+                [minimum_ms, increase_ms].map(Duration::from_millis);
+            TcpStatistics { min_round_trip, queue_delay, ..Default::default() }.allows_bbr_restart()
+        });
+        assert_eq!(verdicts, [true, false, false]);
+    }
 
     #[tokio::test]
     async fn both_ends_get_the_options_and_an_unknown_algorithm_is_an_error() {
