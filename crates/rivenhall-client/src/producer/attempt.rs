@@ -252,13 +252,18 @@ impl Attempt<'_> {
             let mut verifier = CertificateVerifier::new(client.committee());
             for (index, Certified { receipt, certificate }) in results.iter_mut().enumerate() {
                 let encoding = &receipts[index].certificate;
-                let verified = verify_certificate(encoding, receipt.id, &mut verifier)?;
+                // It is empty if the node has deleted the message.
+                let verified = (!encoding.is_empty())
+                    .then(|| verify_certificate(encoding, receipt.id, &mut verifier))
+                    .transpose()?;
                 let message = publications[index].to_message(&name, receipt.producer_sequence);
                 let expected = message.compute_fingerprint(client.firm());
-                if verified.fingerprint != expected || receipt.fingerprint != expected {
+                if verified.as_ref().is_some_and(|it| it.fingerprint != expected)
+                    || receipt.fingerprint != expected
+                {
                     return Err(format!("message {} is not the message that was sent", receipt.id));
                 }
-                *certificate = Some(Box::new(verified));
+                *certificate = verified.map(Box::new);
             }
             Ok(results)
         });

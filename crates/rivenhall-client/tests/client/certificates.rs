@@ -66,4 +66,16 @@ async fn certificate_that_does_not_prove_the_sent_message_is_rejected() {
         assert_contains(expect_unknown(pending, "INVALID_RESPONSE").await, expected_text);
     }
     assert_contains(firm.client.get_certificate(receipt.id).await.unwrap_err(), "is not valid");
+
+    // The receipt of a deleted message has no certificate.
+    let producer = firm
+        .client
+        .create_producer(ProducerOptions {
+            preferred_node: Some(NodeId(0)),
+            ..create_certificate_options()
+        })
+        .unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    firm.nodes[0].accept_publish(1..=1).await.send_receipt_batch(vec![receipt.into()]);
+    assert!(run_with_timeout(pending).await.into_result().unwrap().certificate.is_none());
 }

@@ -345,7 +345,15 @@ fn attach_certificates(
             receipt.id.sender == first.sender && receipt.id.sequence.0 == *sequence
         })
         .count();
-    let certificates = store.list_certificates(first, adjacent_count)?;
+    let certificates = match store.list_certificates(first, adjacent_count) {
+        // A client that reads slowly holds no data, but must still learn the outcome.
+        Err(StorageError::Deleted) => {
+            let earliest = store.get_earliest_cursor();
+            let deleted_count = receipts.iter().take_while(|it| earliest.covers(it.id)).count();
+            return Ok(receipts[..deleted_count.max(1)].iter().map(|&it| it.into()).collect());
+        }
+        result => result?,
+    };
     assert!(!certificates.is_empty(), "a delivery is stored before its receipt (B5)");
     let mut encoded_receipts = Vec::new();
     let mut size_bytes = 0;

@@ -250,6 +250,17 @@ mod tests {
         assert_eq!(charges.each_ref().map(Vec::len), [3584, 448, 56, 7, 1, 0]);
     }
 
+    #[tokio::test]
+    async fn subscriptions_take_nothing_of_the_share_of_their_clients_other_calls() {
+        let client = NodeQuotas::new(1).get_client("application");
+        let mut permits = Vec::new();
+        for share in [&client.subscription_share, &client.other_share] {
+            for pool in [&share.active_bytes, &share.log_reads] {
+                permits.push(futures::FutureExt::now_or_never(pool.acquire(usize::MAX)).unwrap());
+            }
+        }
+    }
+
     #[test]
     fn any_number_of_clients_stays_within_the_capacity() {
         let node = Account::new(9_000);

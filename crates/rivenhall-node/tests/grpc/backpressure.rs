@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use rivenhall_api::Profile;
-use rivenhall_api::proto::{PublishRequest, RefusalReason};
+use rivenhall_api::proto::{GetCertificateRequest, PublishRequest, RefusalReason};
 use rivenhall_api::tls::{
     create_config_builder, get_node_server_name, load_certificate_chain, load_private_key,
 };
@@ -218,4 +218,39 @@ async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     assert!(bulk_count <= 1029, "{bulk_count}");
     call.read_to_end().await.unwrap();
     call.assert_certified(1..=1040);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn message_that_is_deleted_before_its_receipt_is_read_still_gets_it() {
+    let mut cluster = Cluster::generate_with_small_ranges(2);
+    for node in 0..4 {
+        let mut config = cluster.load_config(node);
+        config.storage.disk_budget = Some(bytesize::ByteSize::mib(128));
+        config.discard_unread_messages = true;
+        cluster.start_node_with(config).await;
+    }
+    cluster.wait_until_ready().await;
+    let (mut client, other_client) =
+        (cluster.connect_client(0).await, cluster.connect_client(2).await);
+    // The certificates exceed the client's window and the node's send buffer.
+    let mut requests = Vec::new();
+    for first in (1..=1200).step_by(200) {
+        requests.push(prepare_large_certificates(&client, "bulk", first..=first + 199).await);
+    }
+    // No receipt can block the stream before the node has read all requests.
+    requests[0].after = vec![create_id(2, 1)];
+    let mut call = PublishCall::open(&client, stream::iter(requests)).await;
+    wait_for_status(&client, |status| status.queued_bytes > 28 << 20).await;
+    publish_all(&other_client, [create_request("start", 1..=1)]).await;
+    wait_for_status(&client, |status| status.delivered[0].sequence > 1200).await;
+    for number in 1.. {
+        publish_all(&other_client, [create_large_request(&format!("filler-{number}"), 1)]).await;
+        let request = GetCertificateRequest { id: Some(create_id(0, 1201)) };
+        if client.get_certificate(request).await.is_err() {
+            break;
+        }
+    }
+    call.read_to_end().await.unwrap();
+    call.assert_certified(1..=1200);
+    assert!(!call.receipts[0].certificate.is_empty() && call.receipts[1199].certificate.is_empty());
 }
