@@ -3,6 +3,7 @@
 use super::DurableState;
 use super::chain::PendingBatch;
 use crate::state::record::Delivery;
+use crate::types::committee::Committee;
 use crate::types::counters::Counter::*;
 use crate::types::counters::Counters;
 use crate::types::ids::{Height, NodeId};
@@ -78,12 +79,26 @@ impl DurableState {
         })
     }
 
+    /// S3: whether `sender` has announced a higher incarnation than that of its acked tip.
+    pub(crate) fn is_superseded(&self, sender: NodeId) -> bool {
+        self.get_chain(sender).acked_tip().incarnation < self.get_incarnation(sender)
+    }
+
+    /// S5: whether every stored batch of `sender` is acked and superseded. Only an opening can then
+    /// certify them, so no limit on their size may keep it out.
+    pub(crate) fn is_opening_next(&self, sender: NodeId) -> bool {
+        let chain = self.get_chain(sender);
+        self.is_superseded(sender)
+            && chain.acked_tip().height == chain.stored_height()
+            && chain.pending_openings().count() < Committee::MAX_OPENING_COUNT
+    }
+
     /// B2
     fn is_within_window(&self, batch: &PendingBatch) -> bool {
         let (chain, limits) = (self.get_chain(batch.header.sender), self.committee.limits());
         batch.header.height <= chain.delivered_height() + limits.window_batches
             && chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize
-                <= limits.window_bytes
+                <= self.committee.get_window_bytes()
     }
 
     /// Whether the batch's dependencies are delivered.

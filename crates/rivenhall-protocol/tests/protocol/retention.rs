@@ -483,3 +483,44 @@ fn s5_firm_over_its_share_blocks_no_other_firms_recovery_and_cannot_take_the_res
         assert_eq!(cluster.list_sequences(1)[recovering], if is_settled { 3 } else { 0 });
     }
 }
+
+fn report_budget(node: &mut Node, budget_bytes: u64) {
+    let capacity_bytes = budget_bytes / 32 * 29;
+    let disk =
+        DiskUsage { budget_bytes, capacity_bytes, free_bytes: capacity_bytes, used_bytes: 0 };
+    node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+}
+
+#[test]
+fn s5_smallest_budget_has_space_for_every_superseded_batch_that_a_peer_acks() {
+    let limits = Limits {
+        max_payload_bytes: 60_000,
+        max_batch_bytes: 100_000,
+        range_bytes: 16 << 10,
+        window_batches: 64,
+        ..Limits::default()
+    };
+    let fixture = Fixture::with_limits(4, 1, limits);
+    let chain = fixture.create_chain(1, 40, &"x".repeat(50_000));
+    let [mut large, mut small] = [2, 0].map(|node| Node::new(&fixture, node));
+    large.receive_batches(&chain);
+    let acked = &chain[..large.get_acked_tip(1).height.0 as usize];
+    let opening = fixture.open_incarnation(1, acked.last().unwrap());
+    report_budget(&mut small, fixture.committee.limits().get_min_range_budget_bytes(4));
+    small.receive_batches([&opening].into_iter().chain(acked));
+    assert_eq!(small.get_acked_tip(1).height, opening.header.height);
+}
+
+#[test]
+fn s5_opening_is_stored_although_its_parent_outweighs_the_pending_limit() {
+    let fixture = Fixture::with_byte_window();
+    let producers = Vec::from_iter((0..400).map(|index| format!("p{index}")));
+    let draft = (producers.iter()).fold(fixture.draft_first(1), |draft, name| {
+        draft.add_message(create_message(name, 1, "a"))
+    });
+    let parent = draft.sign();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches([&parent]);
+    node.receive_batches([&fixture.open_incarnation(1, &parent)]);
+    assert_eq!(node.get_acked_tip(1).height, Height(2));
+}

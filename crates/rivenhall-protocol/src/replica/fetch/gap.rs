@@ -333,7 +333,12 @@ impl GapFetcher {
             <= chain.delivered_height() + limits.window_batches
             && match self.kind {
                 FetchKind::Batches if self.is_awaiting_space(view) => false,
-                FetchKind::Batches if chain.pending_bytes() > limits.window_bytes => false,
+                FetchKind::Batches
+                    if chain.pending_bytes() > limits.window_bytes
+                        && !view.state.is_opening_next(self.chain) =>
+                {
+                    false
+                }
                 FetchKind::Batches => outbox.space.can_fetch_batches(self.chain, view.state),
                 FetchKind::Certificate => outbox.space.can_store_proof(self.chain, view.state),
             };

@@ -45,7 +45,7 @@ impl<'a> Draft<'a> {
     pub(crate) fn new(state: &'a DurableState, outage: Option<RefusalReason>) -> Self {
         let (chain, committee) = (state.own_chain(), state.committee());
         let limits = committee.limits();
-        let free_bytes = limits.window_bytes.saturating_sub(chain.pending_bytes());
+        let free_bytes = committee.get_window_bytes().saturating_sub(chain.pending_bytes());
         // B1: the dependencies are everything that this node has delivered.
         let dependencies = state.delivered_heights().collect();
         Self {

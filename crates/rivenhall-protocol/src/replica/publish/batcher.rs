@@ -353,7 +353,7 @@ impl Batcher {
     }
 
     fn fill_draft(&mut self, now: Duration, draft: &mut Draft, outbox: &mut Outbox) {
-        let window_bytes = draft.state().committee().limits().window_bytes;
+        let window_bytes = draft.state().committee().get_window_bytes();
         let reserve_bytes = window_bytes / WINDOW_RESERVE_DIVISOR;
         let is_in_reserve =
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;

@@ -43,6 +43,11 @@ const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's space (R4).
 const PENDING_QUOTA: u64 = 8;
+/// S4, S5: no delivery makes space for superseded batches until their chain's opening is stored. With
+/// them, undelivered batches may fill this much, which still leaves space for publishes.
+const SUPERSEDED_QUOTA: u64 = 18;
+/// The part of a budget that fits both in [`SUPERSEDED_QUOTA`] and in what a node acks of a firm (G6).
+const WINDOW_QUOTA: u64 = 15;
 /// D4: the digests of deleted batches, for all chains together.
 const DIGEST_QUOTA: u64 = 6;
 /// This much more is split into equal shares, so that one firm's silent node does not stop another.
@@ -55,6 +60,18 @@ impl Committee {
     /// open range. With a smaller budget, those alone could fill the disk.
     pub fn get_min_disk_budget_bytes(&self) -> u64 {
         2 * (self.size() * self.limits().max_batch_bytes.max(estimate_quorum_bytes(self))) as u64
+    }
+
+    /// B2: `limits.window_bytes`, or less, so that the smallest valid budget holds the windows of `f`
+    /// recovering senders. Every node must store whatever another has acked of their chains (S4, S5).
+    pub(crate) fn get_window_bytes(&self) -> usize {
+        let limits = self.limits();
+        let quota_bytes = self.get_min_valid_budget_bytes() / UNITS_PER_CAPACITY * WINDOW_QUOTA;
+        limits.window_bytes.min(quota_bytes as usize / self.max_faulty().max(1))
+    }
+
+    fn get_min_valid_budget_bytes(&self) -> u64 {
+        self.get_min_disk_budget_bytes().max(self.limits().get_min_range_budget_bytes(self.size()))
     }
 }
 
@@ -243,7 +260,8 @@ impl DiskSpace {
             self.settling_heights.get(&header.sender) >= Some(&header.height)
                 && self.unmeasured_bytes < self.unreserved_bytes
         };
-        (is_deliverable || self.is_within_quota(header.sender, state))
+        let is_awaited_opening = header.is_opening() && state.is_opening_next(header.sender);
+        (is_deliverable || is_awaited_opening || self.is_within_quota(header.sender, state))
             && (is_within_limits || is_awaited())
             && self.get_batch_capacity(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
@@ -263,7 +281,9 @@ impl DiskSpace {
     /// Whether the next batch of `sender` might be stored, and so is worth fetching.
     pub(crate) fn can_fetch_batches(&self, sender: NodeId, state: &DurableState) -> bool {
         !self.is_exhausted()
-            && (is_next_delivery_missing(sender, state) || self.is_within_quota(sender, state))
+            && (is_next_delivery_missing(sender, state)
+                || self.is_within_quota(sender, state)
+                || state.is_opening_next(sender))
     }
 
     /// Whether a quorum or a certificate for the next uncertified batch of `sender` may be stored.
@@ -292,14 +312,24 @@ impl DiskSpace {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
         // S4: no delivery makes space for superseded batches, so a recovery gets a second quota.
-        let is_superseded =
-            state.get_chain(sender).acked_tip().incarnation < state.get_incarnation(sender);
+        let is_superseded = state.is_superseded(sender);
         let quota_bytes =
             if is_superseded && state.is_recovering() { 2 * quota_bytes } else { quota_bytes };
         // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
         (sender == state.node() && state.is_recovering())
             || self.is_within_share(sender, state)
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
+            || (is_superseded && self.is_within_superseded_quota(sender, state))
+    }
+
+    fn is_within_superseded_quota(&self, sender: NodeId, state: &DurableState) -> bool {
+        let committee = state.committee();
+        // A chain's last batch can weigh far more than it takes on the disk.
+        let sizes =
+            state.chains().iter().map(|it| it.pending_bytes().min(committee.max_pending_bytes()));
+        self.usage.budget_bytes >= committee.get_min_valid_budget_bytes()
+            && state.get_chain(sender).pending_bytes() < committee.get_window_bytes()
+            && (sizes.sum::<usize>() as u64) < self.usage.get_unit_bytes() * SUPERSEDED_QUOTA
     }
 
     /// The space above `limit` that remains if every stored batch, and the next one, needs a quorum
