@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rivenhall_protocol::{CommitId, ConsumerName, Holder};
+use rivenhall_protocol::{CommitId, ConsumerName, Holder, Status, Warning};
 
 use crate::machine;
 use crate::process::ProcessId;
@@ -36,10 +36,18 @@ fn commit_cursor(world: &mut World, name: ConsumerName) {
     world.schedule(delay, move |world| commit_cursor(world, name));
 }
 
-/// Once the faults have ended, only a faulty node that a node without space names is abandoned.
+/// Once the faults have ended, only a faulty node is abandoned, and only if a status asks for that.
 fn inspect_nodes(world: &mut World) {
     for id in list_processes(world) {
-        let status = world.get_process(id).replica.status_view().get_status().retention;
+        let Status { retention: status, warnings, .. } =
+            world.get_process(id).replica.status_view().get_status();
+        for warning in warnings {
+            if let Warning::SnapshotHeld(node) = warning
+                && world.config.is_faulty(node)
+            {
+                set_abandoned(world, id, Holder::Node(node), true);
+            }
+        }
         let is_short_of_space = status.disk.is_under_pressure()
             || status.shares.list_exceeding_firms().next().is_some();
         for holder in status.holders.into_iter().filter(|_| is_short_of_space) {
