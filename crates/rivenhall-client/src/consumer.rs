@@ -8,6 +8,7 @@ use rivenhall_protocol::{ConsumerName, Cursor, NodeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Response};
 
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Client, ConsumerStatus, Error};
@@ -32,8 +33,15 @@ pub struct Consumer {
 
 struct NodeCommitter {
     /// The cursor and the result of the latest call.
-    attempts: watch::Receiver<Option<(Cursor, Result<(), Error>)>>,
+    attempts: watch::Receiver<Option<(Cursor, Result<CommitResponse, Error>)>>,
     _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone)]
+enum CommitResponse {
+    Durable,
+    /// The node is reachable, but cannot store the commit yet.
+    Deferred(String),
 }
 
 impl Client {
@@ -103,17 +111,30 @@ impl Consumer {
     }
 
     /// Waits until the commits so far are durable on every reachable node. Fails if one of them
-    /// rejects the consumer, or if none is reachable within `timeout`.
+    /// rejects the consumer or cannot store them within `timeout`, or if none is reachable by then.
     pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
         let cursor = &self.get_cursor();
         let wait_for_nodes =
             || join_all(self.nodes.iter().map(|node| node.wait_for_attempt(cursor)));
-        retry_until_any_success(timeout, wait_for_nodes).await.map(drop)
+        let deadline = compute_deadline(Instant::now(), timeout);
+        loop {
+            let responses =
+                retry_until_any_success(deadline - Instant::now(), wait_for_nodes).await?;
+            let deferral = responses.into_iter().find_map(|response| match response {
+                CommitResponse::Durable => None,
+                CommitResponse::Deferred(cause) => Some(cause),
+            });
+            match deferral {
+                None => return Ok(()),
+                Some(cause) if deadline <= Instant::now() => return Err(Error::Unavailable(cause)),
+                Some(_) => sleep(RETRY_INTERVAL).await,
+            }
+        }
     }
 }
 
 impl NodeCommitter {
-    async fn wait_for_attempt(&self, cursor: &Cursor) -> Result<(), Error> {
+    async fn wait_for_attempt(&self, cursor: &Cursor) -> Result<CommitResponse, Error> {
         let mut attempts = self.attempts.clone();
         loop {
             if let Some((attempted, result)) = &*attempts.borrow_and_update()
@@ -130,9 +151,9 @@ async fn commit_to_node(
     mut selector: NodeSelector,
     name: ConsumerName,
     mut cursors: watch::Receiver<Cursor>,
-    attempts: watch::Sender<Option<(Cursor, Result<(), Error>)>>,
+    attempts: watch::Sender<Option<(Cursor, Result<CommitResponse, Error>)>>,
 ) {
-    let mut was_rejected = false;
+    let (endpoint, mut was_rejected) = (&selector.endpoint().to_string(), false);
     loop {
         let cursor = cursors.borrow_and_update().clone();
         let request = proto::CommitCursorRequest {
@@ -141,17 +162,25 @@ async fn commit_to_node(
         };
         let call = move |mut connection: GrpcClient| {
             let request = request.clone();
-            async move { connection.commit_cursor(request).await }
+            async move {
+                match connection.commit_cursor(request).await {
+                    Err(status) if status.code() == Code::ResourceExhausted => {
+                        let cause = format!("{endpoint}: {}", status.message());
+                        Ok(Response::new(CommitResponse::Deferred(cause)))
+                    }
+                    result => result.map(|_| Response::new(CommitResponse::Durable)),
+                }
+            }
         };
-        let result = selector.call_without_failover(&call).await.map(drop);
+        let result = selector.call_without_failover(&call).await;
         let rejection = result.as_ref().err().filter(|error| !error.is_temporary());
         if let Some(error) = rejection.filter(|_| !was_rejected) {
             tracing::warn!(%error, "a node rejects the consumer's commits");
         }
         was_rejected = rejection.is_some();
         let (min_delay, max_idle_time) = match result {
-            Ok(()) => (COMMIT_INTERVAL, REPEAT_INTERVAL),
-            Err(_) => (RETRY_INTERVAL, Duration::ZERO),
+            Ok(CommitResponse::Durable) => (COMMIT_INTERVAL, REPEAT_INTERVAL),
+            _ => (RETRY_INTERVAL, Duration::ZERO),
         };
         attempts.send_replace(Some((cursor, result)));
         sleep(min_delay).await;

@@ -30,7 +30,8 @@ pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use types::certificate::{Certificate, VerifiedCertificate};
 pub use types::committee::{Committee, CommitteeError, Limits, Member};
 pub use types::consumer::{
-    CommitId, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS, ReleaseBlocker,
+    CommitId, ConsumerCursors, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS,
+    ReleaseBlocker,
 };
 pub use types::counters::{Counter, Counters};
 pub use types::cursor::Cursor;

@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::identity::Salt;
 use crate::mirror::MirroredFile;
 
-const FILE: MirroredFile = MirroredFile {
+pub(crate) const FILE: MirroredFile = MirroredFile {
     magic: b"RVNHCKPT",
     primary: FileName::Checkpoint,
     copy: FileName::CheckpointCopy,

@@ -11,9 +11,10 @@ use rivenhall_protocol::{
     BatchId, Committee, Delivery, Encoded, Height, Patch, RangeId, Record, Refetched,
 };
 
-use crate::directory::FileName;
+use crate::directory::{Directory, FileName};
 use crate::envelope::{Envelope, encode_body};
 use crate::error::{Result, StorageError};
+use crate::identity::Salt;
 use crate::store::Store;
 
 const PATCH_MAGIC: &[u8; 8] = b"RVNHPTCH";
@@ -160,10 +161,7 @@ impl Store {
         if let Some(patch) = self.damage.list_unwritten().into_iter().find(|it| it.id() == id) {
             return Ok(Some(patch));
         }
-        let Some(file) = self.directory.open_file(FileName::Patch(id))? else { return Ok(None) };
-        let body =
-            Envelope { magic: PATCH_MAGIC, salt: &self.identity.salt }.read_body(&file, 0)?;
-        Ok(body.and_then(|body| decode_patch(id, &body, &self.committee)))
+        read_patch_file(&self.directory, &self.identity.salt, &self.committee, id)
     }
 
     /// `body` is from [`encode_patch`].
@@ -171,6 +169,18 @@ impl Store {
         let prefix = Envelope { magic: PATCH_MAGIC, salt: &self.identity.salt }.encode_prefix(body);
         self.directory.replace_file(FileName::Patch(id), &[&prefix, body]).map(drop)
     }
+}
+
+/// Returns `None` if the file is missing or damaged.
+pub(crate) fn read_patch_file(
+    directory: &Directory,
+    salt: &Salt,
+    committee: &Committee,
+    id: BatchId,
+) -> Result<Option<Patch>> {
+    let Some(file) = directory.open_file(FileName::Patch(id))? else { return Ok(None) };
+    let body = Envelope { magic: PATCH_MAGIC, salt }.read_body(&file, 0)?;
+    Ok(body.and_then(|body| decode_patch(id, &body, committee)))
 }
 
 pub(crate) fn encode_patch(patch: &Patch) -> Vec<u8> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rivenhall_protocol::{BatchId, Height, LogIndex, NodeId};
 
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_lost};
 use crate::file_system::{File, FileSystem};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -20,8 +20,13 @@ const MAX_SYNC_BYTES: usize = 1 << 20;
 pub(crate) enum FileName {
     Identity,
     DiskLoss,
+    SyncMark,
+    Cursors,
+    CursorsCopy,
+    Discarded(u64),
     Checkpoint,
     Base,
+    BaseCopy,
     Outlines(u64),
     CheckpointCopy,
     Manifest,
@@ -42,6 +47,11 @@ impl FileName {
     fn parse(text: &str) -> Option<Self> {
         let name = match text.split_once('.') {
             None if text == "base" => Self::Base,
+            Some(("base", "copy")) => Self::BaseCopy,
+            None if text == "sync-mark" => Self::SyncMark,
+            None if text == "cursors" => Self::Cursors,
+            Some(("cursors", "copy")) => Self::CursorsCopy,
+            Some((number, "discarded")) => Self::Discarded(number.parse().ok()?),
             Some((number, "outlines")) => Self::Outlines(number.parse().ok()?),
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
@@ -73,6 +83,11 @@ impl fmt::Display for FileName {
             Self::Patch(BatchId { chain, height }) => write!(formatter, "{chain}-{height}.patch"),
             Self::DiskLoss => formatter.write_str("disk-loss"),
             Self::Base => formatter.write_str("base"),
+            Self::BaseCopy => formatter.write_str("base.copy"),
+            Self::SyncMark => formatter.write_str("sync-mark"),
+            Self::Cursors => formatter.write_str("cursors"),
+            Self::CursorsCopy => formatter.write_str("cursors.copy"),
+            Self::Discarded(number) => write!(formatter, "{number:020}.discarded"),
             Self::Outlines(number) => write!(formatter, "{number:020}.outlines"),
             Self::Identity => formatter.write_str("identity"),
             Self::Checkpoint => formatter.write_str("checkpoint"),
@@ -146,6 +161,12 @@ impl Directory {
         }
     }
 
+    /// Afterwards the file's space may be used, since no power loss takes it back (P7).
+    pub(crate) fn remove_durably(&self, name: FileName) -> Result<()> {
+        self.remove_file(name)?;
+        self.sync_entries()
+    }
+
     pub(crate) fn get_available_bytes(&self) -> Result<u64> {
         (self.0.get_available_bytes())
             .map_err(|error| StorageError::from_io("read the free space of", self.0.path(), error))
@@ -203,7 +224,24 @@ impl NamedFile {
     }
 
     pub(crate) fn read_at(&self, offset: u64, size_bytes: u64) -> Result<Bytes> {
-        Ok(self.add_context("read", self.file.read_to_vec(size_bytes as usize, offset))?.into())
+        let result = self.file.read_to_vec(size_bytes as usize, offset);
+        Ok(result.map_err(|error| StorageError::from_read(&self.path, offset, error))?.into())
+    }
+
+    /// Like [`Self::read_at`], with zeros for each unreadable page.
+    pub(crate) fn read_lossy(&self, offset: u64, size_bytes: u64) -> Result<Bytes> {
+        const PAGE_BYTES: u64 = 4096;
+        if let Some(content) = ignore_lost(self.read_at(offset, size_bytes))? {
+            return Ok(content);
+        }
+        let (mut content, mut start) = (Vec::new(), offset);
+        while start < offset + size_bytes {
+            let end = (start + 1).next_multiple_of(PAGE_BYTES).min(offset + size_bytes);
+            content.extend(ignore_lost(self.read_at(start, end - start))?.unwrap_or_default());
+            content.resize((end - offset) as usize, 0);
+            start = end;
+        }
+        Ok(content.into())
     }
 
     pub(crate) fn write_at<'a>(

@@ -7,9 +7,10 @@ use crc_fast::CrcAlgorithm;
 use serde::Serialize;
 
 use crate::directory::NamedFile;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_lost};
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds kinds of files and records. Every file of version 1 is valid in it.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 pub(crate) const PREFIX_BYTES: u64 = 24;
 
 /// The envelope of one kind of file. Its layout is the same in every format version, so that a
@@ -40,8 +41,13 @@ impl Envelope<'_> {
         content
     }
 
-    /// Returns the body of the envelope at `offset`, or `None` if the envelope is damaged.
+    /// Returns the body of the envelope at `offset`, or `None` if it is invalid or unreadable.
     pub(crate) fn read_body(self, file: &NamedFile, offset: u64) -> Result<Option<Bytes>> {
+        Ok(ignore_lost(self.try_read_body(file, offset))?.flatten())
+    }
+
+    /// Like [`Self::read_body`], but returns the error of an unreadable sector.
+    pub(crate) fn try_read_body(self, file: &NamedFile, offset: u64) -> Result<Option<Bytes>> {
         let read = |offset, size_bytes| file.read_at(offset, size_bytes);
         self.read_from(&file.path, file.get_size_bytes()?, offset, read)
     }
@@ -74,7 +80,7 @@ impl Envelope<'_> {
         if checksum != self.compute_checksum(version, &body) {
             return Ok(None);
         }
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(StorageError::UnsupportedVersion { path: path.to_owned(), version });
         }
         Ok(Some(body))

@@ -32,12 +32,15 @@ pub enum StorageError {
     )]
     WrongNode { path: PathBuf, stored: NodeId, expected: NodeId },
     #[error(
-        "{path} has format version {version}, but this program reads version {FORMAT_VERSION}; run the release that wrote it"
+        "{path} has format version {version}, but this program reads versions up to {FORMAT_VERSION}; run the release that wrote it"
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
     /// S1: data that is proven synced is unreadable.
     #[error("{path} is damaged at offset {offset}: {damage}")]
     Damaged { path: PathBuf, offset: u64, damage: Damage },
+    /// A bad sector, or a file that is shorter than what was written to it.
+    #[error("cannot read {path} at offset {offset}: {error}")]
+    Unreadable { path: PathBuf, offset: u64, error: io::Error },
     #[error("log segment {path} is missing")]
     MissingSegment { path: PathBuf },
     #[error("archive object {key} is damaged or missing")]
@@ -89,7 +92,10 @@ impl StorageError {
     pub fn is_damage(&self) -> bool {
         matches!(
             self,
-            Self::Damaged { .. } | Self::MissingSegment { .. } | Self::DamagedObject { .. }
+            Self::Damaged { .. }
+                | Self::Unreadable { .. }
+                | Self::MissingSegment { .. }
+                | Self::DamagedObject { .. }
         )
     }
 
@@ -102,6 +108,20 @@ impl StorageError {
 
     pub(crate) fn from_io(operation: &'static str, path: &Path, error: io::Error) -> Self {
         Self::Io { operation, path: path.to_owned(), error }
+    }
+
+    /// The only classification of read errors: those that concern the stored bytes are damage.
+    pub(crate) fn from_read(path: &Path, offset: u64, error: io::Error) -> Self {
+        use rustix::io::Errno;
+        // A medium error is ENODATA with `O_DIRECT`, and a file system's checksum error is EBADMSG.
+        let is_bad_sector = matches!(
+            Errno::from_io_error(&error),
+            Some(Errno::IO | Errno::NODATA | Errno::BADMSG | Errno::ILSEQ)
+        );
+        if is_bad_sector || error.kind() == io::ErrorKind::UnexpectedEof {
+            return Self::Unreadable { path: path.to_owned(), offset, error };
+        }
+        Self::from_io("read", path, error)
     }
 
     pub(crate) fn from_record(index: LogIndex, reason: impl ToString) -> Self {
@@ -122,5 +142,13 @@ pub(crate) fn ignore_lost<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_damage() => Ok(None),
         result => ignore_deleted(result),
+    }
+}
+
+/// Turns a full disk into `None`, for a write that can wait.
+pub(crate) fn ignore_disk_full<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_disk_full() => Ok(None),
+        result => result.map(Some),
     }
 }

@@ -47,7 +47,26 @@ impl Identity {
         for identity in from_segment.iter().chain(&from_file) {
             identity.check_owner(directory, committee, node)?;
         }
-        Ok(from_segment.or(from_file))
+        let identity = from_segment.or(from_file);
+        // A device that fails every read may recover, so its directory must not be formatted.
+        if let (None, Some(file)) = (identity, directory.open_file(FileName::Identity)?) {
+            get_envelope(FileName::Identity).try_read_body(&file, 0)?;
+        }
+        Ok(identity)
+    }
+
+    /// Rewrites the identity file unless it is intact and has the current format version, which
+    /// keeps earlier releases from opening the directory.
+    pub(crate) fn update_file(&self, directory: &Directory) -> Result<()> {
+        let file = directory.open_file(FileName::Identity)?;
+        let content = file.map(|file| file.read_lossy(0, Self::ENCODED_BYTES)).transpose()?;
+        if content.is_some_and(|content| content == self.encode_header(FileName::Identity)) {
+            return Ok(());
+        }
+        if Self::read(directory, FileName::Identity)? != Some(*self) {
+            tracing::warn!("rebuilding a missing or damaged identity file");
+        }
+        self.create_file(directory, FileName::Identity)
     }
 
     pub(crate) fn format_directory(&self, directory: &Directory) -> Result<()> {

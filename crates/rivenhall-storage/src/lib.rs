@@ -30,6 +30,7 @@ mod segment;
 mod shards;
 mod store;
 mod summary;
+mod sync_mark;
 mod writer;
 
 #[cfg(feature = "simulation")]

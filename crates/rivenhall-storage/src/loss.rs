@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, Record};
 
 use crate::directory::{Directory, FileName};
-use crate::error::Result;
+use crate::error::{Result, ignore_disk_full};
 use crate::file_system::FileSystem;
 use crate::identity::{Identity, Salt};
 use crate::reader::StoreReader;
@@ -55,7 +55,7 @@ pub(crate) fn commit_loss(
     remove_files(directory, |name| name == FileName::DiskLoss)
 }
 
-/// Removes the records from `end` on, which is in the segment that starts at `first_index`. The
+/// Discards the records from `end` on, which is in the segment that starts at `first_index`. The
 /// loss must be marked.
 pub(crate) fn truncate_log(
     directory: &Directory,
@@ -67,22 +67,33 @@ pub(crate) fn truncate_log(
     remove_files(directory, |name| match name {
         FileName::Segment(other) => other > first_index,
         FileName::Index(other) => other >= first_index,
-        _ => false,
+        _ => name == FileName::SyncMark,
     })?;
     if end.index == first_index {
+        remove_files(directory, |name| name == FileName::Segment(first_index))?;
         return identity.create_file(directory, FileName::Segment(first_index));
+    }
+    let file = Segment::open(directory, first_index, identity.salt)?.file;
+    let size_bytes = file.get_size_bytes()?;
+    if size_bytes > end.offset {
+        let name = FileName::Discarded(get_next_discarded_number(directory)?);
+        if ignore_disk_full(directory.replace_file(name, &[&file.read_lossy(0, size_bytes)?]))?
+            .is_some()
+        {
+            tracing::warn!(path = ?file.path, %name, "keeping a copy of a damaged segment");
+        }
     }
     // No sync: this is now the active segment, which recovery syncs before the first commit. A
     // power loss until then restores the same damage, with the loss still marked.
-    Segment::open(directory, first_index, identity.salt)?.file.truncate(end.offset)
+    file.truncate(end.offset)
 }
 
 /// Makes the next attempt replay the whole log, or empty it if its start is deleted. The loss must
 /// be marked.
 pub(crate) fn discard_checkpoint(directory: &Directory) -> Result<()> {
-    use FileName::{DiskLoss, Identity, Index, Segment, Shards};
+    use FileName::{DiskLoss, Identity, Index, Patch, Segment, Shards};
     remove_files(directory, |name| {
-        !matches!(name, DiskLoss | Identity | Index(_) | Segment(_) | Shards(_))
+        !matches!(name, DiskLoss | Identity | Index(_) | Patch(_) | Segment(_) | Shards(_))
     })
 }
 
@@ -101,9 +112,32 @@ pub(crate) fn verify_own_batches(state: &DurableState, reader: &StoreReader) -> 
     }
 }
 
+/// In ascending order, which is that of their age.
+pub(crate) fn list_discarded_numbers(directory: &Directory) -> Result<Vec<u64>> {
+    let get_number =
+        |name| if let FileName::Discarded(number) = name { Some(number) } else { None };
+    Ok(directory.list_files()?.into_iter().filter_map(get_number).collect())
+}
+
+fn get_next_discarded_number(directory: &Directory) -> Result<u64> {
+    Ok(list_discarded_numbers(directory)?.last().map_or(1, |number| number + 1))
+}
+
+/// A file with payloads may hold the last copy of a message, so it is only renamed. Maintenance
+/// deletes it later.
 fn remove_files(directory: &Directory, is_obsolete: impl Fn(FileName) -> bool) -> Result<()> {
+    use FileName::{Carry, Discarded, Patch, Segment, Shards};
+    let mut number = get_next_discarded_number(directory)?;
     for name in directory.list_files()?.into_iter().filter(|&name| is_obsolete(name)) {
-        directory.remove_file(name)?;
+        match name {
+            Discarded(_) => {}
+            Carry(_) | Patch(_) | Segment(_) | Shards(_) => {
+                tracing::warn!(%name, new_name = %Discarded(number), "discarding a file");
+                directory.rename_file(name, Discarded(number))?;
+                number += 1;
+            }
+            _ => directory.remove_file(name)?,
+        }
     }
     directory.sync_entries()
 }

@@ -13,7 +13,7 @@ use crate::identity::Salt;
 use crate::mirror::MirroredFile;
 use crate::summary::{ChainProgress, LogProgress};
 
-const FILE: MirroredFile =
+pub(crate) const FILE: MirroredFile =
     MirroredFile { magic: b"RVNHMNFT", primary: FileName::Manifest, copy: FileName::ManifestCopy };
 
 /// The default describes a log from which nothing is deleted, and has no file.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::directory::{Directory, FileName};
 use crate::envelope::Envelope;
-use crate::error::Result;
+use crate::error::{Result, ignore_lost};
 use crate::identity::Salt;
 
 pub(crate) struct MirroredFile {
@@ -27,14 +27,33 @@ impl MirroredFile {
         Ok(file_bytes)
     }
 
+    /// Reads an intact copy without changing a file. Returns `None` if there is none.
+    pub(crate) fn read_body(&self, directory: &Directory, salt: &Salt) -> Result<Option<Bytes>> {
+        match ignore_lost(self.read_copy(directory, salt, self.primary))?.flatten() {
+            None => Ok(ignore_lost(self.read_copy(directory, salt, self.copy))?.flatten()),
+            body => Ok(body),
+        }
+    }
+
+    fn read_copy(
+        &self,
+        directory: &Directory,
+        salt: &Salt,
+        name: FileName,
+    ) -> Result<Option<Bytes>> {
+        let Some(file) = directory.open_file(name)? else { return Ok(None) };
+        Envelope { magic: self.magic, salt }.try_read_body(&file, 0)
+    }
+
     /// Reads an intact copy and makes the other one equal to it. Returns `None` if there is none.
     pub(crate) fn recover_body(&self, directory: &Directory, salt: &Salt) -> Result<Option<Bytes>> {
         let envelope = Envelope { magic: self.magic, salt };
-        let read_body = |name| match directory.open_file(name)? {
-            Some(file) => envelope.read_body(&file, 0),
-            None => Ok(None),
+        let bodies = match [self.primary, self.copy].map(|it| self.read_copy(directory, salt, it)) {
+            // The whole device is failing, and may recover.
+            [Err(error), Err(_)] => return Err(error),
+            [primary, copy] => (ignore_lost(primary)?.flatten(), ignore_lost(copy)?.flatten()),
         };
-        let (body, name) = match (read_body(self.primary)?, read_body(self.copy)?) {
+        let (body, name) = match bodies {
             (Some(body), copy) if copy.as_ref() != Some(&body) => (body, self.copy),
             (None, Some(body)) => (body, self.primary),
             (body, _) => return Ok(body),

@@ -3,14 +3,14 @@
 //! | Case | Finding | Action |
 //! |---|---|---|
 //! | 1 | No store | `prepare_store` marks the loss and creates one |
-//! | 2 | The identity file is missing or damaged | Rewrite it from a segment header |
+//! | 2 | The identity file is missing, damaged or of an earlier version | Rewrite it |
 //! | 3 | Another committee's or node's identity | `WrongCommittee`, `WrongNode` |
 //! | 4 | A temporary file | Remove it |
 //! | 5 | The checkpoint is missing or damaged | Use its copy, or replay the whole log; case 7 if part is deleted |
 //! | 6 | A sealed segment's index is missing or damaged | Rebuild it from the segment |
 //! | 7 | A segment that replay needs is missing | Mark the loss; end the log before it |
 //! | 8 | A segment header is damaged | Rewrite it if a readable record follows; otherwise case 7 |
-//! | 9 | Replay needs an unreadable record that is proven synced (S1) | Mark the loss; end the log there |
+//! | 9 | Replay needs an unreadable record that is proven synced (S1) | Use its patch; otherwise mark the loss, and end the log there |
 //! | 10 | Any other unreadable record: a torn tail, or the unused end of a spare | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
 //! | 12 | A damaged uncertified batch of this node | `open_store` marks the loss; then case 5 |
@@ -21,14 +21,16 @@ use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId};
 
 use crate::catalog::Catalog;
 use crate::checkpoint::read_checkpoint;
+use crate::damage::read_patch_file;
 use crate::directory::{Directory, FileName};
 use crate::error::{Damage, Result, StorageError};
 use crate::identity::Identity;
-use crate::index::read_summary;
+use crate::index::{IndexEntry, SegmentIndex, read_summary};
 use crate::loss::{discard_checkpoint, mark_loss, truncate_log};
 use crate::maintenance::prepare_directory;
 use crate::scan::Scanner;
 use crate::segment::{Position, Segment, SegmentReader};
+use crate::sync_mark::SyncMark;
 
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
@@ -38,7 +40,7 @@ pub(crate) struct Recovery<'a> {
     pub(crate) catalog: Catalog,
     /// The size of the records after the checkpoint.
     pub(crate) replayed_bytes: u64,
-    /// The highest index that the checkpoint or a record header proves synced.
+    /// The highest index that the checkpoint, the sync mark or a record header proves synced.
     synced_index: LogIndex,
 }
 
@@ -49,7 +51,11 @@ impl<'a> Recovery<'a> {
         committee: &'a Arc<Committee>,
         node: NodeId,
     ) -> Result<Self> {
-        let identity = recover_identity(directory, committee, node)?;
+        // Cases 1 and 3
+        let identity = Identity::find(directory, committee, node)?
+            .ok_or_else(|| StorageError::NotFormatted { path: directory.get_path() })?;
+        // Case 2
+        identity.update_file(directory)?;
         // Case 4. A killed process may also have left entries that a power loss would revert.
         directory.remove_temporary_files()?;
         directory.sync_entries()?;
@@ -76,8 +82,9 @@ impl<'a> Recovery<'a> {
         let state = checkpoint
             .and_then(|checkpoint| checkpoint.state)
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
-        let synced_index = state.last_index();
-        catalog.checkpoint_index = synced_index;
+        catalog.checkpoint_index = state.last_index();
+        let marked_index = SyncMark::read_index(directory, &identity.salt)?.unwrap_or_default();
+        let synced_index = marked_index.max(state.last_index());
         Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
@@ -99,7 +106,7 @@ impl<'a> Recovery<'a> {
     }
 
     /// Cases 7 and 9. A record is valid only in the state that its predecessors produce, so the
-    /// readable records after the damage are discarded too.
+    /// readable records after the damage leave the log too, and are kept in discarded files.
     fn discard_unreadable_suffix(&self, cause: &StorageError) -> Result<()> {
         let (first_index, end) = (self.catalog.active.first_index(), self.catalog.active.get_end());
         mark_loss(self.directory, &cause.to_string())?;
@@ -140,6 +147,9 @@ impl<'a> Recovery<'a> {
         // Otherwise the segment holds nothing that peers cannot replace.
         if index_file.is_none() || last_index > self.state.last_index() {
             let mut scanner = self.start_scan()?;
+            if index_file.is_some() {
+                self.skip_checkpointed_records(&mut scanner)?;
+            }
             // Case 9
             self.scan_segment(&mut scanner)?;
             check_end(&scanner, last_index)?;
@@ -159,6 +169,21 @@ impl<'a> Recovery<'a> {
             }
         };
         self.catalog.seal_segment(summary);
+        Ok(())
+    }
+
+    /// Takes the records up to the checkpoint from the index file, so that damage to them does not
+    /// matter. If a later record is damaged, the next attempt has no index file and reads them all.
+    fn skip_checkpointed_records(&mut self, scanner: &mut Scanner) -> Result<()> {
+        let (first_index, salt) = (scanner.position.index, &self.identity.salt);
+        if let Some(index) = SegmentIndex::read_file(self.directory, first_index, salt)?
+            && let Some(start) = index.find_record(LogIndex(self.state.last_index().0 + 1))
+        {
+            for skipped in (first_index.0..start.index.0).map(LogIndex) {
+                self.catalog.add_record(index.get_record_bytes(skipped), IndexEntry::default());
+            }
+            scanner.position = start;
+        }
         Ok(())
     }
 
@@ -194,7 +219,9 @@ impl<'a> Recovery<'a> {
             let (header, delivery) = if scanner.position.index <= self.state.last_index() {
                 scanner.read_index_entry()?
             } else {
-                let (header, delivery) = scanner.replay_record(&mut self.state)?;
+                let read_patch =
+                    |id| read_patch_file(self.directory, &self.identity.salt, self.committee, id);
+                let (header, delivery) = scanner.replay_record(&mut self.state, read_patch)?;
                 self.replayed_bytes += header.get_record_bytes();
                 (header, delivery)
             };
@@ -203,22 +230,6 @@ impl<'a> Recovery<'a> {
         }
         Ok(())
     }
-}
-
-fn recover_identity(
-    directory: &Directory,
-    committee: &Committee,
-    node: NodeId,
-) -> Result<Identity> {
-    // Cases 1 and 3
-    let identity = Identity::find(directory, committee, node)?
-        .ok_or_else(|| StorageError::NotFormatted { path: directory.get_path() })?;
-    // Case 2
-    if Identity::read(directory, FileName::Identity)? != Some(identity) {
-        tracing::warn!("rebuilding a missing or damaged identity file");
-        identity.create_file(directory, FileName::Identity)?;
-    }
-    Ok(identity)
 }
 
 /// An index file is written only after the next segment is durable, so it also reveals the loss

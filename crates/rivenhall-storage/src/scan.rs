@@ -1,7 +1,7 @@
 //! The sequential scan of a segment, which rebuilds its index and replays its records.
 
 use bytes::Bytes;
-use rivenhall_protocol::{Committee, DurableState, Encoded, LogIndex, Record};
+use rivenhall_protocol::{BatchId, Committee, DurableState, Encoded, LogIndex, Patch, Record};
 
 use crate::error::{Result, StorageError};
 use crate::index::IndexEntry;
@@ -36,13 +36,25 @@ impl<'a> Scanner<'a> {
         Ok((header, entry))
     }
 
-    /// Like `read_index_entry`, but verifies the whole record and applies it to `state`.
+    /// Like `read_index_entry`, but verifies the whole record and applies it to `state`. A batch with
+    /// a damaged body is replaced by the result of `read_patch`.
     pub(crate) fn replay_record(
         &mut self,
         state: &mut DurableState,
+        read_patch: impl FnOnce(BatchId) -> Result<Option<Patch>>,
     ) -> Result<(RecordHeader, IndexEntry)> {
-        let (header, encoded) = self.reader.read_record(self.position)?;
-        let record = decode_record(self.position.index, encoded, self.committee)?;
+        let index = self.position.index;
+        let (header, record) = match self.reader.read_record(self.position) {
+            Ok((header, encoded)) => (header, decode_record(index, encoded, self.committee)?),
+            Err(error) if error.is_damage() => {
+                let (header, metadata) = self.reader.read_metadata(self.position)?;
+                let Ok(stored) = Record::decode_header(&metadata) else { return Err(error) };
+                let patch =
+                    read_patch((&stored).into())?.filter(|it| *it.batch().header() == stored);
+                (header, Record::Batch(patch.ok_or(error)?.batch().clone()))
+            }
+            Err(error) => return Err(error),
+        };
         state.apply(&record);
         self.position.advance(&header);
         Ok((header, record.into()))

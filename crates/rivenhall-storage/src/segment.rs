@@ -5,7 +5,7 @@ use crc_fast::crc32_iscsi;
 use rivenhall_protocol::{Encoded, LogIndex};
 
 use crate::directory::{Directory, FileName, IoMode, NamedFile};
-use crate::error::{Damage, Result, StorageError};
+use crate::error::{Damage, Result, StorageError, ignore_lost};
 use crate::identity::{Identity, Salt};
 
 const FIELD_BYTES: usize = 32;
@@ -279,7 +279,7 @@ impl SegmentReader {
         for start in (damaged.offset..self.size_bytes).step_by(READ_AHEAD_BYTES as usize) {
             let chunk_bytes =
                 (READ_AHEAD_BYTES + HEADER_BYTES as u64 - 1).min(self.size_bytes - start);
-            let chunk = self.segment.file.read_at(start, chunk_bytes)?;
+            let chunk = self.segment.file.read_lossy(start, chunk_bytes)?;
             for (offset, candidate) in (start..).zip(chunk.windows(HEADER_BYTES)) {
                 // The range check avoids a hash at nearly every offset.
                 if (damaged.index.0..=max_index).contains(&{ candidate }.get_u64_le())
@@ -307,11 +307,12 @@ impl SegmentReader {
         } else if size_bytes >= self.read_ahead_bytes {
             return self.segment.file.read_at(offset, size_bytes);
         } else if !is_buffered {
-            self.buffer = self
-                .segment
-                .file
-                .read_at(offset, self.read_ahead_bytes.min(self.size_bytes - offset))?;
-            self.buffer_offset = offset;
+            let (file, max_bytes) = (&self.segment.file, self.size_bytes - offset);
+            match ignore_lost(file.read_at(offset, self.read_ahead_bytes.min(max_bytes)))? {
+                Some(buffer) => (self.buffer, self.buffer_offset) = (buffer, offset),
+                // The bad sector may be after the requested range.
+                None => return file.read_at(offset, size_bytes),
+            }
         }
         // A copy, so that a small record that stays in memory does not retain the whole buffer.
         let start = (offset - self.buffer_offset) as usize;

@@ -151,7 +151,7 @@ impl ShardFiles {
         if body.is_none()
             && let Some(end) = file.get_size_bytes()?.checked_sub(TRAILER_BYTES)
         {
-            let offset = file.read_at(end, TRAILER_BYTES)?.get_u64_le();
+            let offset = file.read_lossy(end, TRAILER_BYTES)?.get_u64_le();
             return self.get_envelope().read_body(file, offset.min(end));
         }
         Ok(body)

@@ -23,6 +23,7 @@ use crate::reader::StoreReader;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
 use crate::shards::ShardFiles;
+use crate::sync_mark::SyncMark;
 use crate::writer::StoreWriter;
 
 /// Batches read from disk get one part in this many of `batch_cache_bytes`: by default 8 of the
@@ -121,6 +122,7 @@ pub fn open_store(
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;
     let store = Arc::new(Store {
         shards: ShardFiles::open(&directory, identity.salt, &committee)?,
+        sync_mark: SyncMark::open(&directory, identity.salt, state.last_index())?.into(),
         directory,
         committee,
         identity,
@@ -163,6 +165,8 @@ pub(crate) struct Store {
     pub(crate) segment_bytes: AtomicU64,
     /// The first index of the segment that the writer appends to.
     pub(crate) active_index: AtomicU64,
+    /// Held throughout a commit, and while maintenance seals a segment.
+    pub(crate) sync_mark: Mutex<SyncMark>,
     /// Maintenance adds them, and the writer takes them.
     pub(crate) spares: Mutex<Vec<Spare>>,
     /// Never held during I/O.

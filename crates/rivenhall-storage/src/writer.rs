@@ -9,6 +9,7 @@ use crate::directory::FileName;
 use crate::error::{Result, StorageError};
 use crate::segment::{Position, Segment, get_record_bytes};
 use crate::store::Store;
+use crate::sync_mark::{SyncMark, needs_durable_mark};
 
 /// After any error but a full disk, every call fails with [`StorageError::WriterFailed`] (S1): a
 /// repeated sync can report success for data that the kernel has discarded.
@@ -26,7 +27,7 @@ impl StoreWriter {
     }
 
     /// Appends `records`, whose indexes must continue the log, with one write and one sync unless
-    /// they exceed a segment. Readers see them only once they are durable.
+    /// they exceed a segment, and then updates the sync mark. Readers see them only afterwards.
     ///
     /// If the error [is a full disk](StorageError::is_disk_full), the writer keeps the records,
     /// and the next call, which may have none, commits them first.
@@ -44,6 +45,8 @@ impl StoreWriter {
     }
 
     fn commit_unwritten(&mut self) -> Result<()> {
+        let store = self.store.clone();
+        let mut mark = store.sync_mark.lock();
         for (&(index, _), expected) in self.unwritten.iter().zip(self.get_end().index.0..) {
             if index.0 != expected {
                 let reason = format!("the log continues at index {expected}");
@@ -54,10 +57,14 @@ impl StoreWriter {
         let mut remaining = &encoded[..];
         while !remaining.is_empty() {
             if self.is_seal_due(remaining.iter().map(get_record_bytes).sum()) {
-                self.seal_segment()?;
+                store.seal_active_segment()?;
+            }
+            let first_index = store.catalog.read().active.first_index();
+            if first_index != self.segment.first_index {
+                self.segment = store.open_segment(first_index)?;
             }
             let (group, rest) = remaining.split_at(self.count_fitting(remaining));
-            self.append_group(group)?;
+            self.append_group(group, &mut mark)?;
             remaining = rest;
         }
         Ok(())
@@ -67,7 +74,7 @@ impl StoreWriter {
     fn is_seal_due(&self, commit_bytes: u64) -> bool {
         let end = self.get_end();
         let unwritten_bytes = self.store.catalog.read().get_unwritten_bytes();
-        end.index > self.segment.first_index
+        end.index > self.store.catalog.read().active.first_index()
             && commit_bytes > unwritten_bytes
             && (end.offset + commit_bytes > self.store.get_segment_bytes()
                 || !self.store.spares.lock().is_empty())
@@ -86,12 +93,15 @@ impl StoreWriter {
     }
 
     /// `group` is the encoding of the first unwritten records.
-    fn append_group(&mut self, group: &[Encoded]) -> Result<()> {
+    fn append_group(&mut self, group: &[Encoded], mark: &mut SyncMark) -> Result<()> {
         let headers = self.segment.write_records(self.get_end(), group)?;
         self.segment.file.sync_data()?;
+        let (records, node) = (&self.unwritten[..group.len()], self.store.identity.node());
+        let must_be_durable = records.iter().any(|(_, record)| needs_durable_mark(record, node));
+        mark.write_index(&self.store.directory, records[group.len() - 1].0, must_be_durable)?;
 
         // Before the catalog, so that a reader that sees a delivery finds its batch cached.
-        for (index, record) in &self.unwritten[..group.len()] {
+        for (index, record) in records {
             if let Record::Batch(batch) = record {
                 self.store.recent_batches.insert(*index, batch.clone());
             }
@@ -104,28 +114,41 @@ impl StoreWriter {
         Ok(())
     }
 
+    fn get_end(&self) -> Position {
+        self.store.catalog.read().active.get_end()
+    }
+}
+
+impl Store {
+    /// Seals the active segment early, if it holds the record at `index`. Waits for a running commit.
+    pub(crate) fn seal_segment_at(&self, index: LogIndex) -> Result<()> {
+        let is_active = || self.catalog.read().active.find_record(index).is_some();
+        if !is_active() {
+            return Ok(());
+        }
+        let _guard = self.sync_mark.lock();
+        if is_active() { self.seal_active_segment() } else { Ok(()) }
+    }
+
+    /// The caller holds the lock of `sync_mark`.
+    ///
     /// With a spare, this syncs nothing: if a power loss reverts the rename, recovery recognizes
     /// the file by its first record. Maintenance writes the sealed segment's index.
-    fn seal_segment(&mut self) -> Result<()> {
-        let (store, next_index) = (&self.store, self.get_end().index);
+    fn seal_active_segment(&self) -> Result<()> {
+        let next_index = self.catalog.read().active.get_end().index;
         let name = FileName::Segment(next_index);
-        let spare = store.spares.lock().pop();
+        let spare = self.spares.lock().pop();
         match spare {
-            Some(spare) => (store.directory.rename_file(FileName::Spare(spare.number), name))
-                .inspect_err(|_| store.spares.lock().push(spare))?,
-            None => store.identity.create_file(&store.directory, name)?,
+            Some(spare) => (self.directory.rename_file(FileName::Spare(spare.number), name))
+                .inspect_err(|_| self.spares.lock().push(spare))?,
+            None => self.identity.create_file(&self.directory, name)?,
         }
-        self.segment = store.open_segment(next_index)?;
-        store.active_index.store(next_index.0, Ordering::Release);
-        let summary = store.catalog.read().summarize_active();
-        let mut catalog = store.catalog.write();
+        self.active_index.store(next_index.0, Ordering::Release);
+        let summary = self.catalog.read().summarize_active();
+        let mut catalog = self.catalog.write();
         let index = Arc::new(catalog.seal_segment(summary));
         catalog.unfinished.insert(index.first_index(), index);
         catalog.preallocated_bytes = spare.map_or(0, |spare| spare.size_bytes);
         Ok(())
-    }
-
-    fn get_end(&self) -> Position {
-        self.store.catalog.read().active.get_end()
     }
 }

@@ -89,7 +89,7 @@ impl PendingCommits {
             ConsumerRequest::List(reply) => {
                 let state = replica.durable_state();
                 let blocker = state.find_release_blocker();
-                let _ = reply.send(ConsumerList { consumers: state.consumers().clone(), blocker });
+                let _ = reply.send(ConsumerList { consumers: replica.list_consumers(), blocker });
             }
         }
     }

@@ -1,22 +1,35 @@
 //! The calls for named consumers.
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use rivenhall_api::{encode_cursor, proto};
 use rivenhall_protocol::{ConsumerError, ConsumerName, ReleaseBlocker};
+use tokio::time::sleep;
 use tonic::Status;
 
 use super::authorization::Caller;
 use super::service::{NodeService, reject_input};
 use crate::engine::ConsumerList;
 
+/// The file system may fill up during a commit. The repetition is then deferred before the client's
+/// timeout, which would make the node count as unreachable.
+const COMMIT_REPEAT_DELAY: Duration = Duration::from_secs(1);
+
 pub(super) async fn commit_cursor(
     service: &NodeService,
     caller: &Caller,
     request: proto::CommitCursorRequest,
 ) -> Result<proto::CommitCursorResponse, Status> {
-    let name = request.consumer.parse().map_err(reject_input)?;
+    let name: ConsumerName = request.consumer.parse().map_err(reject_input)?;
     caller.check_consumer(&request.consumer)?;
     let cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
-    service.engine.commit_cursor(name, cursor).await?.map_err(convert_consumer_error)?;
+    let commit = || service.engine.commit_cursor(name.clone(), cursor.clone());
+    let result = tokio::select! {
+        result = commit() => result,
+        result = sleep(COMMIT_REPEAT_DELAY).then(|()| commit()) => result,
+    };
+    result?.map_err(convert_consumer_error)?;
     Ok(proto::CommitCursorResponse {})
 }
 
@@ -53,6 +66,6 @@ pub(super) async fn list_consumers(
 pub(super) fn convert_consumer_error(error: ConsumerError) -> Status {
     match error {
         ConsumerError::Undeclared(_) => Status::failed_precondition(error.to_string()),
-        ConsumerError::Deferred => Status::unavailable(error.to_string()),
+        ConsumerError::Deferred => Status::resource_exhausted(error.to_string()),
     }
 }

@@ -20,7 +20,7 @@ mod snapshots;
 mod status;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::batch::VerifiedBatch;
-use crate::types::consumer::{CommitId, ConsumerError, ConsumerName};
+use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerState};
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
@@ -382,6 +382,11 @@ impl Replica {
     /// released. A removed one loses its cursor.
     pub fn declare_consumers(&mut self, names: BTreeSet<ConsumerName>) {
         self.retention.declare_consumers(names, &mut self.state, &mut self.outbox);
+    }
+
+    /// The declared consumers with all their commits, including those that are not yet durable.
+    pub fn list_consumers(&self) -> BTreeMap<ConsumerName, ConsumerState> {
+        self.retention.list_consumers(&self.state)
     }
 
     /// Merges `cursor` into the consumer's. [`Output::Committed`] follows once that is durable.

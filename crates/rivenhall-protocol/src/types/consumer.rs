@@ -1,5 +1,6 @@
 //! Named consumers: their names, their committed positions and what keeps a node from releasing.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -52,6 +53,8 @@ impl fmt::Display for ConsumerName {
     }
 }
 
+pub type ConsumerCursors = BTreeMap<ConsumerName, Cursor>;
+
 /// What one node knows of a declared consumer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerState {
@@ -81,8 +84,6 @@ pub enum ConsumerError {
          the node SIGHUP"
     )]
     Undeclared(ConsumerName),
-    #[error(
-        "the node's log is full or behind, and this commit releases nothing; commit again later"
-    )]
+    #[error("the node's file system is full or its log is behind; commit again later")]
     Deferred,
 }

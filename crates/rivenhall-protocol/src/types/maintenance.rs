@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
-use crate::types::consumer::ConsumerName;
+use crate::types::consumer::{ConsumerCursors, ConsumerName};
 use crate::types::cursor::Cursor;
 use crate::types::damage::{BatchId, DamageStatus, Refetched};
 use crate::types::ids::{Height, LogIndex, NodeId};
@@ -23,6 +23,8 @@ pub struct MaintenanceRequest {
     pub now: Duration,
     /// The request describes the state after this record.
     pub last_index: LogIndex,
+    /// S3
+    pub is_recovering: bool,
     /// What this node has released.
     pub released: Vec<Height>,
     /// G3. It is below `released` after an archive is added. `None` without an archive.
@@ -51,6 +53,8 @@ pub struct MaintenanceRequest {
     pub uncertified_batch: Option<LogIndex>,
     /// The records up to `last_index` that later records may refer to.
     pub pinned: Vec<LogIndex>,
+    /// G4: replaces [`MaintenanceReport::saved_cursors`].
+    pub unlogged_cursors: Option<Arc<ConsumerCursors>>,
     /// The state after `last_index`, if the last report asked for it. Maintenance encodes it, which
     /// takes 100 ms for a million producers.
     pub checkpoint: Option<DurableState>,
@@ -62,6 +66,8 @@ pub struct MaintenanceReport {
     /// Whether the next step is due at once.
     pub has_more_work: bool,
     pub is_checkpoint_due: bool,
+    /// G4: the commits that are durable outside the log.
+    pub saved_cursors: Arc<ConsumerCursors>,
     /// S1: the batches to fetch again next.
     pub damaged: Vec<BatchId>,
     pub damage: DamageStatus,

@@ -122,13 +122,14 @@ fn g4_abandoned_consumer_holds_again_once_it_has_caught_up() {
 }
 
 #[test]
-fn g4_full_disk_takes_only_commits_that_release_data() {
+fn g4_full_file_system_defers_commits_and_logs_only_those_that_release_data() {
     let fixture = Fixture::new();
     let mut node = create_node(&fixture, &["ledger"], false);
     node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
     node.replica.handle_disk_full(true);
     assert_eq!(try_commit(&mut node, "ledger", &["2:5"]), Err(ConsumerError::Deferred));
-    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    assert_eq!(node.replica.durable_state().consumers()[&parse_name("ledger")], Default::default());
+    assert_eq!(try_commit(&mut node, "ledger", &["1:1"]), Err(ConsumerError::Deferred));
     assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -58,6 +59,8 @@ struct Inode {
     dirty_blocks: BTreeSet<usize>,
     /// Blocks of a failed sync: possibly on the medium, but no later sync writes them.
     failed_blocks: BTreeSet<usize>,
+    /// Reads of these fail until they are written.
+    bad_blocks: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -144,6 +147,12 @@ impl MemoryFileSystem {
         };
         invert_bit(&mut inode.cached).ok_or(ErrorKind::UnexpectedEof)?;
         invert_bit(&mut inode.durable);
+        Ok(())
+    }
+
+    /// Makes each read of the 512 bytes around `offset` fail with EIO, as a bad sector does.
+    pub fn fail_reads_at(&self, name: &str, offset: u64) -> io::Result<()> {
+        self.disk.lock().get_inode(name)?.lock().bad_blocks.insert(offset as usize / BLOCK_BYTES);
         Ok(())
     }
 
@@ -241,9 +250,14 @@ impl Inode {
             return;
         }
         self.cached.write_at(bytes, offset);
-        self.dirty_blocks
-            .extend(offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES));
+        let blocks = list_blocks(offset, bytes.len());
+        self.bad_blocks.retain(|block| !blocks.contains(block));
+        self.dirty_blocks.extend(blocks);
     }
+}
+
+fn list_blocks(offset: usize, size_bytes: usize) -> Range<usize> {
+    offset / BLOCK_BYTES..(offset + size_bytes).div_ceil(BLOCK_BYTES)
 }
 
 impl FileSystem for MemoryFileSystem {
@@ -330,6 +344,10 @@ impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.lock_disk()?.read_bytes += buffer.len() as u64;
         self.lock_disk()?.read_count += 1;
+        let blocks = list_blocks(offset as usize, buffer.len());
+        if !buffer.is_empty() && self.inode.lock().bad_blocks.range(blocks).next().is_some() {
+            return Err(rustix::io::Errno::IO.into());
+        }
         self.inode
             .lock()
             .cached

@@ -28,11 +28,13 @@ use crate::cache::Cache;
 use crate::directory::FileName;
 use crate::envelope::encode_body;
 use crate::error::{Result, StorageError};
+use crate::mirror::MirroredFile;
 use crate::reader::StoreReader;
 use crate::store::Store;
 use crate::writer::StoreWriter;
 
-const BASE_MAGIC: &[u8; 8] = b"RVNHBASE";
+const BASE_FILE: MirroredFile =
+    MirroredFile { magic: b"RVNHBASE", primary: FileName::Base, copy: FileName::BaseCopy };
 
 #[derive(Serialize, Deserialize)]
 struct Base {
@@ -78,6 +80,7 @@ pub(crate) fn recover_history(
     writer: &mut StoreWriter,
 ) -> Result<()> {
     store.recover_outline_files()?;
+    store.repair_base()?;
     let base = store.read_base()?;
     match base.snapshot.create_skip_records(&base.skips, &state.get_position()) {
         Some(records) => {
@@ -98,10 +101,17 @@ impl Store {
         self.history.catalog.read().headers.get_position()
     }
 
-    /// A lost base reads as the empty snapshot. Deriving a position from that fails at the first
-    /// deleted batch, and maintenance then replaces it.
+    /// Restores one copy of the base from the other, and returns the size of its body in bytes.
+    pub(crate) fn repair_base(&self) -> Result<usize> {
+        let _guard = self.history.write_lock.lock();
+        Ok(BASE_FILE.recover_body(&self.directory, &self.identity.salt)?.map_or(0, |it| it.len()))
+    }
+
+    /// A base without an intact copy reads as the empty snapshot. Deriving a position from that fails
+    /// at the first deleted batch, and maintenance then replaces it.
     fn read_base(&self) -> Result<Base> {
-        let base = self.read_value(FileName::Base, &[BASE_MAGIC])?.filter(|base: &Base| {
+        let body = BASE_FILE.read_body(&self.directory, &self.identity.salt)?;
+        let base = body.and_then(|body| postcard::from_bytes(&body).ok()).filter(|base: &Base| {
             base.snapshot.is_well_formed(&self.committee)
                 && base.skips.iter().all(|skip| skip.is_well_formed(&self.committee))
         });
@@ -113,7 +123,7 @@ impl Store {
 
     fn write_base(&self, snapshot: Snapshot, skips: Vec<Delivery>) -> Result<()> {
         let base = Base { snapshot, skips };
-        self.directory.replace_file(FileName::Base, &[&self.encode_value(BASE_MAGIC, &base)])?;
+        BASE_FILE.write_body(&self.directory, &self.identity.salt, &encode_body(&base))?;
         self.publish_base(&base.snapshot)
     }
 

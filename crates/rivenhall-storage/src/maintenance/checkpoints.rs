@@ -54,13 +54,23 @@ impl Maintainer {
         }
     }
 
+    /// S1: seals the segments that keep a checkpoint from covering damage that a start would read.
+    pub(super) fn seal_damaged_segment(&self) -> Result<()> {
+        let Some(index) = self.scrubber.replay.find_damage(&self.store) else { return Ok(()) };
+        self.store.seal_segment_at(index)?;
+        let unwritten = self.checkpoints.unwritten.as_ref();
+        unwritten.map_or(Ok(()), |state| self.store.seal_segment_at(state.last_index()))
+    }
+
     pub(super) fn is_checkpoint_due(&self) -> bool {
+        let is_replay_damaged = self.scrubber.replay.find_damage(&self.store).is_some();
         let catalog = self.store.catalog.read();
         let interval_bytes = (self.store.options.checkpoint_interval_bytes)
             .min(MAX_INTERVAL_SEGMENTS * self.store.get_segment_bytes())
             .max(MIN_LOG_TO_CHECKPOINT_RATIO * catalog.checkpoint_bytes);
         self.checkpoints.unwritten.is_none()
             && (catalog.logged_bytes - self.checkpoints.logged_bytes >= interval_bytes
+                || is_replay_damaged
                 || catalog.retired.last_index > catalog.checkpoint_index)
     }
 }

@@ -9,7 +9,7 @@ use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, RangeId, covers_hei
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, ignore_lost};
 use crate::identity::Identity;
 use crate::manifest::{CarriedRecord, Manifest};
 use crate::segment::{Extent, Position, Segment};
@@ -141,9 +141,9 @@ impl Maintainer {
 
         let mut unread = &live - &batches;
         while let Some(index) = unread.pop_last() {
-            let metadata = ignore_unreadable(reader.read_stored(index, Extent::Metadata))?;
+            let metadata = ignore_lost(reader.read_stored(index, Extent::Metadata))?;
             if metadata.is_some_and(|(header, _)| !header.has_payload())
-                && let Some(record) = ignore_unreadable(reader.load_record(index))?
+                && let Some(record) = ignore_lost(reader.load_record(index))?
             {
                 unread.extend(record.list_references().filter(|&it| live.insert(it)));
             }
@@ -188,7 +188,7 @@ impl Maintainer {
         let carry = Segment::open_carry_file(&store.directory, file_number, store.identity.salt)?;
         let (reader, mut offset) = (step.reader.keep_segments_open(), Identity::ENCODED_BYTES);
         for (&index, &size_bytes) in records {
-            match ignore_unreadable(reader.read_stored(index, Extent::Whole))? {
+            match ignore_lost(reader.read_stored(index, Extent::Whole))? {
                 Some((_, record)) => {
                     drop(carry.write_records(Position { index, offset }, &[record])?)
                 }
@@ -219,6 +219,17 @@ impl Maintainer {
 }
 
 impl Step<'_> {
+    /// G1: makes it durable which sealed segments are stable. After a restart, they would otherwise
+    /// count as held by any peer that is down.
+    pub(super) fn save_stable_segments(&self) -> Result<()> {
+        let catalog = self.reader.store.catalog.read();
+        let stable_count = (catalog.sealed)
+            .partition_point(|it| covers_heights(self.stable, &it.progress.to_heights()));
+        let heights = catalog.sealed[..stable_count].last().map(|it| it.progress.to_heights());
+        drop(catalog);
+        heights.map_or(Ok(()), |heights| self.save_releases(&heights))
+    }
+
     /// G5: makes the peers' releases durable, unless the saved ones justify the snapshot `floor`.
     /// A peer with an empty disk skips only as far as it is told that it has released.
     pub(crate) fn save_releases(&self, floor: &[Height]) -> Result<()> {
@@ -234,14 +245,5 @@ impl Step<'_> {
         new.write_file(&store.directory, &store.identity.salt)?;
         store.catalog.write().manifest = Arc::new(new);
         Ok(())
-    }
-}
-
-/// One lost record must not stop all deletion.
-fn ignore_unreadable<T>(result: Result<T>) -> Result<Option<T>> {
-    use StorageError::{Damaged, Deleted, MissingSegment};
-    match result {
-        Err(Damaged { .. } | Deleted | MissingSegment { .. }) => Ok(None),
-        result => result.map(Some),
     }
 }

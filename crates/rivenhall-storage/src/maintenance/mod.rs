@@ -8,12 +8,16 @@ mod budget;
 mod certificates;
 mod checkpoints;
 mod compaction;
+mod cursors;
 mod deletion;
+mod discarded;
 mod encoding;
 mod expiry;
 mod held;
 mod holds;
+mod metadata_scrub;
 mod pace;
+mod replay_scrub;
 mod retirement;
 mod scrub;
 mod spares;
@@ -28,6 +32,8 @@ use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceReques
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
+use self::cursors::CursorFile;
+use self::discarded::DiscardedFiles;
 use self::expiry::ReplayExpiry;
 use self::held::HeldSpaceMeter;
 use self::scrub::Scrubber;
@@ -35,9 +41,10 @@ pub(crate) use self::spares::Spare;
 use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
 use crate::directory::FileName;
-use crate::error::Result;
+use crate::error::{Result, ignore_disk_full, ignore_lost};
 use crate::history::{HistoryMaintainer, get_snapshot_floor};
 use crate::reader::StoreReader;
+use crate::segment::Segment;
 use crate::store::Store;
 use crate::summary::SegmentSummary;
 
@@ -69,8 +76,10 @@ pub struct Maintainer {
     /// The minimum of `peer_releases` over the peers that are not abandoned.
     released_by_peers: Vec<Height>,
     spares: SparePool,
+    discarded: DiscardedFiles,
     checkpoints: Checkpoints,
     compaction: Compaction,
+    cursors: CursorFile,
     expiry: ReplayExpiry,
     history: HistoryMaintainer,
     scrubber: Scrubber,
@@ -94,8 +103,10 @@ impl Maintainer {
             peer_releases: peer_releases.into(),
             released_by_peers: Vec::new(),
             spares: SparePool::default(),
+            discarded: DiscardedFiles::new(&store)?,
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
+            cursors: CursorFile::open(&store)?,
             expiry: ReplayExpiry::new(store.options.replay_retention, recovered_index),
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
@@ -149,10 +160,12 @@ impl Maintainer {
         report.missing_ranges = self.list_missing_ranges(&search)?;
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
         report.held = self.held_space.measure_space(&step);
+        report.held.reclaimable_bytes += self.discarded.get_size_bytes();
         report.disk = self.measure_disk()?;
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
+        report.saved_cursors = self.cursors.saved.clone();
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         let catalog = self.store.catalog.read();
         report.retired_index = catalog.retired.last_index;
@@ -194,6 +207,7 @@ impl Maintainer {
     pub fn create_initial_report(&self) -> Result<MaintenanceReport> {
         Ok(MaintenanceReport {
             has_more_work: true,
+            saved_cursors: self.cursors.saved.clone(),
             disk: self.measure_disk()?,
             ..Default::default()
         })
@@ -209,14 +223,20 @@ impl Maintainer {
 
     /// Returns whether the step came closer to freeing space.
     fn run_tasks(&mut self, step: &Step, report: &mut MaintenanceReport) -> Result<bool> {
+        if let Some(cursors) = &step.request.unlogged_cursors {
+            // On a full file system, the step must go on to free space.
+            ignore_disk_full(self.cursors.save_cursors(&self.store, cursors))?;
+        }
         let (disk, initial_bytes) = self.measure_log_limit()?;
         self.compaction.pace.start_step(step.request.now, disk, self.store.get_segment_bytes());
+        ignore_disk_full(self.seal_damaged_segment())?;
         report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
         self.restore_shards(step)?;
         let is_reclaiming =
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
         step.save_releases(&get_snapshot_floor(step))?;
+        ignore_disk_full(step.save_stable_segments())?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
         self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;
@@ -266,9 +286,11 @@ impl Maintainer {
         };
         drop(catalog);
 
-        let file = store.open_segment(summary.first_index)?.file;
-        file.truncate(summary.segment_bytes)?;
-        file.sync_data()?;
+        // The index of a lost segment still names the batches to fetch again.
+        if let Some(Segment { file, .. }) = ignore_lost(store.open_segment(summary.first_index))? {
+            file.truncate(summary.segment_bytes)?;
+            file.sync_data()?;
+        }
         // Recovery takes an index file as proof that the next segment exists.
         store.directory.sync_entries()?;
         let name = FileName::Index(summary.first_index);

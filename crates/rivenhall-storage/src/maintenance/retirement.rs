@@ -14,7 +14,10 @@ use crate::summary::SegmentSummary;
 impl Maintainer {
     /// Retires or deletes at most one segment. Returns whether it did any work.
     pub(super) fn reclaim_space(&mut self, step: &Step) -> Result<bool> {
-        if self.delete_stable_shards(step)? {
+        let disk = self.measure_disk()?;
+        if self.discarded.remove_oldest(&self.store, step.request, disk)?
+            || self.delete_stable_shards(step)?
+        {
             return Ok(true);
         }
         let catalog = self.store.catalog.read();

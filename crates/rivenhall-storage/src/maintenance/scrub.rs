@@ -1,14 +1,19 @@
 //! S1: finds damage in the log before a reader does, and stores the patches that peers supply.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{BatchId, DamageStatus, LogIndex, MaintenanceReport, Patch, Refetched};
+use rivenhall_protocol::{
+    BatchId, DamageStatus, Delivery, LogIndex, MaintenanceReport, Patch, Refetched,
+};
 
 use super::Step;
+use super::metadata_scrub::MetadataScrubber;
+use super::replay_scrub::ReplayScrubber;
 use crate::damage::{DamageQueue, encode_patch};
 use crate::directory::FileName;
-use crate::error::Result;
+use crate::error::{Result, ignore_lost};
 use crate::reader::{Extract, StoreReader};
 use crate::store::Store;
 
@@ -22,11 +27,17 @@ const GROWTH_BYTES_PER_DIVISOR: u64 = 512 << 10;
 const MAX_DIVISOR: u64 = 16;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a short log from being read continuously.
-const PASS_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Scrubber {
+    pub(super) replay: ReplayScrubber,
+    metadata: MetadataScrubber,
+    /// A pass reads the deliveries in the segments, and then those in carry files.
     next_index: LogIndex,
+    next_kept: Option<BatchId>,
+    /// The repairs in the log that a restart would not undo.
+    repaired_count: u64,
     next_step_at: Duration,
     /// The log's total at the previous step.
     logged_bytes: u64,
@@ -55,9 +66,9 @@ impl Scrubber {
                 Some(patch) => store.damage.insert_unwritten(patch),
                 None => store.damage.postpone(&result),
             }
-            self.write_patches(store, &mut free_bytes)?;
+            self.write_patches(step.reader, &mut free_bytes)?;
         }
-        self.write_patches(store, &mut free_bytes)?;
+        self.write_patches(step.reader, &mut free_bytes)?;
         self.remove_obsolete_patches(store)?;
         if step.request.now >= self.next_step_at {
             // B1: damage here blocks the node's chain. The error stops the node, and its next start
@@ -66,16 +77,21 @@ impl Scrubber {
                 step.reader.load_record(index)?;
             }
             let mut interval = STEP_INTERVAL;
-            if self.read_deliveries(step.reader) {
+            let mut reads =
+                StepReads { divisor: self.measure_divisor(store), ..Default::default() };
+            self.replay.run_step(step, (STEP_BYTES / reads.divisor) as u64);
+            if (self.next_kept.is_some() || self.read_deliveries(step.reader, &mut reads))
+                && self.read_kept_deliveries(step.reader, &mut reads)
+            {
                 self.pass_count += 1;
                 (self.next_index, interval) = (LogIndex(0), PASS_INTERVAL);
             }
             self.next_step_at = step.request.now + interval;
         }
-        Ok(())
+        self.metadata.run_step(store, step.request.now)
     }
 
-    pub(super) fn report_damage(&self, step: &Step, report: &mut MaintenanceReport) {
+    pub(super) fn report_damage(&mut self, step: &Step, report: &mut MaintenanceReport) {
         let store = &step.reader.store;
         let queues = || list_queues(store);
         let max_range_length = store.committee.limits().window_batches;
@@ -88,16 +104,28 @@ impl Scrubber {
         report
             .damaged
             .extend(store.archive.get().into_iter().flat_map(|it| it.list_missing_patches()));
+        let is_replay_damaged = self.replay.find_damage(store).is_some();
+        if !is_replay_damaged {
+            self.repaired_count = store.damage.count_repaired();
+        }
+        let uncovered_count = store.damage.count_repaired() - self.repaired_count;
+        let damaged_count = queues().map(DamageQueue::count_damaged).sum::<u64>() + uncovered_count;
         report.damage = DamageStatus {
-            damaged_count: queues().map(DamageQueue::count_damaged).sum(),
-            repaired_count: queues().map(DamageQueue::count_repaired).sum(),
+            damaged_count: damaged_count.max(is_replay_damaged.into()),
+            repaired_count: queues().map(DamageQueue::count_repaired).sum::<u64>()
+                - uncovered_count,
             scrub_pass_count: self.pass_count,
         };
     }
 
-    fn write_patches(&mut self, store: &Store, free_bytes: &mut u64) -> Result<()> {
+    fn write_patches(&mut self, reader: &StoreReader, free_bytes: &mut u64) -> Result<()> {
+        let store = &reader.store;
         for patch in store.damage.list_unwritten() {
             let (id, body) = (patch.id(), encode_patch(&patch));
+            if let Some(delivery) = ignore_lost(reader.find_height(id.chain, id.height))?.flatten()
+            {
+                self.replay.insert_damage(delivery.batch.max(delivery.proof));
+            }
             if let Some(remaining_bytes) = free_bytes.checked_sub(body.len() as u64) {
                 store.write_patch(id, &body)?;
                 *free_bytes = remaining_bytes;
@@ -119,16 +147,28 @@ impl Scrubber {
             .try_for_each(|id| store.directory.remove_file(FileName::Patch(id)))
     }
 
-    /// Continues the pass, and returns whether it is complete.
-    fn read_deliveries(&mut self, reader: &StoreReader) -> bool {
+    fn measure_divisor(&mut self, store: &Store) -> usize {
+        let logged_bytes = store.catalog.read().logged_bytes;
+        let growth_bytes = logged_bytes - std::mem::replace(&mut self.logged_bytes, logged_bytes);
+        (growth_bytes / GROWTH_BYTES_PER_DIVISOR).clamp(1, MAX_DIVISOR) as usize
+    }
+
+    /// Continues with the deliveries in carry files, and returns whether all are read.
+    fn read_kept_deliveries(&mut self, reader: &StoreReader, reads: &mut StepReads) -> bool {
+        let (manifest, start) = (reader.store.catalog.read().manifest.clone(), self.next_kept);
+        let mut unread =
+            manifest.kept.values().flatten().filter(|it| Some(it.as_ref().into()) >= start);
+        let next = unread.find(|delivery| !reads.read_delivery(reader, delivery));
+        self.next_kept = next.map(|delivery| delivery.as_ref().into());
+        self.next_kept.is_none()
+    }
+
+    /// Continues with the deliveries in segments, and returns whether all are read.
+    fn read_deliveries(&mut self, reader: &StoreReader, reads: &mut StepReads) -> bool {
         let catalog = reader.store.catalog.read();
-        self.next_index = self.next_index.max(catalog.retired.next_index());
+        self.next_index = self.next_index.max(catalog.manifest.first_index());
         let last_index = catalog.progress.last_index;
-        let growth_bytes = catalog.logged_bytes - self.logged_bytes;
-        self.logged_bytes = catalog.logged_bytes;
         drop(catalog);
-        let divisor = (growth_bytes / GROWTH_BYTES_PER_DIVISOR).clamp(1, MAX_DIVISOR) as usize;
-        let (mut extract, mut delivery_count) = (Extract::default(), 0);
         while self.next_index <= last_index {
             let (entries, end_index) =
                 reader.list_deliveries(self.next_index).unwrap_or_else(|error| {
@@ -136,18 +176,37 @@ impl Scrubber {
                     (Vec::new(), reader.list_segments(|it| it.first_index > self.next_index)[0])
                 });
             for entry in entries.into_iter().filter(|entry| !entry.delivery.is_skip()) {
-                if extract.size_bytes >= STEP_BYTES / divisor
-                    || extract.records.len().max(delivery_count) >= STEP_RECORDS / divisor
-                {
+                if !reads.read_delivery(reader, &entry.delivery) {
                     self.next_index = entry.index;
                     return false;
                 }
-                delivery_count += 1;
-                // A read that meets damage has reported it.
-                let _ = extract.add_delivery(&reader.open_delivery(entry.delivery));
             }
             self.next_index = end_index;
         }
+        true
+    }
+}
+
+/// What one step has read.
+#[derive(Default)]
+struct StepReads {
+    extract: Extract,
+    delivery_count: usize,
+    /// Divides [`STEP_BYTES`] and [`STEP_RECORDS`].
+    divisor: usize,
+}
+
+impl StepReads {
+    /// Returns false, without a read, if the step has reached a limit.
+    fn read_delivery(&mut self, reader: &StoreReader, delivery: &Arc<Delivery>) -> bool {
+        if self.extract.size_bytes >= STEP_BYTES / self.divisor
+            || self.extract.records.len().max(self.delivery_count) >= STEP_RECORDS / self.divisor
+        {
+            return false;
+        }
+        self.delivery_count += 1;
+        // A read that meets damage has reported it.
+        let _ = self.extract.add_delivery(&reader.open_delivery(delivery.clone()));
         true
     }
 }

@@ -108,9 +108,7 @@ impl SparePool {
         let Some(spare) = self.incomplete.pop().or_else(|| store.spares.lock().pop()) else {
             return Ok(false);
         };
-        store.directory.remove_file(FileName::Spare(spare.number))?;
-        store.directory.sync_entries()?;
-        Ok(true)
+        store.directory.remove_durably(FileName::Spare(spare.number)).map(|()| true)
     }
 
     /// Brings an incomplete spare closer to the segment size, and returns whether there was one.

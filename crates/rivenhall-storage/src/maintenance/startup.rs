@@ -5,7 +5,7 @@ use bytes::Buf;
 use rivenhall_protocol::LogIndex;
 
 use crate::directory::{Directory, FileName, IoMode};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::identity::{Identity, Salt};
 use crate::manifest::Manifest;
 use crate::segment::{Position, Segment, SegmentReader};
@@ -51,7 +51,8 @@ fn find_first_index(directory: &Directory, name: FileName, salt: Salt) -> Result
     if segment.file.get_size_bytes()? < Identity::ENCODED_BYTES + INDEX_BYTES {
         return Ok(None);
     }
-    let index = LogIndex(segment.file.read_at(Identity::ENCODED_BYTES, INDEX_BYTES)?.get_u64_le());
+    let index =
+        LogIndex(segment.file.read_lossy(Identity::ENCODED_BYTES, INDEX_BYTES)?.get_u64_le());
     segment.first_index = index;
     let end_index = LogIndex(index.0.wrapping_add(1));
     Ok(find_offset(segment, end_index)?.map(|_| index))
@@ -85,7 +86,7 @@ fn find_offset(segment: Segment, end_index: LogIndex) -> Result<Option<u64>> {
     while position.index != end_index {
         match reader.read_metadata(position) {
             Ok((header, _)) => position.advance(&header),
-            Err(StorageError::Damaged { .. }) => return Ok(None),
+            Err(error) if error.is_damage() => return Ok(None),
             Err(error) => return Err(error),
         }
     }

@@ -199,8 +199,6 @@ impl StoredDelivery<'_> {
         read_patch: impl FnOnce(Patch) -> T,
     ) -> Result<T> {
         let error = match result {
-            // A disk reports a bad sector as an I/O error.
-            Err(error @ StorageError::Io { operation: "read", .. }) => error,
             Err(error) if error.is_damage() => error,
             result => return result,
         };

@@ -1,10 +1,12 @@
 //! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
 
-use rivenhall_protocol::{CommitId, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings};
+use rivenhall_protocol::{
+    CommitId, ConsumerName, Cursor, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings,
+};
 use rivenhall_storage::StoreOptions;
 
 use crate::cluster::{COMMITTEE, Cluster};
-use crate::fixture::{HistoryStore, NODE, format_node, list_files, read_from_cursor};
+use crate::fixture::{HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 1 << 20;
 const PAYLOAD_BYTES: u64 = 4 << 10;
@@ -220,4 +222,48 @@ fn store_shrinks_to_a_lowered_budget() {
     cluster.run_until(|it| it.nodes[0].reader.get_size_bytes() <= BUDGET_BYTES);
     cluster.run_until_ready();
     cluster.run_round();
+}
+
+#[test]
+fn g4_full_node_stores_any_number_of_small_commits_in_bounded_space() {
+    let name = ConsumerName::default();
+    let settings = Settings { consumers: [name.clone()].into(), ..Settings::default() };
+    let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+    cluster.is_charging_firms = false;
+    let file_system = cluster.nodes[0].file_system.clone();
+    cluster.restart_node(NODE, file_system.clone(), settings.clone());
+    cluster.run_until_ready();
+    cluster.publish(NodeId(3), "p", 1..=200, |_| vec![1]);
+    assert!(matches!(cluster.run_until_refusal(), RefusalReason::DiskFull { .. }));
+    while cluster.nodes[0].replica.status_view().find_outage().is_none() {
+        cluster.run_round();
+        cluster.run_idle_steps();
+    }
+
+    let (initial_bytes, mut cursor) = (file_system.get_used_bytes(), Cursor::default());
+    for sequence in 1..200 {
+        cursor.advance(create_id(3, sequence));
+        let id = CommitId(sequence);
+        cluster.nodes[0].replica.commit_cursor(id, name.clone(), cursor.clone()).unwrap();
+        cluster.run_until(|cluster| cluster.nodes[0].last_commit == Some(id));
+    }
+    // As records, these commits would take over 10,000 bytes.
+    assert!(file_system.get_used_bytes() < initial_bytes + 1000);
+    file_system.lose_power(|_| false);
+    cluster.restart_node(NODE, file_system, settings);
+    cluster.run_idle_steps();
+    assert_eq!(cluster.nodes[0].replica.list_consumers()[&name].cursor, cursor);
+}
+
+#[test]
+fn g1_stable_segments_stay_stable_after_a_restart_while_a_peer_is_down() {
+    let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+    cluster.run_rounds_within_budget(ROUNDS_PER_BUDGET / 4);
+    cluster.run_idle_steps();
+    assert_eq!(cluster.nodes[0].reader.get_earliest_cursor(), Cursor::default());
+    cluster.reopen_node(NODE, None);
+    cluster.isolate_node(NodeId(3));
+    cluster.run_idle_steps();
+    let held_bytes = cluster.nodes[0].replica.status_view().get_status().retention.held_bytes;
+    assert!(held_bytes < BUDGET_BYTES / 16, "{held_bytes} bytes are held");
 }

@@ -5,9 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CheckRound, Committee, Cursor, Limits, Member, MessageId, NodeId, NumberCheck, Outgoing,
-    Output, PeerMessage, Replica, Sequence, SessionId, Settings, SigningKey, SnapshotMessage,
-    SnapshotOffer, SubmissionBuilder,
+    CheckRound, CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, NumberCheck,
+    Outgoing, Output, PeerMessage, Replica, Sequence, SessionId, Settings, SigningKey,
+    SnapshotMessage, SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive,
@@ -86,6 +86,7 @@ pub(crate) struct Node {
     pub(crate) reader: StoreReader,
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
+    pub(crate) last_commit: Option<CommitId>,
     unchecked_sessions: Vec<SessionId>,
 }
 
@@ -296,7 +297,11 @@ impl Cluster {
                         node.replica.handle_answer(self.now, node.reader.answer_query(query));
                         continue;
                     }
-                    Output::Session(..) | Output::Committed(_) => continue,
+                    Output::Session(..) => continue,
+                    Output::Committed(id) => {
+                        node.last_commit = Some(id);
+                        continue;
+                    }
                     Output::Maintain(request) => {
                         let unix_ms = self.now.as_millis() as u64;
                         let mut report = node.maintainer.run_step(&request, unix_ms).unwrap();
@@ -392,6 +397,7 @@ impl Node {
             reader,
             file_system,
             groups: Vec::new(),
+            last_commit: None,
             unchecked_sessions: Vec::new(),
         }
     }

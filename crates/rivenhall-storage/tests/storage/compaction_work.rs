@@ -12,7 +12,9 @@ use rivenhall_storage::{
 };
 
 use crate::cluster::{Cluster, create_key};
-use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS, format_node, read_file};
+use crate::fixture::{
+    HistoryStore, NODE, SMALL_OPTIONS, format_node, read_file, remove_saved_releases,
+};
 
 const SEGMENT_BYTES: u64 = 256 << 10;
 const RANGE_BYTES: u64 = 32 << 10;
@@ -45,6 +47,7 @@ static DISK: LazyLock<(Arc<Committee>, MemoryFileSystem)> = LazyLock::new(|| {
         cluster.run_until_delivered();
     }
     cluster.run_idle_steps();
+    remove_saved_releases(&cluster.nodes[NODE.index()].file_system);
     (committee, cluster.nodes[NODE.index()].file_system.clone())
 });
 

@@ -118,8 +118,11 @@ fn records_inside_a_torn_payload_prove_nothing() {
 
     let file_system = format_node(NODE);
     let (_, mut writer, _) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
+    let initial_mark = read_file(&file_system, "sync-mark");
     writer.commit(vec![(LogIndex(1), create_batch_record(payload))]).unwrap();
     assert!(read_file(&file_system, FIRST_SEGMENT).ends_with(payload));
+    // An interrupted commit has not moved the sync mark.
+    write_file(&file_system, "sync-mark", &initial_mark);
     file_system.flip_bit(FIRST_SEGMENT, 8 * SEGMENT_HEADER_BYTES).unwrap();
     let (state, ..) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
     assert_eq!(state.last_index(), LogIndex(0));

@@ -14,8 +14,8 @@ use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions
 use crate::cluster::{COMMITTEE, create_key};
 use crate::disk_loss::assert_loss_after;
 use crate::fixture::{
-    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
-    list_files, read_file, read_from_cursor, read_visible_ids,
+    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs, create_id, format_node,
+    list_delivered_ids, list_files, read_file, read_from_cursor, read_visible_ids,
 };
 
 const OPTIONS: StoreOptions =
@@ -139,7 +139,7 @@ fn subscription_fails_if_deletion_overtakes_it_and_only_then() {
 }
 
 #[test]
-fn commit_that_switches_to_a_spare_syncs_once_and_grows_no_file() {
+fn commit_that_switches_to_a_spare_adds_no_sync_and_grows_no_file() {
     let file_system = format_node(NODE);
     let options = StoreOptions { segment_bytes: 4 << 10, ..OPTIONS };
     let mut store = open_store(file_system.clone(), options).unwrap();
@@ -149,8 +149,9 @@ fn commit_that_switches_to_a_spare_syncs_once_and_grows_no_file() {
         store.delete_stable().unwrap();
         group.iter().for_each(|(_, record)| store.state.apply(record));
         let (sync_count, used_bytes) = measure();
+        let expected_count = sync_count + count_commit_syncs(&group);
         store.writer.commit(group).unwrap();
-        assert_eq!(measure(), (sync_count + 1, used_bytes));
+        assert_eq!(measure(), (expected_count, used_bytes));
     }
     assert_ne!(store.reader.get_earliest_cursor(), Cursor::default());
 }

@@ -7,7 +7,8 @@ use rivenhall_storage::{MemoryFileSystem, OsFileSystem, StorageError, format_sto
 
 use crate::cluster::COMMITTEE;
 use crate::fixture::{
-    HistoryStore, NODE, SMALL_OPTIONS, format_node, open_node, read_file, store_history, write_file,
+    FIRST_SEGMENT, HistoryStore, NODE, SMALL_OPTIONS, format_node, open_node, read_file,
+    store_history, write_file,
 };
 
 const SALT: [u8; 32] = [9; 32];
@@ -66,16 +67,38 @@ fn open_refuses_another_node_or_committee() {
     );
 }
 
+/// The file must consist of one unsalted envelope. Returns its new content.
+fn set_format_version(file_system: &MemoryFileSystem, name: &str, version: u8) -> Vec<u8> {
+    let mut content = read_file(file_system, name);
+    content[8] = version;
+    let checksum = crc_fast::crc32_iscsi(&[&content[8..12], &content[24..]].concat());
+    content[12..16].copy_from_slice(&checksum.to_le_bytes());
+    write_file(file_system, name, &content);
+    content
+}
+
+/// The releases that read only version 1 then refuse the directory.
+#[test]
+fn directory_of_version_1_opens_and_gets_version_2() {
+    let file_system = format_node(NODE);
+    for name in ["identity", FIRST_SEGMENT] {
+        set_format_version(&file_system, name, 1);
+    }
+    HistoryStore::open(file_system.clone(), SMALL_OPTIONS)
+        .unwrap()
+        .commit_groups(usize::MAX)
+        .unwrap();
+    file_system.lose_power(|_| false);
+    assert_eq!(read_file(&file_system, "identity")[8], 2);
+    HistoryStore::open(file_system, SMALL_OPTIONS).unwrap().assert_complete();
+}
+
 #[test]
 fn newer_format_version_is_refused_and_not_overwritten() {
     let file_system = format_node(NODE);
-    let mut content = read_file(&file_system, "identity");
-    content[8] = 2;
-    let checksum = crc_fast::crc32_iscsi(&[&content[8..12], &content[24..]].concat());
-    content[12..16].copy_from_slice(&checksum.to_le_bytes());
-    write_file(&file_system, "identity", &content);
+    let content = set_format_version(&file_system, "identity", 3);
     let result = open_node(&file_system, NODE, SMALL_OPTIONS);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 3, .. })));
     assert_eq!(read_file(&file_system, "identity"), content);
 }
 

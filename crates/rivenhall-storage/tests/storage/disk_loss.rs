@@ -1,10 +1,12 @@
 //! S1, S2: a log that may lack signed statements ends in `Record::DiskLoss`, whatever crashes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, DurableState, LogIndex, NodeId, Record};
+use rivenhall_protocol::{Cursor, DurableState, LogIndex, MaintenanceRequest, NodeId, Record};
 use rivenhall_storage::{
     FileSystem, MemoryFileSystem, StorageError, StoreOptions, format_store, prepare_store,
 };
@@ -174,5 +176,43 @@ fn power_loss_at_each_file_operation_never_hides_a_loss() {
                 break;
             }
         }
+    }
+}
+
+/// A store whose last commit has a batch of `NODE`, with that record's index and offset.
+pub(crate) fn store_own_batch() -> (MemoryFileSystem, LogIndex, u64) {
+    let (file_system, (index, start, _)) = (format_node(NODE), find_first_batch());
+    let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+    while store.state.list_uncertified_own_indexes().all(|other| other != index) {
+        store.commit_groups(1).unwrap();
+    }
+    (file_system, index, start)
+}
+
+#[test]
+fn s1_damage_to_the_last_commit_is_not_a_torn_tail() {
+    let (intact, index, start) = store_own_batch();
+    for offset in start..start + get_record_bytes(find_first_batch().2) {
+        let (flipped, truncated) = (intact.copy_disk(), intact.copy_disk());
+        flipped.flip_bit(FIRST_SEGMENT, 8 * offset).unwrap();
+        truncated.open_file(FIRST_SEGMENT).unwrap().truncate(offset).unwrap();
+        [flipped, truncated].iter().for_each(|it| assert_loss_after(it, index.0 - 1));
+    }
+}
+
+#[test]
+fn records_after_damage_are_kept_until_the_recovery_has_ended() {
+    let file_system = store_history(SMALL_OPTIONS, None);
+    file_system.flip_bit(FIRST_SEGMENT, 8 * find_first_batch().1).unwrap();
+    let read_files = |suffix| -> BTreeSet<_> {
+        list_files(&file_system, suffix).iter().map(|name| read_file(&file_system, name)).collect()
+    };
+    let segments = read_files(".log");
+    let options = StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
+    let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
+    for (is_recovering, expected) in [(true, segments), (false, BTreeSet::new())] {
+        let request = MaintenanceRequest { is_recovering, ..Default::default() };
+        while store.maintainer.run_step(&request, 1).unwrap().has_more_work {}
+        assert!(read_files(".discarded") == expected, "is_recovering is {is_recovering}");
     }
 }

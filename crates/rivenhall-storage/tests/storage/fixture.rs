@@ -218,6 +218,20 @@ pub(crate) fn get_record_bytes(record: &Record) -> u64 {
     RECORD_HEADER_BYTES + record.encode().size_bytes() as u64
 }
 
+/// Makes the next start count nothing as stable. The store must have deleted nothing.
+pub(crate) fn remove_saved_releases(file_system: &MemoryFileSystem) {
+    for name in ["manifest", "manifest.copy"] {
+        file_system.remove_file(name).unwrap();
+    }
+}
+
+/// S1: the sync mark is synced too after a batch of `NODE`.
+pub(crate) fn count_commit_syncs(group: &Group) -> u64 {
+    let is_own_batch =
+        |record: &_| matches!(record, Record::Batch(it) if it.header().sender == NODE);
+    1 + u64::from(group.iter().any(|(_, record)| is_own_batch(record)))
+}
+
 pub(crate) fn list_files(file_system: &MemoryFileSystem, suffix: &str) -> Vec<String> {
     file_system.list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
 }

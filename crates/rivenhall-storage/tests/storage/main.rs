@@ -11,6 +11,7 @@ mod deletion;
 mod direct_io;
 mod directory;
 mod disk_loss;
+mod file_damage;
 mod fixture;
 mod lookups;
 mod memory_file_system;

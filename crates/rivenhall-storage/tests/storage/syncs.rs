@@ -6,10 +6,10 @@ use rivenhall_protocol::{HoldChange, LogIndex, MaintenanceRequest, Record};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, OsFileSystem, StoreOptions, UnsyncedChange};
 
 use crate::cluster::Cluster;
-use crate::disk_loss::start_store;
+use crate::disk_loss::{assert_loss_after, start_store, store_own_batch};
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SMALL_OPTIONS, format_node, list_files, read_file,
-    store_history,
+    remove_saved_releases, store_history,
 };
 use crate::sync_failure::run_with_failing_syncs;
 
@@ -29,6 +29,8 @@ fn assert_synced(file_system: &MemoryFileSystem) {
     // An outline file is removed without a sync, once a durable file supersedes it.
     changes
         .retain(|change| !(change.starts_with("DirectoryEntry") && change.contains(".outlines")));
+    // An outdated sync mark proves less, and takes the same space.
+    changes.retain(|change| !(change.starts_with("Block") && change.contains("sync-mark")));
     assert!(changes.is_empty(), "a power loss would revert {changes:?}");
 }
 
@@ -99,6 +101,7 @@ fn shards_and_their_deletion_are_durable_when_reported() {
         cluster.run_until_delivered();
     }
     let file_system = cluster.nodes.swap_remove(NODE.index()).file_system;
+    remove_saved_releases(&file_system);
     let mut options =
         StoreOptions { disk_budget_bytes: 2 * file_system.get_used_bytes(), ..SMALL_OPTIONS };
     while list_files(&file_system, ".shards").is_empty() {
@@ -238,4 +241,12 @@ fn large_file_is_synced_once_per_mebibyte() {
     let mebibyte_count = (sizes.iter().sum::<usize>() >> 20) as u64;
     assert!(mebibyte_count >= 18, "the checkpoints have {sizes:?} bytes");
     assert!(file_system.get_sync_count() - initial_sync_count >= mebibyte_count);
+}
+
+#[test]
+fn own_batch_is_proven_synced_after_a_power_loss() {
+    let (file_system, index, start) = store_own_batch();
+    file_system.lose_power(|_| false);
+    file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
+    assert_loss_after(&file_system, index.0 - 1);
 }

@@ -4,18 +4,19 @@ use rivenhall_protocol::{LogIndex, Record};
 use rivenhall_storage::{StorageError, StoreOptions};
 
 use crate::fixture::{
-    HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, format_node, list_files,
-    read_file, store_history, write_file,
+    HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, count_commit_syncs,
+    format_node, list_files, read_file, store_history, write_file,
 };
 
 #[test]
-fn each_commit_syncs_once() {
+fn each_commit_syncs_once_and_once_more_for_an_own_batch() {
     let file_system = format_node(NODE);
     let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
     let initial_count = file_system.get_sync_count();
     store.commit_groups(usize::MAX).unwrap();
     store.writer.commit(Vec::new()).unwrap();
-    assert_eq!(file_system.get_sync_count() - initial_count, HISTORY.len() as u64);
+    let expected_count: u64 = HISTORY.iter().map(count_commit_syncs).sum();
+    assert_eq!(file_system.get_sync_count() - initial_count, expected_count);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The inputs that hold retention or release it: named consumers, the archive and abandonment.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Retention;
 use crate::replica::outbox::Outbox;
@@ -25,33 +25,35 @@ impl Retention {
         if !state.consumers().keys().eq(&names) || state.is_release_due() {
             outbox.append_record(state, Record::Hold(HoldChange::Consumers(names)));
         }
+        self.unlogged.remove_undeclared(state);
+    }
+
+    /// Unlike [`DurableState::consumers`], this includes the commits that are not in the log.
+    pub(crate) fn list_consumers(
+        &self,
+        state: &DurableState,
+    ) -> BTreeMap<ConsumerName, ConsumerState> {
+        let mut consumers = state.consumers().clone();
+        for (name, consumer) in &mut consumers {
+            if let Some(cursor) = self.unlogged.get_cursor(name) {
+                consumer.cursor.merge(cursor);
+            }
+        }
+        consumers
     }
 
     pub(crate) fn commit_cursor(
         &mut self,
         id: CommitId,
         name: ConsumerName,
-        mut cursor: Cursor,
+        cursor: Cursor,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Result<(), ConsumerError> {
-        let committed = &get_consumer(&name, state)?.cursor.clone();
+        get_consumer(&name, state)?;
         self.connected_consumers.insert(name.clone());
-        if outbox.is_full() {
-            return Err(ConsumerError::Deferred);
-        }
-        if !committed.includes(&cursor) {
-            cursor.merge(committed);
-            // G4: a full log takes only the commits that help it drain, of which there are few.
-            let is_passing_frontier =
-                state.count_passed_frontiers(&cursor) > state.count_passed_frontiers(committed);
-            if self.is_disk_full(&outbox.space, state) && !is_passing_frontier {
-                return Err(ConsumerError::Deferred);
-            }
-            outbox.append_record(state, Record::Hold(HoldChange::Commit(name, cursor)));
-        }
-        outbox.push_output(Output::Committed(id));
-        Ok(())
+        let is_disk_full = self.is_disk_full(&outbox.space, state);
+        self.unlogged.commit_cursor(id, name, cursor, is_disk_full, state, outbox)
     }
 }
 

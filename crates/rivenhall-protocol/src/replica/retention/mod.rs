@@ -1,6 +1,7 @@
 //! What the store may delete (G1, G2), when its maintenance runs, and who holds the data of a full
 //! disk (G4).
 
+mod cursors;
 pub(super) mod holders;
 mod releases;
 pub(super) mod shares;
@@ -9,6 +10,7 @@ pub(super) mod space;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use self::cursors::UnloggedCursors;
 use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
@@ -53,6 +55,7 @@ pub(super) struct Retention {
     next_sample_at: Duration,
     /// Those that have committed since the start. An empty cursor leaves no record.
     connected_consumers: BTreeSet<ConsumerName>,
+    unlogged: UnloggedCursors,
 }
 
 impl Retention {
@@ -104,6 +107,9 @@ impl Retention {
             self.delivery_samples.swap(0, 1);
             self.delivery_samples[1] = state.get_position();
         }
+        // Unlike `is_disk_full`, this holds from the start of a full node on.
+        let is_space_low = outbox.space.is_low(state);
+        self.unlogged.handle_saved(&report.saved_cursors, is_space_low, state, outbox);
         self.report = report;
         for id in self.running_reinstatements.drain(..) {
             outbox.push_output(Output::Committed(id));
@@ -127,6 +133,7 @@ impl Retention {
         let is_due = now >= self.next_step_at
             || !self.queued_reinstatements.is_empty()
             || fetcher.refetcher.has_patch()
+            || self.unlogged.is_save_urgent()
             || outbox.space.unmeasured_bytes() > interval_bytes
             || fetcher.ranges.restoration.has_ranges();
         if self.is_step_running || !is_due {
@@ -140,6 +147,7 @@ impl Retention {
         let request = MaintenanceRequest {
             now,
             last_index: state.last_index(),
+            is_recovering: state.is_recovering(),
             released: state.released_heights().to_vec(),
             archived: self.get_verified_heights(state),
             stable: self.peer_progress.stable.clone(),
@@ -155,6 +163,7 @@ impl Retention {
             horizon: state.list_horizon_heights(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),
+            unlogged_cursors: self.unlogged.start_save(),
             checkpoint: report.is_checkpoint_due.then(|| state.clone()),
         };
         self.is_step_running = true;

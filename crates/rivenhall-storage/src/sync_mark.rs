@@ -1,0 +1,68 @@
+//! S1: the index of the last synced record, in a file of its own.
+//!
+//! No later record proves that the last commit was synced. Without this file, damage to that commit
+//! or a truncated segment would pass for an interrupted write (see
+//! `journal/bug-last_commit_forks_chain.md`).
+
+use bytes::Buf;
+use rivenhall_protocol::{LogIndex, NodeId, Record};
+
+use crate::directory::{Directory, FileName, NamedFile};
+use crate::envelope::Envelope;
+use crate::error::{Result, ignore_disk_full};
+use crate::identity::Salt;
+
+const MAGIC: &[u8; 8] = b"RVNHSYNC";
+
+pub(crate) struct SyncMark {
+    salt: Salt,
+    /// `None` if the next write has to create the file.
+    file: Option<NamedFile>,
+}
+
+impl SyncMark {
+    /// Returns `None` if the file is missing or damaged.
+    pub(crate) fn read_index(directory: &Directory, salt: &Salt) -> Result<Option<LogIndex>> {
+        let Some(file) = directory.open_file(FileName::SyncMark)? else { return Ok(None) };
+        let body = Envelope { magic: MAGIC, salt }.read_body(&file, 0)?;
+        Ok(body.and_then(|mut body| body.try_get_u64_le().ok()).map(LogIndex))
+    }
+
+    /// Durably sets the mark to `synced_index`, and replaces a damaged file. On a full file system,
+    /// the next commit does that.
+    pub(crate) fn open(directory: &Directory, salt: Salt, synced_index: LogIndex) -> Result<Self> {
+        let is_intact = Self::read_index(directory, &salt)?.is_some();
+        let file = directory.open_file(FileName::SyncMark)?.filter(|_| is_intact);
+        let mut mark = Self { salt, file };
+        ignore_disk_full(mark.write_index(directory, synced_index, true))?;
+        Ok(mark)
+    }
+
+    /// The content is within one sector, so a power loss leaves the old or the new index.
+    pub(crate) fn write_index(
+        &mut self,
+        directory: &Directory,
+        synced_index: LogIndex,
+        must_be_durable: bool,
+    ) -> Result<()> {
+        let envelope = Envelope { magic: MAGIC, salt: &self.salt };
+        let content = envelope.encode_value(&synced_index.0.to_le_bytes());
+        let Some(file) = &self.file else {
+            directory.replace_file(FileName::SyncMark, &[&content])?;
+            self.file = directory.open_file(FileName::SyncMark)?;
+            return Ok(());
+        };
+        file.write_at([&content[..]], 0)?;
+        if must_be_durable { file.sync_data() } else { Ok(()) }
+    }
+}
+
+/// Whether `node` could sign two headers at one height if it lost `record` unnoticed. For any other
+/// record, the mark is left to the kernel's writeback.
+pub(crate) fn needs_durable_mark(record: &Record, node: NodeId) -> bool {
+    match record {
+        Record::Batch(batch) => batch.header().sender == node,
+        Record::DiskLoss | Record::Recovery(_) => true,
+        _ => false,
+    }
+}
