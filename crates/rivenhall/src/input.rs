@@ -25,6 +25,11 @@ pub(crate) enum InvalidPayload {
          the line endings, or omit --lines to send the input unchanged"
     )]
     LineEnding { offset: usize },
+    #[error(
+        "--lines found a byte-order mark at offset {offset} of a line; if files were concatenated, \
+         end each with a line ending, or omit --lines to send the input unchanged"
+    )]
+    ByteOrderMark { offset: usize },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -92,9 +97,8 @@ impl<R: BufRead> PayloadReader<R> {
             }
             let mut line = self.buffer.as_slice();
             line = line.strip_suffix(CRLF).or(line.strip_suffix(b"\n")).unwrap_or(line);
-            if self.line_number == 1 {
-                line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
-            }
+            // Concatenated files have one each.
+            line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
             if !line.is_empty() {
                 return Ok(Some(line.to_vec()));
             }
@@ -108,6 +112,9 @@ fn validate_line(line: &[u8]) -> Result<(), InvalidPayload> {
     // ASCII characters in UTF-16 or UTF-32 are valid UTF-8, with NUL bytes between them.
     if let Some(offset) = text.find('\0') {
         return Err(reject_byte(offset));
+    }
+    if let Some(offset) = text.find('\u{feff}') {
+        return Err(InvalidPayload::ByteOrderMark { offset });
     }
     text.find('\r').map_or(Ok(()), |offset| Err(InvalidPayload::LineEnding { offset }))
 }
@@ -133,7 +140,13 @@ mod tests {
     fn lines_lose_only_their_ending_and_the_byte_order_mark() {
         let input = "\u{feff}12345678\r\n\r\n\n \na\té\n\u{feff}c\nlast";
         let payloads = read_all(input.as_bytes(), Framing::Lines).unwrap();
-        assert_eq!(payloads, ["12345678", " ", "a\té", "\u{feff}c", "last"]);
+        assert_eq!(payloads, ["12345678", " ", "a\té", "c", "last"]);
+    }
+
+    #[test]
+    fn file_that_was_appended_to_an_unterminated_line_is_refused() {
+        let error = read_all("a\u{feff}b\n".as_bytes(), Framing::Lines).unwrap_err();
+        assert!(error.to_string().contains("byte-order mark at offset 1"), "{error}");
     }
 
     #[test]

@@ -4,14 +4,10 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::pin::pin;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use rivenhall_client::{Error, NodeId};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FileType, fstat, fsync};
-use rustix::io::{ioctl_fionread, retry_on_intr};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -19,9 +15,6 @@ use crate::output_file::prepare_output_file;
 
 /// The capacity of a Linux pipe.
 const BUFFER_BYTES: usize = 64 << 10;
-
-/// No event reports that a pipe has become empty.
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The reader of standard output has exited, as `head` does.
 #[derive(Debug, thiserror::Error)]
@@ -54,16 +47,6 @@ impl JsonLineWriter {
         self.stdout.flush().map_err(convert_write_error)
     }
 
-    /// Returns once the flushed lines are durable in a file, or have been read from a pipe.
-    pub(crate) async fn sync_output(&self) -> Result<()> {
-        let stdout = self.stdout.get_ref();
-        match FileType::from_raw_mode(fstat(stdout)?.st_mode) {
-            FileType::RegularFile => fsync(stdout).context("cannot sync standard output"),
-            FileType::Fifo => wait_until_drained(stdout).await,
-            _ => Ok(()),
-        }
-    }
-
     /// Awaits `future`, and flushes first unless it is ready.
     pub(crate) async fn flush_if_pending<T>(
         &mut self,
@@ -76,19 +59,6 @@ impl JsonLineWriter {
         }
         self.flush()?;
         Ok(future.await)
-    }
-}
-
-async fn wait_until_drained(pipe: &Stdout) -> Result<()> {
-    loop {
-        // Polled first, since the reader may take the last line and exit at any time.
-        let mut descriptors = [PollFd::new(pipe, PollFlags::ERR)];
-        let is_closed = retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))? > 0;
-        if ioctl_fionread(pipe)? == 0 {
-            return Ok(());
-        }
-        ensure!(!is_closed, OutputClosed);
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
 }
 

@@ -26,19 +26,23 @@ pub(crate) fn prepare_output_file() -> io::Result<Option<File>> {
     }
     // The shell has opened it for writing only, and a service manager possibly as another user.
     let input = match File::open("/dev/stdout") {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            // The last line may be partial, and an empty line loses nothing.
+            if output.metadata()?.len() > 0 {
+                (&output).write_all(b"\n")?;
+            }
+            return Ok(None);
+        }
         result => result?,
     };
-    if input.try_lock().is_ok() {
-        repair_last_line(&input, &output)?;
-    }
+    repair_last_line(&input, &output, input.try_lock().is_ok())?;
     // This fails only under another program's exclusive lock, such as that of flock(1).
     let _ = input.try_lock_shared();
     Ok(Some(input))
 }
 
-/// Removes a partial line of this program, and terminates any other.
-fn repair_last_line(input: &File, mut output: &File) -> io::Result<()> {
+/// Removes a partial line of this program if the file `is_locked`, and terminates any other.
+fn repair_last_line(input: &File, mut output: &File, is_locked: bool) -> io::Result<()> {
     let size_bytes = input.metadata()?.len();
     let line = read_unterminated_line(input, size_bytes)?;
     if line.is_empty() {
@@ -46,7 +50,7 @@ fn repair_last_line(input: &File, mut output: &File) -> io::Result<()> {
     }
     // After a power loss, unsynced bytes can read as zeros.
     let is_own = line.iter().zip(LINE_PREFIX).all(|(&byte, &prefix)| byte == prefix || byte == 0);
-    if !is_own || serde_json::from_slice::<IgnoredAny>(&line).is_ok() {
+    if !is_locked || !is_own || serde_json::from_slice::<IgnoredAny>(&line).is_ok() {
         return output.write_all(b"\n");
     }
     let line_bytes = line.len() as u64;

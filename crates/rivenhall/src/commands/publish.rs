@@ -65,11 +65,12 @@ pub(crate) struct Arguments {
     files: Vec<PathBuf>,
 }
 
-/// Where a message starts in the input.
+/// Where a message starts in the input, and its number.
 #[derive(Clone, Copy)]
 struct Position {
     file_index: usize,
     line_number: u64,
+    producer_sequence: u64,
 }
 
 #[derive(Serialize)]
@@ -115,14 +116,24 @@ async fn queue_messages(
     max_payload_bytes: usize,
     outcomes: mpsc::Sender<(Position, PendingOutcome)>,
 ) -> Result<()> {
+    let mut producer_sequence = arguments.first_sequence;
     for (file_index, path) in arguments.files.iter().enumerate() {
-        let source = open_input(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let source = open_input(path).with_context(|| {
+            let remedy = arguments.describe_continuation(producer_sequence);
+            format!("cannot open {}{remedy}", path.display())
+        })?;
         let mut reader = PayloadReader::new(source, arguments.get_framing(), max_payload_bytes);
         while let Some(payload) = reader.read_payload().transpose() {
-            let position = Position { file_index, line_number: reader.line_number() };
+            let position =
+                Position { file_index, line_number: reader.line_number(), producer_sequence };
+            let payload = payload.with_context(|| {
+                arguments.describe_position(position)
+                    + &arguments.describe_continuation(producer_sequence)
+            })?;
+            producer_sequence += 1;
             let publication = Publication {
                 subject: arguments.subject.clone(),
-                payload: payload.with_context(|| arguments.describe_position(position))?.into(),
+                payload: payload.into(),
                 requires: arguments.requires.clone(),
                 after: arguments.after.clone(),
             };
@@ -167,15 +178,25 @@ impl Arguments {
         options
     }
 
-    fn describe_position(&self, Position { file_index, line_number }: Position) -> String {
+    fn describe_position(&self, Position { file_index, line_number, .. }: Position) -> String {
         let path = &self.files[file_index];
         let name = if is_stdin(path) { "standard input".into() } else { path.to_string_lossy() };
         if self.lines { format!("line {line_number} of {name}") } else { name.into_owned() }
     }
 
+    /// Without its number, a message that equals an earlier one would count as a retry of that.
+    fn describe_continuation(&self, producer_sequence: u64) -> String {
+        let remedy = format!(" (to continue from here, pass --first-sequence {producer_sequence})");
+        if self.producer.is_some() { remedy } else { String::new() }
+    }
+
     fn describe_failure(&self, position: Position, error: &PublishError) -> String {
         let remedy = match (error, &self.producer) {
-            (PublishError::Refused(_), _) => "",
+            (PublishError::Refused(failure), _) => match failure.reason.root_cause().code() {
+                // The number itself is the cause.
+                "SEQUENCE_CONFLICT" | "SEQUENCE_GAP" | "TOO_OLD_TO_COMPARE" => "",
+                _ => &self.describe_continuation(position.producer_sequence),
+            },
             (PublishError::Unknown(_), Some(_)) => {
                 " (repeat the command; nothing is delivered twice)"
             }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::arguments::{ProfileArgument, parse_timeout};
 use crate::output::JsonLineWriter;
+use crate::output_sync::OutputKind;
 
 /// With `--consumer`, a killed process prints about this much of its output again.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
@@ -113,10 +114,13 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     };
     let node_timeout = options.timeout;
     let consumer = match arguments.consumer {
-        Some(name) => Some(client.open_consumer(name, node_timeout).await?),
+        Some(name) => {
+            Some((OutputKind::from_stdout()?, client.open_consumer(name, node_timeout).await?))
+        }
         None => None,
     };
-    let cursor = cursor.or_else(|| consumer.as_ref().map(Consumer::get_cursor)).unwrap_or_default();
+    let cursor =
+        cursor.or_else(|| consumer.as_ref().map(|(_, it)| it.get_cursor())).unwrap_or_default();
     let from_earliest = arguments.from == Some(StartPosition::Earliest);
     let subscriber = client.subscribe(SubscribeOptions { cursor, from_earliest, ..options })?;
 
@@ -132,7 +136,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
             timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
         }
     }
-    if let Some(consumer) = printer.consumer {
+    if let Some((_, consumer)) = printer.consumer {
         consumer.flush(node_timeout).await.context("cannot commit the printed messages")?;
     }
     Ok(())
@@ -142,7 +146,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 struct Printer {
     client: Client,
     subscriber: Subscriber,
-    consumer: Option<Consumer>,
+    consumer: Option<(OutputKind, Consumer)>,
     output: JsonLineWriter,
     /// When the next commit is due.
     commit_time: Instant,
@@ -184,10 +188,10 @@ impl Printer {
 
     async fn commit_output(&mut self) -> Result<()> {
         self.output.flush()?;
-        if let Some(consumer) = &self.consumer
+        if let Some((output_kind, consumer)) = &self.consumer
             && !consumer.get_cursor().includes(self.subscriber.cursor())
         {
-            self.output.sync_output().await?;
+            output_kind.sync_output().await?;
             consumer.commit(self.subscriber.cursor())?;
         }
         self.commit_time = Instant::now() + COMMIT_INTERVAL;

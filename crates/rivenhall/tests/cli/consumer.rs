@@ -1,6 +1,10 @@
 //! Named consumers: `subscribe --consumer`, `consumer list`, `cursor` and the reload at SIGHUP.
 
 use std::fs::File;
+use std::io::Read;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -132,9 +136,13 @@ async fn lines_left_in_a_closed_pipe_are_not_committed() {
 /// Runs `rivenhall ARGUMENTS >> output`.
 fn spawn_appending(workspace: &Workspace, arguments: &str) -> Child {
     let output = File::options().append(true).open(workspace.get_path("output")).unwrap();
+    spawn_with_output(workspace, arguments, output)
+}
+
+fn spawn_with_output(workspace: &Workspace, arguments: &str, output: impl Into<OwnedFd>) -> Child {
     let mut command = Command::new(BINARY_PATH);
     command.args(arguments.split(' ')).current_dir(workspace.get_path(""));
-    command.stdout(output).kill_on_drop(true).spawn().unwrap()
+    command.stdout(output.into()).kill_on_drop(true).spawn().unwrap()
 }
 
 #[tokio::test]
@@ -163,5 +171,48 @@ async fn appending_removes_only_the_partial_line_of_a_killed_process() {
     cluster.write_file("output", "");
     let _running = spawn_appending(&cluster, SUBSCRIBE);
     wait_until(async || cluster.read_file("output") == line).await;
-    assert_eq!(append_line(&line[..3]).await, "{\"iLINE ");
+    assert_eq!(append_line(&line[..3]).await, "{\"i\nLINE ");
+}
+
+#[tokio::test]
+async fn appending_under_another_programs_lock_terminates_a_partial_line() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "order").await.expect_success();
+    cluster.write_file("output", "{\"i");
+    let lock = File::open(cluster.get_path("output")).unwrap();
+    lock.lock().unwrap();
+    let mut subscriber = spawn_appending(&cluster, &format!("{SUBSCRIBE} --count 1"));
+    assert!(run_with_timeout(subscriber.wait()).await.unwrap().success());
+    let output = cluster.read_file("output");
+    let line: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert_eq!(line["payload"], "order");
+}
+
+#[tokio::test]
+async fn lines_in_a_socket_are_committed_only_once_they_are_read() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "order").await.expect_success();
+    wait_for_lags(&cluster, &[1, 1]).await;
+    for (is_read, expected_lags) in [(false, [1, 1]), (true, [0, 0])] {
+        let (mut reader, writer) = UnixStream::pair().unwrap();
+        let mut subscriber = spawn_with_output(&cluster, &format!("{SUBSCRIBE} --count 1"), writer);
+        wait_until(async || rustix::io::ioctl_fionread(&reader).unwrap() > 0).await;
+        if is_read {
+            assert!(reader.read(&mut [0; 4096]).unwrap() > 0);
+        }
+        drop(reader);
+        assert!(run_with_timeout(subscriber.wait()).await.unwrap().success());
+        assert_eq!(get_column(&list_consumers(&cluster).await, "lag_message_count"), expected_lags);
+    }
+}
+
+#[tokio::test]
+async fn consumer_refuses_to_print_to_a_network_socket() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "order").await.expect_success();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let writer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut subscriber = spawn_with_output(&cluster, &format!("{SUBSCRIBE} --count 1"), writer);
+    assert_eq!(run_with_timeout(subscriber.wait()).await.unwrap().code(), Some(FAILED));
+    wait_for_lags(&cluster, &[1, 1]).await;
 }

@@ -199,6 +199,19 @@ async fn oversized_payload_is_refused_after_earlier_receipts() {
 }
 
 #[tokio::test]
+async fn refusal_names_the_number_with_which_an_equal_order_is_delivered() {
+    let cluster = Cluster::start().await;
+    let flags = "--lines --producer payments";
+    let invalid_line = cluster.publish("node-0", flags, "pay 1\n\npay\r1\n").await;
+    invalid_line.expect_failure(REFUSED, &["line 3", "--first-sequence 2)"]);
+    let flags = format!("{flags} --first-sequence 2");
+    let refusal = cluster.publish("node-0", &format!("{flags} --after 3:1"), "pay 1").await;
+    refusal.expect_failure(REFUSED, &["MISSING_MESSAGE", "--first-sequence 2)"]);
+    cluster.publish("node-0", &flags, "pay 1").await.expect_success();
+    assert_eq!(get_column(&cluster.read_messages(0, "", 2).await, "payload"), ["pay 1"; 2]);
+}
+
+#[tokio::test]
 async fn lines_of_a_utf16_file_are_refused() {
     let cluster = Cluster::start().await;
     let code_units = "\u{feff}pay 1\r\npay 2\r\n".encode_utf16();
