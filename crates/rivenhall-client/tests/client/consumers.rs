@@ -1,6 +1,6 @@
 //! Named consumers against real nodes that stop and start.
 
-use rivenhall_client::{Consumer, Cursor, SubscribeOptions};
+use rivenhall_client::{Consumer, Cursor, DeliveredMessage, SubscribeOptions};
 use rivenhall_node::testing::wait_until;
 
 use crate::*;
@@ -95,4 +95,59 @@ async fn ledger_has_no_gap_or_repeat_whichever_step_of_a_commit_is_interrupted()
         start_declaring_node(&mut cluster, node).await;
     }
     assert_eq!(ledger, Vec::from_iter(1..=2 * ROUND_COUNT));
+}
+
+async fn run_documented_consumer(
+    client: &Client,
+    load_cursor: impl Fn() -> Option<Cursor>,
+    apply_in_one_transaction: impl Fn(&[DeliveredMessage], &Cursor),
+) -> Result<(), Box<dyn std::error::Error>> {
+    let consumer = client.open_consumer("ledger".parse()?, Duration::from_secs(30)).await?;
+    let cursor = load_cursor().unwrap_or_default();
+    let subjects = vec!["settlement.>".parse()?];
+    let mut subscriber =
+        client.subscribe(SubscribeOptions { cursor, subjects, ..Default::default() })?;
+    loop {
+        let read = tokio::time::timeout(Duration::from_secs(1), subscriber.read_batch());
+        let messages = read.await.unwrap_or(Ok(Vec::new()))?;
+        apply_in_one_transaction(&messages, subscriber.cursor());
+        consumer.commit(subscriber.cursor())?;
+    }
+}
+
+#[test]
+fn tested_consumer_is_the_documented_one() {
+    let remove_spaces = |text: &str| text.split_whitespace().collect::<String>();
+    let page = include_str!("../../../../docs/client.md");
+    let example = page.split("# async fn run").nth(1).unwrap().split_once('\n').unwrap().1;
+    let example = example.split_once("\n# }").unwrap().0;
+    assert!(remove_spaces(include_str!("consumers.rs")).contains(&remove_spaces(example)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn documented_consumer_commits_only_stored_cursors_and_refills_an_empty_database() {
+    let (cluster, client) = start_cluster().await;
+    let producer = client.create_producer(create_options(1)).unwrap();
+    for publication in [create_order(1), Publication::new("hidden", "")] {
+        expect_receipt(producer.publish(publication).await).await;
+    }
+    for _ in 0..2 {
+        let database = std::cell::RefCell::new((Vec::new(), None));
+        let apply = |messages: &[DeliveredMessage], cursor: &Cursor| {
+            let (numbers, stored_cursor) = &mut *database.borrow_mut();
+            numbers.extend(messages.iter().map(DeliveredMessage::producer_sequence));
+            *stored_cursor = Some(cursor.clone());
+        };
+        let commit_hidden_message = async {
+            wait_until(async || database.borrow().1.is_some()).await;
+            let pending = producer.publish(Publication::new("hidden", "")).await;
+            let cursor = Cursor::from_iter([expect_receipt(pending).await.id]);
+            wait_for_cursor(&cluster, 0, &cursor).await;
+            cursor
+        };
+        tokio::select! {
+            result = run_documented_consumer(&client, || None, apply) => panic!("{result:?}"),
+            cursor = commit_hidden_message => assert_eq!(database.take(), (vec![1], Some(cursor))),
+        }
+    }
 }
