@@ -19,6 +19,7 @@ mod replay;
 mod scrub;
 mod search;
 mod upload;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,20 +1,23 @@
 //! Which chunks a subscription below the retention floor reads, and in which order.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rivenhall_protocol::{Cursor, Delivery};
 
-use super::Archive;
 use super::layout::{Generation, Layout};
+use super::{Archive, Chunk};
 use crate::error::{Result, StorageError};
 
 /// The next stretch of a subscription that is below the retention floor.
 #[derive(Clone)]
 pub(crate) struct Replay {
     /// The chunks that remain to be read.
-    pub(crate) numbers: RangeInclusive<u64>,
+    numbers: RangeInclusive<u64>,
     /// Messages that this does not cover are left to a later generation or to the log.
     pub(crate) limit: Cursor,
+    /// The end of the chunk that was read last.
+    previous_end: Option<Cursor>,
     revision: u64,
 }
 
@@ -37,14 +40,10 @@ impl Archive {
                     !cursor.includes(&end.to_cursor().intersect(&limit))
                 })?;
                 let numbers = first_number..=generation.last_number;
-                return Ok(Replay { numbers, limit, revision });
+                return Ok(Replay { numbers, limit, previous_end: None, revision });
             }
         }
         Err(StorageError::Deleted)
-    }
-
-    pub(crate) fn is_outdated(&self, replay: &Replay) -> bool {
-        replay.revision != self.get_revision()
     }
 
     fn visit_links(
@@ -63,6 +62,30 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Takes the next chunk off `replay`, and fails unless `cursor` covers everything before it.
+    /// Returns `None` if the order has changed, so that the replay must be planned again.
+    pub(crate) fn take_next_chunk(
+        &self,
+        replay: &mut Replay,
+        cursor: &Cursor,
+    ) -> Result<Option<Arc<Chunk>>> {
+        let last_number = *replay.numbers.end();
+        let number = replay.numbers.next().ok_or_else(|| self.describe_damage(last_number))?;
+        let chunk = self.load_chunk(number)?;
+        if replay.revision != self.get_revision() {
+            return Ok(None);
+        }
+        let start = chunk.header.start.to_cursor();
+        let previous_end = replay.previous_end.replace(chunk.header.generation.end.to_cursor());
+        let mut required = previous_end.iter().chain([&start]);
+        if !required.all(|position| cursor.includes(&position.intersect(&replay.limit))) {
+            (number - 1..=number).for_each(|number| self.evict_chunk(number));
+            return Err(self.describe_damage(number));
+        }
+        // A rebuilt chunk overlaps the previous one if only that one's original index has returned.
+        Ok(previous_end.as_ref().is_none_or(|end| *end == start).then_some(chunk))
     }
 }
 

@@ -121,7 +121,6 @@ impl StoredDelivery<'_> {
     /// Reads through the caches. Only a body from the archive is verified again.
     pub(super) fn load_stored_batch(&self) -> Result<StoredBatch> {
         if self.chunk.is_some() {
-            // Whoever can write to the archive can also recompute its checksums.
             return self.load_batch().map(StoredBatch::Cached);
         }
         if let Some(batch) = self.reader.get_cached_batch(self.batch) {

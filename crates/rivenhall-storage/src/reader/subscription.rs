@@ -259,6 +259,12 @@ impl Subscription {
         let mut may_retry = true;
         loop {
             match &self.source {
+                // What follows the end may be deleted.
+                Source::Unknown
+                    if self.end.as_ref().is_some_and(|end| self.cursor.includes(end)) =>
+                {
+                    return Ok(());
+                }
                 Source::Unknown => {
                     if !self.choose_source()? {
                         return Ok(());
@@ -300,13 +306,11 @@ impl Subscription {
 
     /// Returns false if `visit` ended the read.
     fn read_chunk(&mut self, mut replay: Replay, visit: &mut impl BatchVisitor) -> Result<bool> {
-        let number = replay.numbers.next().ok_or(StorageError::Deleted)?;
-        let archive = self.reader.get_archive()?;
-        let chunk = archive.load_chunk(number)?;
-        if archive.is_outdated(&replay) {
+        let Some(chunk) = self.reader.get_archive()?.take_next_chunk(&mut replay, &self.cursor)?
+        else {
             self.source = Source::Unknown;
             return Ok(true);
-        }
+        };
         let entries = chunk.index.list_deliveries(self.next_index).iter();
         let entries = entries.filter(|entry| replay.limit.covers(get_last_id(&entry.delivery)));
         let is_complete = self.read_deliveries(entries, Tier::Archive(&chunk), visit)?;
@@ -367,15 +371,15 @@ impl Subscription {
             (Precondition::DependencyCheck, _) => true,
         };
         let reader = &self.reader;
-        let load_batch =
-            |chunk| reader.open_delivery_in(chunk, delivery.clone()).load_stored_batch();
         let batch = match tier {
             Tier::Cache => match reader.get_cached_batch(delivery.batch) {
                 Some(batch) => StoredBatch::Cached(batch),
                 None => return Ok(false),
             },
-            Tier::Log => load_batch(None)?,
-            Tier::Archive(chunk) => load_batch(Some(chunk.clone()))?,
+            Tier::Log => reader.open_delivery(delivery.clone()).load_stored_batch()?,
+            Tier::Archive(chunk) => {
+                reader.get_archive()?.load_ordered_batch(reader, chunk, index, delivery)?
+            }
         };
         if needs_check && self.is_blocked(delivery, &batch, false)? {
             return self.show_unblocked(index, visit);

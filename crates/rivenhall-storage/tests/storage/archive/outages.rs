@@ -438,6 +438,27 @@ fn indexes_with_two_damaged_copies_are_rebuilt_beside_them() {
 }
 
 #[test]
+fn mix_of_rebuilt_and_restored_indexes_is_complete_or_an_error() {
+    for restored_index in 0..2 {
+        let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 20);
+        let retry = create_retry(&cluster);
+        let indexes = ["/001.", "/002."].map(|it| remove_objects(&archive.objects, it));
+        cluster.reopen_node(NODE, Some(&archive.objects));
+        cluster.run_until(|it| audit_messages(it.reader()).is_ok());
+        archive.objects.put_objects(&indexes[restored_index]).unwrap();
+        cluster.reopen_node(NODE, Some(&archive.objects));
+        if restored_index == 0 {
+            cluster.assert_history_is_complete();
+        } else {
+            // The rebuilt first chunk is empty.
+            let subscription = cluster.reader().subscribe(Cursor::default());
+            assert!(subscription.and_then(|it| it.unwrap().read_next(1)).unwrap_err().is_damage());
+            assert!(cluster.reader().resolve_comparison(&retry).unwrap_err().is_damage());
+        }
+    }
+}
+
+#[test]
 fn retry_is_unavailable_while_its_index_is_missing_and_succeeds_afterwards() {
     let (mut cluster, archive) = create_cluster();
     cluster.archive_rounds(2);
@@ -468,4 +489,23 @@ fn parts_that_return_are_readable_at_once_and_no_longer_count_as_damaged() {
     cluster.assert_history_is_complete();
     cluster.run_idle_steps();
     cluster.run_until(|it| it.get_damage_status().damaged_count == 0);
+}
+
+#[test]
+fn history_before_a_gap_is_served_up_to_the_gap() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.publish_rounds(3);
+    cluster.run_until_archived();
+    let (expected, end) = (audit_messages(cluster.reader()).unwrap(), cluster.published.clone());
+    cluster.reopen_node(NODE, None);
+    cluster.archive_rounds(3);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.archive_rounds(3);
+
+    let read_range = |cursor, until| {
+        read_visible_ids(&mut cluster.reader().subscribe_until(cursor, until)?.unwrap())
+    };
+    assert_eq!(read_range(Cursor::default(), Some(&end)).unwrap(), expected);
+    assert!(matches!(read_range(Cursor::default(), None), Err(StorageError::Deleted)));
+    assert!(matches!(read_range(end.clone(), None), Err(StorageError::Deleted)));
 }

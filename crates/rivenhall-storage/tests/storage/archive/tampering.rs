@@ -1,11 +1,13 @@
 //! An object that was changed, with a valid checksum, is repaired or an error.
 
 use bytes::Bytes;
+use rivenhall_protocol::{Cursor, Delivery, DuplicateRun, LogIndex, NodeId, Record, Sequence};
 use rivenhall_storage::{ArchiveBackend, MemoryArchive, MemoryFileSystem, update_checksums};
 
 use super::outages::{create_retry, read_objects, remove_objects, start_faulty_archive};
-use super::{create_cluster, create_cluster_with_retaining_peer};
-use crate::fixture::{NODE, audit_messages, create_id};
+use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer};
+use crate::cluster::{Cluster, create_payload};
+use crate::fixture::{NODE, SMALL_OPTIONS, audit_messages, create_id};
 
 /// The size of an envelope's prefix.
 const PREFIX_BYTES: usize = 24;
@@ -34,6 +36,61 @@ fn index_with_an_altered_producer_is_an_error_for_a_retry() {
     replace_bytes(&archive, "/chunks/", &hash, &hash.map(|byte| !byte));
     cluster.reopen_node(NODE, Some(&archive));
     assert!(cluster.reader().resolve_comparison(&retry).unwrap_err().is_damage());
+}
+
+type Entries = Vec<(LogIndex, Delivery)>;
+
+/// The first chunk holds an order, 1:1, and a later cancellation, 3:1. Returns their entries too.
+fn archive_order_and_cancellation() -> (Cluster, MemoryArchive, Entries) {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
+    for (node, producer) in [(1, "orders"), (3, "cancellations")] {
+        cluster.publish(NodeId(node), producer, 1..=1, create_payload);
+        cluster.run_until_delivered();
+    }
+    let entries =
+        Vec::from_iter(cluster.nodes[0].groups.iter().flatten().filter_map(|it| match it {
+            (index, Record::Delivery(delivery)) => Some((*index, delivery.clone())),
+            _ => None,
+        }));
+    cluster.nodes[0].options = OPTIONS;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_ready();
+    for number in 1..=8 {
+        cluster.publish(NodeId(2), "padding", number..=number, |_| vec![0; 4 << 10]);
+        cluster.run_until_delivered();
+    }
+    cluster.run_until(|it| it.reader().get_floor_cursor().covers(create_id(2, 4)));
+    (cluster, archive, entries)
+}
+
+#[test]
+fn altered_order_or_link_is_an_error_before_the_first_wrong_message() {
+    let alterations: [fn(&mut Entries); 3] = [
+        |entries| (entries[0].1, entries[1].1) = (entries[1].1.clone(), entries[0].1.clone()),
+        |entries| {
+            let run =
+                DuplicateRun { first_sequence: Sequence(1), original: create_id(1, 1), count: 1 };
+            entries[1].1.duplicates.push(run);
+        },
+        |entries| (entries[0].1.message_count, entries[0].1.producers) = (0, Vec::new()),
+    ];
+    for (alter, is_legacy) in alterations.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, archive, mut entries) = archive_order_and_cancellation();
+        if is_legacy {
+            cluster.convert_to_legacy(&archive);
+        }
+        let encode_entries = |it: &Entries| postcard::to_stdvec(&(&it[0], &it[1])).unwrap();
+        let original = encode_entries(&entries);
+        alter(&mut entries);
+        replace_bytes(&archive, "/001.", &original, &encode_entries(&entries));
+        cluster.reopen_node(NODE, Some(&archive));
+        let result = cluster.reader().subscribe(Cursor::default()).and_then(|subscription| {
+            let mut subscription = subscription.unwrap();
+            assert_eq!(subscription.read_next(1)?[0].last_id(), create_id(1, 1));
+            subscription.read_next(1)
+        });
+        assert!(result.unwrap_err().is_damage());
+    }
 }
 
 #[test]
