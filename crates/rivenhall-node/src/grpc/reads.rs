@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rivenhall_storage::{StorageError, StoreReader};
 use tokio::time::timeout;
 use tonic::Status;
@@ -32,8 +33,19 @@ pub(super) async fn read_store<T: Send + 'static>(
     responses: &ResponseSender,
     read: impl Read<T>,
 ) -> Result<(T, Permit), Status> {
+    read_filtered(service, responses, false, read).await
+}
+
+/// Like [`read_store`]. If `has_filter`, the read of the log is one of the client's few filtered reads.
+pub(super) async fn read_filtered<T: Send + 'static>(
+    service: &NodeService,
+    responses: &ResponseSender,
+    has_filter: bool,
+    read: impl Read<T>,
+) -> Result<(T, Permit), Status> {
     responses.wait_for_slot().await;
-    let result = responses.task.prioritize(read_any_medium(service, responses, read)).await?;
+    let read = read_any_medium(service, responses, has_filter, read);
+    let result = responses.task.prioritize(read).await?;
     result.map_err(|error| match error {
         StorageError::Deleted => create_deleted_status(service),
         StorageError::CyclicEnd => Status::invalid_argument(error.to_string()),
@@ -47,10 +59,14 @@ pub(super) async fn read_store<T: Send + 'static>(
 async fn read_any_medium<T: Send + 'static>(
     service: &NodeService,
     responses: &ResponseSender,
+    has_filter: bool,
     read: impl Read<T>,
 ) -> Result<Result<(T, Permit), StorageError>, Status> {
+    let filter_permit =
+        OptionFuture::from(has_filter.then(|| responses.client.filtered_reads.acquire())).await;
     let permit = responses.get_share().log_reads.acquire(1).await;
     let (mut result, read) = run_read(service, service.store.to_local(), permit, read).await?;
+    drop(filter_permit);
     if let Err(StorageError::NotLocal) = result
         && let Ok(permit) =
             timeout(ARCHIVE_QUEUE_TIMEOUT, responses.client.archive_reads.acquire(1)).await

@@ -19,7 +19,7 @@ use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
 use super::filter_budget::FilterBudget;
 use super::lag_probe::LagProbe;
-use super::reads::read_store;
+use super::reads::read_filtered;
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
@@ -216,10 +216,8 @@ impl SubscribeStream {
                 _ => Ok((opened.take().expect("it is open"), builder.encode_frame(&response))),
             }
         };
-        responses.wait_for_slot().await;
-        let turn = has_filter.then(|| responses.client.filtered_reads.acquire());
-        let _turn = responses.task.prioritize(OptionFuture::from(turn)).await;
-        let ((subscription, frame), _permit) = read_store(&self.service, responses, read).await?;
+        let ((subscription, frame), _permit) =
+            read_filtered(&self.service, responses, has_filter, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
         responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
