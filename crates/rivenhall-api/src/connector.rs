@@ -11,7 +11,7 @@ use std::{io, iter};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rivenhall_protocol::{Committee, NodeId};
-use rustls::ClientConfig;
+use rustls::{CertificateError, ClientConfig};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
@@ -232,6 +232,11 @@ impl Connector {
             Some(rustls::Error::AlertReceived(_)) => {
                 ConnectError::ClientCertificateRejected { endpoint, firm, cause }
             }
+            // The client's configuration is right, and the firm's other nodes may be usable.
+            Some(rustls::Error::InvalidCertificate(
+                CertificateError::ExpiredContext { .. }
+                | CertificateError::NotValidYetContext { .. },
+            )) => ConnectError::Unreachable { endpoint, cause },
             Some(rustls::Error::InvalidCertificate(_)) => {
                 ConnectError::NodeCertificateRejected { endpoint, firm, cause }
             }

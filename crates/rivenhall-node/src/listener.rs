@@ -47,7 +47,7 @@ impl Ports {
 #[derive(Clone)]
 pub(crate) struct Listener {
     pub(crate) limits: ConnectionLimits,
-    parameter: &'static str,
+    pub(crate) parameter: &'static str,
     socket: watch::Sender<Option<Arc<TcpListener>>>,
 }
 
@@ -74,10 +74,22 @@ impl Listener {
         self.socket.send_replace(socket.map(Arc::new));
     }
 
-    /// Returns a new socket, unless the current one is bound to `address`.
+    fn get_address(&self) -> Option<SocketAddr> {
+        self.get_socket()?.local_addr().ok()
+    }
+
+    /// Whether `address` differs from that of the current socket, and overlaps it.
+    pub(crate) fn needs_restart(&self, address: SocketAddr) -> bool {
+        self.get_address().is_some_and(|current| {
+            let has_wildcard = current.ip().is_unspecified() || address.ip().is_unspecified();
+            current != address && current.port() == address.port() && has_wildcard
+        })
+    }
+
+    /// Returns a new socket, unless the current one is bound to `address` or overlaps it.
     pub(crate) fn bind_if_moved(&self, address: SocketAddr) -> Result<Option<TcpListener>> {
-        let current_address = self.get_socket().and_then(|socket| socket.local_addr().ok());
-        (current_address != Some(address)).then(|| bind_socket(self.parameter, address)).transpose()
+        let is_moved = self.get_address() != Some(address) && !self.needs_restart(address);
+        is_moved.then(|| bind_socket(self.parameter, address)).transpose()
     }
 
     async fn accept(&self) -> std::io::Result<(TcpStream, SocketAddr)> {

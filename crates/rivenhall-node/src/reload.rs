@@ -51,6 +51,10 @@ impl Reloader {
         }
         let mut ignored_keys = list_changed_keys(&self.start_config, &config);
         ignored_keys.retain(|key| !RELOADABLE_KEYS.contains(&key.split('.').next().unwrap_or(key)));
+        let listen = config.listen;
+        for (port, address) in [(peer, listen.peer), (grpc, listen.grpc), (http, listen.http)] {
+            ignored_keys.extend(port.needs_restart(address).then(|| port.parameter.to_owned()));
+        }
         if regions != self.regions {
             ignored_keys.insert("committee.nodes.region".to_owned());
         }

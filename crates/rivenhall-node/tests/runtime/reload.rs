@@ -239,3 +239,36 @@ async fn discarding_unread_messages_needs_no_restart() {
     config.discard_unread_messages = !config.discard_unread_messages;
     assert_eq!(cluster.get_node(0).reload_config(config).await.unwrap(), [].into());
 }
+
+#[tokio::test]
+async fn address_that_needs_a_restart_blocks_no_revocation() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    cluster.open_firm(0).revoke_client(&"default".parse().unwrap()).unwrap();
+    let mut config = cluster.load_config(0);
+    config.listen.grpc.set_ip(std::net::Ipv4Addr::UNSPECIFIED.into());
+    let ignored_keys = cluster.get_node(0).reload_config(config).await.unwrap();
+    assert_eq!(ignored_keys, ["listen.grpc".into()].into());
+    let status = cluster.connect_client(0).await.get_status(GetStatusRequest::default()).await;
+    assert_contains(status.unwrap_err().message(), "revoked");
+}
+
+#[tokio::test]
+async fn node_with_an_expired_certificate_counts_as_unreachable() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    // A reload refuses a certificate that has already expired.
+    wait_until(async || {
+        let expires_at = SystemTime::now() + Duration::from_secs(2);
+        cluster.open_firm(0).renew_node(&cluster.load_config(0), expires_at).unwrap();
+        cluster.reload_node(0).await.is_ok()
+    })
+    .await;
+    let connector = cluster.load_connector(0);
+    wait_until(async || {
+        let error = connector.connect(&connector.endpoints()[0]).await.err();
+        let error = error.filter(|error| error.to_string().contains("expired"));
+        error.inspect(|error| assert!(error.is_temporary(), "{error}")).is_some()
+    })
+    .await;
+}
