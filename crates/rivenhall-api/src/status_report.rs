@@ -82,6 +82,8 @@ pub struct MemberReport {
     pub recovery_count: u64,
     pub equivocating: bool,
     pub known_height: u64,
+    #[serde(skip)]
+    pub possible_sources: Vec<NodeId>,
     pub received_bytes: u64,
     pub lag_batch_count: u64,
     pub lag_s: u64,
@@ -123,6 +125,9 @@ impl StatusReport {
                 recovery_count: member.recovery_count,
                 equivocating: status.equivocating_nodes.contains(&member.node),
                 known_height: member.known_height,
+                possible_sources: (committee.node_ids())
+                    .filter(|it| member.possible_sources.contains(&it.0.into()))
+                    .collect(),
                 received_bytes: member.received_bytes,
                 lag_batch_count: member.lag_batch_count,
                 lag_s: member.lag_s,

@@ -145,6 +145,7 @@ impl Monitor {
             stored_height: member.stored_height.0,
             acked_height: member.acked_height.0,
             delivered_height: member.delivered_height.0,
+            possible_sources: diagnosis.possible_sources.iter().map(|it| it.0.into()).collect(),
             known_height: diagnosis.known_height.max(member.delivered_height).0,
             fault_count: member.fault_count,
             fault_counts: (diagnosis.fault_counts.iter())

@@ -37,6 +37,8 @@ pub struct MemberDiagnosis {
     pub known_height: Height,
     /// The batches up to all chains' known heights that the member does not report as delivered.
     pub lag_batch_count: u64,
+    /// B7: if the chain is forked, the nodes from which this node may still get more of it.
+    pub possible_sources: Vec<NodeId>,
     /// Rejected messages by reason.
     pub fault_counts: BTreeMap<&'static str, u64>,
     pub limits: Vec<LimitUsage>,
@@ -78,6 +80,7 @@ pub(super) fn diagnose_members(
         blocker: find_blocker(node, tally, state),
         known_height: compute_known_height(node, tally, state),
         lag_batch_count: 0,
+        possible_sources: list_possible_sources(node, peers, tally, state),
         fault_counts: peers[node].fault_counts.clone(),
         limits: state.list_limit_usage(node, 0).collect(),
     };
@@ -89,6 +92,30 @@ pub(super) fn diagnose_members(
         }
     }
     members
+}
+
+/// One certificate suffices, so only a peer's own report, from after its last vote, rules it out.
+fn list_possible_sources(
+    sender: NodeId,
+    peers: &Peers,
+    tally: &Tally,
+    state: &DurableState,
+) -> Vec<NodeId> {
+    let chain = state.get_chain(sender);
+    if chain.evidence.is_none() {
+        return Vec::new();
+    }
+    let is_ruled_out = |peer: NodeId| {
+        let ack = tally.get_newest_ack(peer).filter(|_| peers[peer].is_connected);
+        state.get_evidence(peer).is_some()
+            || ack.is_some_and(|ack| {
+                ack.statement.knowledge.is_forked(sender)
+                    && ack.statement.version().0 >= state.get_incarnation(peer)
+                    && ack.progress.delivered[sender.index()] <= chain.delivered_height()
+            })
+    };
+    let own_node = (chain.certified_height() > chain.delivered_height()).then_some(state.node());
+    state.list_holding_peers().filter(|&peer| !is_ruled_out(peer)).chain(own_node).collect()
 }
 
 /// R3: the claims of `f` liars make no honest node appear to lag.

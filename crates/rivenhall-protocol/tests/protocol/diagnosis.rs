@@ -47,3 +47,21 @@ fn r3_one_claim_causes_neither_lag_nor_a_blocker() {
         assert_eq!(members[1].blocker, blocker);
     }
 }
+
+#[test]
+fn b7_peer_may_have_more_of_a_forked_chain_until_it_reports_otherwise() {
+    let fixture = Fixture::new();
+    let mut cluster = Cluster::new(&fixture);
+    let [first, second] = ["a", "b"].map(|payload| fixture.create_chain(3, 1, payload));
+    cluster.nodes[0].receive_batches(first.iter().chain(&second));
+    cluster.nodes[2].receive_certified_batches(&first);
+    let list_sources = |cluster: &Cluster| {
+        cluster.nodes[0].replica.status_view().diagnose_members().swap_remove(3).possible_sources
+    };
+    assert_eq!(list_sources(&cluster), [NodeId(1), NodeId(2)]);
+    cluster.run_with_links(SECOND, |source, destination| source.max(destination) < 2);
+    assert_eq!(list_sources(&cluster), [NodeId(2)]);
+    cluster.nodes[0].replica.set_abandoned(CommitId(0), &Holder::Node(NodeId(2)), true).unwrap();
+    cluster.nodes[0].replica.handle_disconnected(NodeId(1));
+    assert_eq!(list_sources(&cluster), [NodeId(1)]);
+}

@@ -367,3 +367,37 @@ fn g4_disk_loss_ends_every_abandonment() {
         assert!(node.replica.durable_state().is_abandoned(NodeId(3)));
     }
 }
+
+#[test]
+fn s2_intact_disks_resume_after_more_than_f_nodes_have_run_on_empty_ones() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    let logs = [0, 1].map(|index| cluster.nodes[index].log.clone());
+    cluster.nodes[..2].iter_mut().for_each(|node| node.restore_disk(0, true));
+    cluster.run_for(3 * SECOND);
+    for (node, log) in cluster.nodes.iter_mut().zip(logs) {
+        node.log = log;
+        node.restore_disk(node.log.records.len(), false);
+    }
+    cluster.run_for(3 * SECOND);
+    cluster.nodes[0].submit_numbers(2, 3..=3, "a");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(0), [3; 4]);
+}
+
+#[test]
+fn s2_old_disk_is_detected_although_it_first_learns_of_an_unfinished_recovery() {
+    let fixture = Fixture::new();
+    let first_round = Incarnation(0).create_successor(0);
+    let later_statements: [&dyn ToFrame; 2] = [
+        &fixture.sign_ack(0, 100, &[], &[]),
+        &fixture.sign_announcement(0, first_round.create_successor(0).0),
+    ];
+    for statement in later_statements {
+        let mut node = Node::new(&fixture, 0);
+        node.restore_disk(0, false);
+        node.receive_frame(1, &fixture.sign_announcement(0, first_round.0));
+        assert!(!node.replica.durable_state().is_recovering());
+        node.receive_frame(1, &statement.decode_frame(&fixture).unwrap());
+        assert!(node.replica.durable_state().is_recovering());
+    }
+}

@@ -106,7 +106,31 @@ impl StoreReader {
 
     /// Below the floor, batches may be deleted (G1) and duplicates may not be linked (G5).
     fn check_floor(&self, cursor: &Cursor) -> Result<()> {
-        if cursor.includes(&self.get_floor_cursor()) { Ok(()) } else { Err(StorageError::Deleted) }
+        let is_served = cursor.includes(&self.get_floor_cursor())
+            || (self.store.archive.get().is_none() && self.is_before_gap(cursor)?);
+        if is_served { Ok(()) } else { Err(StorageError::Deleted) }
+    }
+
+    /// G5: whether the log has messages between `cursor` and a skip, as that of a restored backup
+    /// does. A cursor that covers anything later may cover copies of them that are not linked.
+    fn is_before_gap(&self, cursor: &Cursor) -> Result<bool> {
+        let catalog = self.store.catalog.read();
+        let count = catalog
+            .sealed
+            .partition_point(|it| cursor.includes(&it.progress.get_snapshot_cursor()));
+        let start = catalog.sealed[..count].last().map_or(&catalog.retired, |it| &it.progress);
+        let (first_index, mut end) = (start.next_index(), start.to_cursor());
+        if !cursor.includes(&catalog.retired.to_floor_cursor()) {
+            return Ok(false);
+        }
+        drop(catalog);
+        self.query_index_at(first_index, |index| {
+            let deliveries = index.list_deliveries(first_index).iter().map(|it| &it.delivery);
+            deliveries
+                .take_while(|it| it.snapshot_cursor.iter().flatten().all(|&id| cursor.covers(id)))
+                .for_each(|it| end.advance(get_last_id(it)));
+        })?;
+        Ok(*cursor < end)
     }
 
     /// Visits the deliveries in the log that may link a covered message to an uncovered one. An

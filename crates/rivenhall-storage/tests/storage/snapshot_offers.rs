@@ -7,10 +7,10 @@ use rivenhall_protocol::{
     CommitId, Committee, ConsumerName, Hashed, Height, Holder, Member, NodeId, Progress, Settings,
     SnapshotOffer, Warning,
 };
-use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
+use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, create_key};
-use crate::fixture::{SMALL_OPTIONS, create_id};
+use crate::fixture::{SMALL_OPTIONS, create_id, read_visible_ids};
 use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
 const RECOVERING: NodeId = NodeId(1);
@@ -365,6 +365,31 @@ fn g4_consumer_holds_what_was_released_during_its_abandonment() {
     publish_batches(&mut cluster, 3..=40);
     assert!(commit_cursor(&mut cluster, 2) >= 38);
     assert!((10..20).contains(&commit_cursor(&mut cluster, 30)));
+}
+
+#[test]
+fn g5_log_before_a_snapshot_is_served_up_to_the_gap() {
+    let mut cluster =
+        Cluster::with_options(|node| if node == ABSENT { SMALL_OPTIONS } else { OPTIONS });
+    publish_batches(&mut cluster, 1..=10);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 11..=40);
+    restart_with_rejoin(&mut cluster, ABSENT);
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    let reader = &cluster.nodes[ABSENT.index()].reader;
+    let create_cursor = |sequence| [create_id(0, sequence)].into_iter().collect();
+    let bounded = reader.subscribe_until(create_cursor(2), Some(&create_cursor(10)));
+    let expected = Vec::from_iter((3..=10).map(|sequence| create_id(0, sequence)));
+    assert_eq!(read_visible_ids(&mut bounded.unwrap().unwrap()).unwrap(), expected);
+
+    let mut unbounded = reader.subscribe(create_cursor(2)).unwrap().unwrap();
+    assert_eq!(unbounded.read_next(usize::MAX).unwrap().len(), 8);
+    assert!(matches!(unbounded.read_next(usize::MAX), Err(StorageError::Deleted)));
+    for sequence in [10, 11] {
+        assert!(matches!(reader.subscribe(create_cursor(sequence)), Err(StorageError::Deleted)));
+    }
 }
 
 /// Returns whether `RECOVERING` catches up after a disk loss during which every peer restarts.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use rivenhall_api::{CommitteeFile, StatusReport};
-use rivenhall_protocol::{Committee, Cursor, MessageId, Sequence};
+use rivenhall_protocol::{Committee, Cursor, MessageId, Sequence, format_nodes};
 
 use crate::arguments::ProfileArgument;
 use crate::output::{print_diagnostic, print_line};
@@ -32,9 +32,9 @@ pub(crate) enum Command {
     },
     /// Report the entries of CURSOR that a node has not delivered, and a subscription waits for
     ///
-    /// An entry is orphaned if its sender has equivocated and its certificate was lost with the
-    /// disks that held it. Any other entry is pending. Prints the cursor if none remains, and
-    /// fails otherwise.
+    /// An entry is orphaned if its sender has equivocated, and every other node that is not
+    /// abandoned reports that it has not delivered it. Any other entry is pending. Prints the cursor
+    /// if none remains, and fails otherwise.
     Check {
         #[command(flatten)]
         profile: ProfileArgument,
@@ -70,8 +70,8 @@ pub(super) async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A range is orphaned if its sender has equivocated, the node is ready and not lagging, and at
-/// most f nodes claim more of that chain.
+/// A range is orphaned if its sender has equivocated, the node is ready and not lagging, and no node
+/// may have more of that chain.
 fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) -> Result<Cursor> {
     let (mut checked, mut errors) = (Cursor::default(), Vec::new());
     for id in cursor.entries() {
@@ -89,6 +89,11 @@ fn check_cursor(cursor: &Cursor, status: &StatusReport, remove_orphans: bool) ->
             errors.push(format!(
                 "{range} are pending at node {}; see `rivenhall status`",
                 status.node
+            ));
+        } else if !member.possible_sources.is_empty() {
+            errors.push(format!(
+                "{range} are pending: {} may have them; start or abandon each, and try again",
+                format_nodes(&member.possible_sources)
             ));
         } else if remove_orphans {
             print_diagnostic(format_args!("removed the orphaned {range}; reverse their effects"));

@@ -20,6 +20,7 @@ use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
+use crate::types::batch::VerifiedBatch;
 use crate::types::header::{HeaderFields, Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::{Announcement, SignedAnnouncement};
@@ -229,15 +230,25 @@ fn open_incarnation(
     let (node, parent) = (state.node(), state.own_chain().acked_tip());
     let truncation = RecoveryRecord::Truncation { chain: node, height: parent.height };
     outbox.append_record(state, Record::Recovery(truncation));
+    let batch = sign_opening(announcement, acks, key, state);
+    let index = outbox.append_record(state, Record::Batch(batch));
+    outbox.append_record(state, Record::Recovery(RecoveryRecord::Completion));
+    outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
+}
 
+/// The child of this node's last stored batch, which is its acked tip and covers `acks`.
+pub(super) fn sign_opening(
+    announcement: SignedAnnouncement,
+    acks: &[Arc<VerifiedAck>],
+    key: &SigningKey,
+    state: &DurableState,
+) -> Arc<VerifiedBatch> {
+    let (node, parent) = (state.node(), state.own_chain().acked_tip());
     let acks = acks.iter().map(|ack| ack.prove_tip(node)).collect();
     let opening = Opening { announcement, parent_incarnation: parent.incarnation, acks };
     let (committee, dependencies) = (state.committee(), state.delivered_heights().collect());
     let fields =
         HeaderFields::new_child(committee, node, state.own_chain().stored_header(), dependencies);
     let batch = opening.sign(fields, committee, key).verify_content(committee);
-    let batch = Arc::new(batch.expect("covered acks form a valid opening"));
-    let index = outbox.append_record(state, Record::Batch(batch));
-    outbox.append_record(state, Record::Recovery(RecoveryRecord::Completion));
-    outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
+    Arc::new(batch.expect("covered acks form a valid opening"))
 }

@@ -5,6 +5,7 @@ mod adoption;
 mod announcers;
 mod coverage;
 mod exchange;
+mod resumption;
 mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -90,6 +91,7 @@ impl Recovery {
                 covered_count: adoption.covered_count(),
                 required_count: quorum,
             },
+            Mode::Signing if resumption::is_resuming(state) => Phase::Settling { chain_count: 1 },
             Mode::Signing => match state.list_unsettled_chains().count() {
                 0 => Phase::Active,
                 chain_count => Phase::Settling { chain_count },
@@ -208,7 +210,9 @@ impl Recovery {
             return;
         }
         if announcement.node == state.node() {
-            self.handle_lost_statement(state, outbox);
+            if !resumption::can_resume(announcement.incarnation, state) {
+                self.handle_lost_statement(state, outbox);
+            }
         } else if !self.exchange.admit_announcement(
             now,
             peer,
@@ -271,6 +275,9 @@ impl Recovery {
             }
         }
         if matches!(mode, Mode::Signing) {
+            if resumption::is_resuming(state) {
+                resumption::resume_chain(key, tally, state, outbox);
+            }
             settlement.advance(now, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
@@ -316,8 +323,14 @@ pub(super) fn is_lost_statement(message: &PeerMessage, state: &DurableState) -> 
 }
 
 fn is_lost_ack(statement: &AckStatement, state: &DurableState) -> bool {
-    statement.signer == state.node()
-        && statement.version() > (state.get_incarnation(state.node()), state.ack_counter())
+    let is_newer = statement.version() > (state.get_incarnation(state.node()), state.ack_counter());
+    // An announcement that this node has taken over must not hide the acks before it.
+    let is_hidden = || {
+        resumption::is_resuming(state)
+            && statement.version().0 >= state.own_chain().acked_tip().incarnation
+            && statement.counter > state.ack_counter()
+    };
+    statement.signer == state.node() && (is_newer || is_hidden())
 }
 
 pub(super) fn is_lost_header(header: &Header, state: &DurableState) -> bool {
