@@ -16,10 +16,10 @@ use crate::{Client, Error, NodeStatus};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
-    /// Returns a cursor that covers everything that `f+1` nodes had reported as delivered when the
+    /// Returns a cursor that covers everything that `f+1` nodes had delivered when the
     /// call began. It comes from the first node of the profile that is current and has all of that.
     ///
-    /// Fails at once if no node is reachable, and otherwise after `timeout`.
+    /// Fails unless a node is reachable and current within `timeout`.
     pub async fn get_current_cursor(&self, timeout: Duration) -> Result<Cursor, Error> {
         let selectors = self.select_each_node().into_iter();
         let mut calls = FuturesUnordered::from_iter(selectors.map(|it| poll_cursor(it, timeout)));
@@ -64,9 +64,15 @@ async fn poll_cursor(mut selector: NodeSelector, timeout: Duration) -> Result<Cu
     let start_time = Instant::now();
     loop {
         let elapsed = start_time.elapsed();
-        let status = selector.call_without_failover(&request_availability).await?;
+        let status = match selector.call_without_failover(&request_availability).await {
+            Err(error) if error.is_temporary() && start_time.elapsed() < timeout => {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            result => result?,
+        };
         let endpoint = selector.endpoint();
-        if status.current && status.lag_ms.is_some_and(|it| Duration::from_millis(it) < elapsed) {
+        if status.current && status.lag_ms.is_some_and(|it| u128::from(it) < elapsed.as_millis()) {
             return decode_cursor(&status.delivered)
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause));
         }

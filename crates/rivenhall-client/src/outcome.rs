@@ -18,7 +18,8 @@ pub enum Outcome {
     /// No attempt by this producer was or will be delivered.
     Refused(Failure),
     /// An attempt may have been or may still be delivered. Publish the same content under the same
-    /// producer name and number again, which delivers it exactly once.
+    /// producer name and number again, which delivers it exactly once. A repetition that fails is
+    /// unknown too, even if it is not sent.
     Unknown(Failure),
 }
 
@@ -122,7 +123,8 @@ pub struct PendingOutcome {
 }
 
 impl PendingOutcome {
-    /// The message's number, or `None` if the producer refused the message without queueing it.
+    /// The message's number, or `None` if it failed without being queued. An unnamed producer
+    /// renumbers its queued messages if a node has expired its name; the receipt has the final number.
     pub fn producer_sequence(&self) -> Option<u64> {
         self.producer_sequence
     }

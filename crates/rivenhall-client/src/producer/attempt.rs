@@ -147,7 +147,12 @@ impl Attempt<'_> {
         let dependency_timeout = options.compute_dependency_timeout(self.node_count);
         let mut window = window.lock();
         // Read under the window's lock, so that it covers what preceded each queued message.
-        let observed = client.get_observed_cursor();
+        let mut observed = if options.attach_observed {
+            client.observed.get_unconfirmed()
+        } else {
+            Default::default()
+        };
+        observed.merge(&client.get_observed_cursor());
         proto::PublishRequest {
             dependency_timeout_ms: dependency_timeout.as_millis().max(1) as u32,
             include_certificates: options.request_certificates,

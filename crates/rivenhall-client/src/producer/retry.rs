@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_api::proto::{self, RefusalReason};
-use rivenhall_protocol::NodeId;
+use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::Instant;
 
 use super::attempt::{Attempt, AttemptEnd, PublishStream};
@@ -145,7 +145,7 @@ impl Drop for RetryLoop {
 impl Shared {
     /// `refusal` is for the window's first message.
     fn select_policy(&self, refusal: &proto::Refusal) -> RetryPolicy {
-        use RefusalReason::{MissingMessage, MissingRequirement, SequenceGap};
+        use RefusalReason::{MissingMessage, MissingRequirement, ProducerExpired, SequenceGap};
         if let Some(retry_delay_ms) = refusal.retry_delay_ms {
             return RetryPolicy::UntilTimeout(Duration::from_millis(retry_delay_ms.into()));
         }
@@ -156,7 +156,7 @@ impl Shared {
             return RetryPolicy::UntilTimeout(Duration::ZERO);
         }
         match refusal.reason() {
-            MissingRequirement => RetryPolicy::OncePerNode,
+            MissingRequirement | ProducerExpired => RetryPolicy::OncePerNode,
             MissingMessage if self.has_unproven_after() => RetryPolicy::OncePerNode,
             SequenceGap if self.has_unproven_predecessor() => RetryPolicy::OncePerNode,
             // The client has seen what is missing, so the node is only behind (P1).
@@ -173,6 +173,11 @@ impl Shared {
     }
 
     fn has_unproven_after(&self) -> bool {
+        if self.options.attach_observed
+            && self.client.observed.get_unconfirmed() != Cursor::default()
+        {
+            return true;
+        }
         (self.window.lock().publications().next())
             .is_some_and(|publication| !self.client.observed.covers_all(&publication.after))
     }

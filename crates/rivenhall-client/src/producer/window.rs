@@ -1,13 +1,13 @@
 //! The messages of one producer that have no outcome yet. This module alone assigns numbers and
 //! decides between refused and unknown. It has no I/O, and time is an argument.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
-use rivenhall_protocol::{Committee, Cursor, Digest, ProducerName};
+use rivenhall_protocol::{Committee, Cursor, Digest, Message, MessageId, ProducerName};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::congestion::CongestionWindow;
@@ -46,6 +46,10 @@ pub(super) struct Window {
     unknown_below: u64,
     /// The fingerprints of unknown messages, for the numbers that follow the last entry.
     reserved_fingerprints: VecDeque<Digest>,
+    /// The contents of all messages that were reported as unknown. A repetition that lacks its
+    /// original's name or number is recognized by its content alone.
+    unknown_contents: BTreeSet<Digest>,
+    last_receipt_id: Option<MessageId>,
     /// What new messages are refused with while the producer is stopped.
     pub(super) stop_failure: Option<Failure>,
     /// The producer was dropped or its task has ended, so no new message can be sent.
@@ -81,6 +85,8 @@ impl Window {
             sent_count: 0,
             unknown_below: 0,
             reserved_fingerprints: VecDeque::new(),
+            unknown_contents: BTreeSet::new(),
+            last_receipt_id: None,
             stop_failure: None,
             is_closed: false,
             counters: ProducerCounters::default(),
@@ -122,7 +128,7 @@ impl Window {
         self.name_creation_time.is_some_and(|time| time + NAME_OVERDUE_AGE <= unix_time)
     }
 
-    /// Queues `publication` under the next number, or refuses it and stops the producer.
+    /// Queues `publication` under the next number, or fails it and stops the producer.
     pub(super) fn push(
         &mut self,
         publication: Publication,
@@ -141,7 +147,9 @@ impl Window {
                 Some(sequence)
             }
             Err(failure) => {
-                self.report_outcome(outcome, Outcome::Refused(failure));
+                let is_unknown = self.has_unknown_content(&publication);
+                let to_outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
+                self.report_outcome(outcome, to_outcome(failure));
                 None
             }
         };
@@ -186,6 +194,8 @@ impl Window {
         attach_observed: bool,
     ) -> proto::PublishRequest {
         let mut after = if attach_observed { observed.clone() } else { Cursor::default() };
+        // Nothing else orders the first message of a new name after those of the previous name.
+        after.extend(self.last_receipt_id.filter(|_| self.first_sequence == 1));
         let (mut messages, mut size_bytes) = (Vec::new(), 0);
         let max_bytes = TARGET_REQUEST_BYTES.min(self.congestion.get_free_bytes());
         for Entry { publication, .. } in self.entries.range(self.in_flight_count..) {
@@ -222,6 +232,7 @@ impl Window {
         for certified in results {
             let entry = self.entries.pop_front().expect("each message in flight has an entry");
             self.congestion.handle_certified(entry.publication.estimate_size_bytes());
+            self.last_receipt_id = Some(certified.receipt.id);
             self.report_outcome(entry.outcome, Outcome::Certified(certified));
         }
     }
@@ -264,11 +275,14 @@ impl Window {
             .unwrap_or(self.first_sequence);
         let failure = Failure { reason, expected_sequence };
         let later_failure = self.stop_after(&failure).clone();
-        let mut fingerprints = VecDeque::new();
+        let (mut fingerprints, mut contents) = (VecDeque::new(), Vec::new());
         for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
             let outcome = if sequence < self.unknown_below {
                 let message = entry.publication.to_message(&self.name, sequence);
                 fingerprints.push_back(message.compute_fingerprint(&self.firm));
+                contents.push(self.hash_content(&entry.publication));
+                Outcome::Unknown(failure.clone())
+            } else if !self.name.is_named() && self.has_unknown_content(&entry.publication) {
                 Outcome::Unknown(failure.clone())
             } else if sequence == self.first_sequence {
                 Outcome::Refused(failure.clone())
@@ -279,7 +293,17 @@ impl Window {
         }
         fingerprints.append(&mut self.reserved_fingerprints);
         self.reserved_fingerprints = fingerprints;
+        self.unknown_contents.extend(contents);
         self.sent_count = 0;
+    }
+
+    fn has_unknown_content(&self, publication: &Publication) -> bool {
+        self.unknown_contents.contains(&self.hash_content(publication))
+    }
+
+    fn hash_content(&self, publication: &Publication) -> Digest {
+        Message { producer: "", ..publication.to_message(&self.name, 0) }
+            .compute_fingerprint(&self.firm)
     }
 
     /// Requires an empty window. Returns the next number.
@@ -297,14 +321,15 @@ impl Window {
         self.stop_failure.insert(Failure { reason, expected_sequence: failure.expected_sequence })
     }
 
-    /// Replaces a generated name under which nothing can be delivered, and returns whether it did.
+    /// Replaces a generated name unless an outcome is unknown, and returns whether it did.
     /// A node's expiry time never falls, so after a clock error it can be ahead of every clock.
     pub(super) fn replace_unused_name(&mut self, created_unix_ms: u64) -> bool {
         let is_unused = self.name_creation_time.is_some()
-            && self.first_sequence.max(self.unknown_below) == 1
+            && self.unknown_below <= self.first_sequence
             && self.in_flight_count == 0;
         if is_unused {
             self.name = generate_name(Duration::from_millis(created_unix_ms), &self.client_name);
+            (self.first_sequence, self.unknown_below) = (1, 0);
         }
         is_unused
     }

@@ -49,6 +49,73 @@ fn generated_name_is_renewed_when_old_once_nothing_is_unresolved() {
     assert_eq!(window.name().created_unix_ms(), Some(NAME_RENEWAL_AGE.as_millis() as u64));
 }
 
+/// Sends `payloads`, and gives up without a response.
+fn make_unknown(window: &mut Window, payloads: &[u8]) {
+    payloads.iter().for_each(|&it| drop(push_payload(window, vec![it], Duration::ZERO)));
+    window.take_request(&Cursor::default(), true);
+    window.end_attempt();
+    window.fail_all(crate::Error::Shutdown.into(), None);
+}
+
+fn is_unknown(mut pending: PendingOutcome) -> bool {
+    matches!(pending.receiver.try_recv().unwrap(), Outcome::Unknown(_))
+}
+
+#[test]
+fn repetition_of_an_unknown_message_is_never_refused() {
+    for (name, is_resumed) in
+        [(Some("payments"), false), (Some("payments"), true), (None, false), (None, true)]
+    {
+        let name = name.map(|it| it.parse().unwrap());
+        let mut window = create_window(&ProducerOptions { name, ..Default::default() });
+        make_unknown(&mut window, &[1, 2]);
+        if is_resumed {
+            window.resume(Duration::ZERO);
+        }
+        let outcomes = [2, 3, 1].map(|it| push_payload(&mut window, vec![it], Duration::ZERO));
+        window.fail_all(crate::Error::Shutdown.into(), None);
+        assert_eq!(outcomes.map(is_unknown), [true, false, true]);
+    }
+}
+
+#[test]
+fn first_message_under_a_new_name_follows_the_last_receipt() {
+    for cause in ["age", "resume", "expiry"] {
+        let mut window = create_window(&ProducerOptions::default());
+        let old_name = window.name().to_string();
+        drop(push_payload(&mut window, vec![], Duration::ZERO));
+        window.take_request(&Cursor::default(), false);
+        certify_first(&mut window);
+        if cause == "resume" {
+            make_unknown(&mut window, &[1]);
+            window.resume(Duration::ZERO);
+        }
+        let unix_time = if cause == "age" { NAME_RENEWAL_AGE } else { Duration::ZERO };
+        drop(push_payload(&mut window, vec![], unix_time));
+        assert!(cause != "expiry" || window.replace_unused_name(1 << 40));
+        let request = window.take_request(&Cursor::default(), false);
+        assert_ne!(request.producer, old_name);
+        let expected = proto::MessageId { sender: 0, sequence: 1 };
+        assert_eq!(
+            (request.first_producer_sequence, request.after),
+            (1, vec![expected]),
+            "{cause}"
+        );
+    }
+}
+
+#[test]
+fn expired_name_is_replaced_only_while_no_outcome_is_unknown() {
+    for sent_count in [1, 2] {
+        let mut window = create_window(&ProducerOptions::default());
+        (0..sent_count).for_each(|_| drop(push_payload(&mut window, vec![], Duration::ZERO)));
+        window.take_request(&Cursor::default(), true);
+        certify_first(&mut window);
+        window.end_attempt();
+        assert_eq!(window.replace_unused_name(1 << 40), sent_count == 1);
+    }
+}
+
 #[test]
 fn chosen_name_is_never_renewed() {
     let mut window = create_window(&ProducerOptions::new_named("payments".parse().unwrap(), 7));
@@ -103,13 +170,14 @@ fn number_never_has_two_contents_and_refused_message_is_never_deliverable() {
         let mut in_flight = VecDeque::new();
         let mut deliverable = HashMap::new();
         let mut pending = Vec::new();
+        let mut unknown_payloads = Vec::new();
         for _ in 0..300 {
             match random.random_range(0..10) {
                 0..3 => {
                     let payload = vec![random.random_range(0..2)];
-                    let outcome = push_payload(&mut window, payload, Duration::ZERO);
+                    let outcome = push_payload(&mut window, payload.clone(), Duration::ZERO);
                     let key = outcome.producer_sequence.map(|n| (window.name().to_string(), n));
-                    pending.extend(key.map(|key| (key, outcome.receiver)));
+                    pending.push((key, payload, outcome.receiver));
                 }
                 3..5 if window.can_send() => {
                     let request = window.take_request(&Cursor::default(), true);
@@ -144,10 +212,19 @@ fn number_never_has_two_contents_and_refused_message_is_never_deliverable() {
                 _ if window.is_empty() => drop(window.resume(Duration::ZERO)),
                 _ => {}
             }
-            pending.retain_mut(|(key, receiver)| {
+            let earlier_count = unknown_payloads.len();
+            pending.retain_mut(|(key, payload, receiver)| {
                 let Ok(outcome) = receiver.try_recv() else { return true };
+                // Without a chosen name and a number, only its content identifies a repetition.
+                let is_repetition = !(key.is_some() && window.name().is_named())
+                    && unknown_payloads[..earlier_count].contains(payload);
+                let is_deliverable =
+                    is_repetition || key.as_ref().is_some_and(|it| deliverable.contains_key(it));
                 let is_refused = matches!(outcome, Outcome::Refused(_));
-                assert_eq!(is_refused, !deliverable.contains_key(key), "seed {seed}: {outcome:?}");
+                assert_eq!(is_refused, !is_deliverable, "seed {seed}: {outcome:?}");
+                if let Outcome::Unknown(_) = outcome {
+                    unknown_payloads.push(payload.clone());
+                }
                 false
             });
         }

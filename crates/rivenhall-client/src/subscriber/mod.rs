@@ -7,6 +7,7 @@ mod stream;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::vec;
@@ -78,6 +79,8 @@ pub struct Subscriber {
     batch_ends: VecDeque<BatchEnd>,
     cursor: Cursor,
     observed: ObservedCursor,
+    /// Orders the client's publishes after the starting cursor, until the subscriber is closed.
+    starting_cursor: Option<Arc<Cursor>>,
     node_id: Option<NodeId>,
     failover_count: u64,
     error: Option<Error>,
@@ -115,6 +118,7 @@ impl Subscriber {
             updates,
             messages: vec::IntoIter::default(),
             batch_ends: VecDeque::new(),
+            starting_cursor: Some(client.observed.register_starting_cursor(cursor.clone())),
             cursor,
             observed: client.observed.clone(),
             node_id: None,
@@ -165,6 +169,7 @@ impl Subscriber {
     /// Ends the subscription, like dropping it. Reads then fail, and [`Self::cursor`] stays valid.
     pub fn close(&mut self) {
         self.error = Some(Error::Closed);
+        self.starting_cursor.take();
         self.task.abort();
     }
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_cursor, proto};
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, Sequence};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -75,6 +75,9 @@ impl SubscriptionStream {
     }
 
     async fn receive_from_any_node(&mut self) -> Result<Infallible, Error> {
+        if self.options.from_earliest && self.selector.node_count() > 1 {
+            self.select_longest_history().await?;
+        }
         loop {
             let request = proto::SubscribeRequest {
                 cursor: encode_cursor(&self.options.cursor),
@@ -97,6 +100,31 @@ impl SubscriptionStream {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Selects the reachable node at which `from_earliest` skips the fewest messages.
+    async fn select_longest_history(&mut self) -> Result<(), Error> {
+        let deadline = compute_deadline(Instant::now(), self.options.timeout);
+        let status = self.selector.call_until(deadline, request_availability).await?;
+        let count_skipped = |status: NodeStatus| {
+            decode_earliest(&status).map_or(u64::MAX, |it| self.options.cursor.count_uncovered(&it))
+        };
+        let skipped_count = count_skipped(status);
+        if skipped_count == 0 {
+            return Ok(());
+        }
+        let calls = self.client.select_each_node().into_iter().map(|mut selector| async move {
+            let status = selector.call_without_failover(&request_availability).await.ok()?;
+            Some((status, selector.endpoint().node))
+        });
+        // A node on an empty disk has deleted nothing, and has nothing to serve either.
+        let candidates = join_all(calls).await.into_iter().flatten();
+        let candidates = candidates.filter(|(status, _)| !status.delivered.is_empty());
+        let best = candidates.map(|(status, node)| (count_skipped(status), node)).min();
+        if let Some((_, node)) = best.filter(|&(count, _)| count < skipped_count) {
+            self.selector.select_node(node);
+        }
+        Ok(())
     }
 
     /// Returns another node once that is ready and this one is not.
@@ -209,9 +237,12 @@ impl SubscriptionStream {
 
 /// Whether the node has delivered what `cursor` covers, and has deleted nothing after it.
 fn can_serve(status: &NodeStatus, cursor: &Cursor) -> bool {
-    let earliest = status.retention.as_ref().map_or(&[][..], |retention| &retention.earliest);
-    decode_cursor(earliest).is_ok_and(|earliest| cursor.includes(&earliest))
+    decode_earliest(status).is_ok_and(|earliest| cursor.includes(&earliest))
         && decode_cursor(&status.delivered).is_ok_and(|delivered| delivered.includes(cursor))
+}
+
+fn decode_earliest(status: &NodeStatus) -> Result<Cursor, InvalidInput> {
+    decode_cursor(status.retention.as_ref().map_or(&[], |retention| &retention.earliest))
 }
 
 /// Includes the first response, so that a node that accepts and fails every stream counts as

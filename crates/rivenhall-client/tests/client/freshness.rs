@@ -63,3 +63,13 @@ async fn idle_timeout_waits_for_the_messages_of_the_current_node() {
     let end = run_with_timeout(subscriber.read_message()).await;
     assert!(matches!(end, Err(Error::EndOfSubscription)));
 }
+
+#[tokio::test]
+async fn current_cursor_waits_for_a_node_that_is_restarting() {
+    let mut cluster = Cluster::generate();
+    let client = connect_to_firm(&cluster).await;
+    let mut call = std::pin::pin!(client.get_current_cursor(TEST_TIMEOUT));
+    assert!(timeout(Duration::from_millis(300), &mut call).await.is_err());
+    cluster.start_nodes(0..3).await;
+    assert_eq!(call.await.unwrap(), Default::default());
+}

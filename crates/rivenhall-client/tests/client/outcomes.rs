@@ -98,6 +98,7 @@ async fn expired_name_is_replaced_only_if_nothing_can_be_delivered_under_it() {
 
     drop(call);
     firm.nodes[0].accept_publish(1..=1).await.send_refusal(ProducerExpired, 1, 1);
+    firm.nodes[1].accept_publish(1..=1).await.send_refusal(ProducerExpired, 1, 1);
     expect_unknown(first, "PRODUCER_EXPIRED").await;
 }
 
@@ -182,7 +183,9 @@ fn runtime_shutdown_resolves_every_message() {
     assert!(matches!(sent.now_or_never(), Some(Outcome::Unknown(_))));
     assert!(matches!(unsent.now_or_never(), Some(Outcome::Refused(_))));
     producer.resume().now_or_never().unwrap();
-    let late = producer.publish(create_order(1)).now_or_never().unwrap();
+    let repeated = producer.publish(create_order(1)).now_or_never().unwrap();
+    assert!(matches!(repeated.now_or_never(), Some(Outcome::Unknown(_))));
+    let late = producer.publish(create_order(2)).now_or_never().unwrap();
     assert!(matches!(late.now_or_never(), Some(Outcome::Refused(_))));
 }
 

@@ -111,13 +111,45 @@ async fn node_that_is_not_ready_or_behind_the_cursor_is_left() {
             ready,
         });
         let call = firm.nodes[1].accept_subscribe().await;
-        // A cursor that no node has confirmed must not block the client's publishes.
+        // A cursor that no node has confirmed must not outlive its subscriber.
         assert_eq!(
             firm.client.get_observed_cursor().covers(parse_id("2:1")),
             waiting_for.is_none()
         );
         call.send_response(create_response(2, &[2], 2));
         assert_eq!(read_id(&mut subscriber).await, "2:2");
+    }
+}
+
+#[tokio::test]
+async fn publish_follows_the_starting_cursor_of_an_open_subscriber_before_a_node_confirms_it() {
+    let mut firm = ScriptedFirm::start().await;
+    let options = SubscribeOptions { cursor: parse_cursor("2:1"), ..Default::default() };
+    let mut subscriber = firm.client.subscribe(options).unwrap();
+    for expected in ["2:1", ""] {
+        let producer = firm.client.create_producer(create_options(1)).unwrap();
+        let _pending = publish_orders(&producer, [1]).await;
+        let call = firm.nodes[0].accept_publish(1..=1).await;
+        assert_eq!(decode_cursor(&call.requests[0].after).unwrap(), parse_cursor(expected));
+        subscriber.close();
+    }
+}
+
+#[tokio::test]
+async fn subscription_from_the_earliest_message_starts_at_the_node_that_retains_most() {
+    let mut firm = ScriptedFirm::start().await;
+    for (node, earliest_id) in firm.nodes.iter().zip(["2:9", "2:4"]) {
+        let earliest = vec![parse_id(earliest_id).into()];
+        let retention = Some(proto::RetentionStatus { earliest, ..Default::default() });
+        let delivered = vec![parse_id("2:9").into()];
+        node.status.send_modify(|it| (it.retention, it.delivered) = (retention, delivered));
+    }
+    let options = SubscribeOptions { from_earliest: true, ..Default::default() };
+    let _subscriber = firm.client.subscribe(options).unwrap();
+    let [first_node, second_node] = &mut firm.nodes;
+    tokio::select! {
+        _ = first_node.accept_subscribe() => panic!("the subscription skips messages 2:5 to 2:9"),
+        call = second_node.accept_subscribe() => assert!(call.request.from_earliest),
     }
 }
 
