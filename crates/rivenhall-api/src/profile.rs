@@ -56,6 +56,12 @@ impl Profile {
             validate_address(address)
                 .map_err(|error| format!("address of node {node}: {error}"))?;
         }
+        if let Some((_, node)) = find_duplicate(self.endpoints.iter().map(|it| (it.node, it.node)))
+        {
+            return Err(format!(
+                "two [[endpoints]] entries have node = {node}; correct or remove one"
+            ));
+        }
         let addresses = self.endpoints.iter().map(|entry| (entry.address.to_lowercase(), entry));
         find_duplicate(addresses).map_or(Ok(()), |(_, NodeEndpoint { address, .. })| {
             Err(format!("two [[endpoints]] entries have address = {address:?}; remove one"))

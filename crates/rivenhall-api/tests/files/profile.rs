@@ -43,6 +43,7 @@ fn invalid_profile_is_rejected_with_its_cause() {
         &["address of node 1", "\"host\""],
     );
     check(|profile| profile.endpoints[1].address = "[::1]:8000".into(), &["two [[endpoints]]"]);
+    check(|profile| profile.endpoints[1].node = NodeId(0), &["two [[endpoints]]", "node = 0"]);
     check(|profile| profile.endpoints[1].node = NodeId(4), &["node 4", "nodes 0 to 3"]);
     check(|profile| profile.endpoints[1].node = NodeId(2), &["\"firm-1\"", "\"firm-0\""]);
     check(|profile| profile.committee = "absent.toml".into(), &["cannot read", "absent.toml"]);
