@@ -11,6 +11,9 @@ archive. A subscription's responses start at 64 KiB and grow while the socket ta
 also stay within their client's share. See [the keepalive](bug-keepalive_behind_buffered_data.md) for the monitor of a
 connection's input.
 
+The stall and idle timeouts of a running subscription had the same mistake, and now count bytes too.
+`idle_timeout_waits_for_a_response_that_is_arriving` failed before.
+
 **Rejected.** An empty first response: released clients take it for success, and would retry a deleted cursor forever.
 
 **Test.** `subscriber_waits_for_a_first_response_that_is_arriving` failed before. The script passes with 203 MB on the link, and

@@ -36,8 +36,8 @@ impl Outcome {
 #[derive(Clone, Debug)]
 pub struct Certified {
     pub receipt: Receipt,
-    /// Present if the producer requests certificates. It is verified against the committee and
-    /// against the message that was sent.
+    /// Present if the producer requests certificates, unless the node deleted the message before it
+    /// could send the receipt. It is verified against the committee and the message that was sent.
     pub certificate: Option<Box<MessageCertificate>>,
 }
 

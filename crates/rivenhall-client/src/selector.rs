@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rivenhall_api::{Connector, GrpcClient, InputMonitor, NodeEndpoint};
 use rivenhall_protocol::{InvalidInput, NodeId};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -26,8 +27,12 @@ pub(crate) const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
+/// The monitor of the connection on which a selector made its last call.
+pub(crate) type ActiveInput = Arc<Mutex<InputMonitor>>;
+
 #[derive(Clone)]
 pub(crate) struct NodeSelector {
+    pub(crate) active_input: ActiveInput,
     connector: Arc<Connector>,
     /// In the order of the profile's endpoints.
     nodes: Vec<NodeState>,
@@ -63,6 +68,7 @@ impl NodeSelector {
             retry_time: Instant::now(),
         };
         Ok(Self {
+            active_input: Mutex::new(InputMonitor::new(0)).into(),
             nodes: vec![state; endpoints.len()],
             selected_index,
             connector,
@@ -88,10 +94,8 @@ impl NodeSelector {
         &self.connector.endpoints()[self.selected_index]
     }
 
-    /// That of the connection on which the last call succeeded.
     pub(crate) fn get_input_monitor(&self) -> InputMonitor {
-        let connection = self.nodes[self.selected_index].connection.as_ref();
-        connection.expect("a call has just succeeded").1.clone()
+        self.active_input.lock().clone()
     }
 
     pub(crate) fn node_count(&self) -> usize {
@@ -192,6 +196,7 @@ impl NodeSelector {
         };
         // A timeout keeps the connection, since a handshake adds to the load of a slow node.
         node.connection = Some((connection.clone(), input.clone()));
+        *self.active_input.lock() = input.clone();
         let mut response = pin!(call(connection));
         loop {
             let start = input.take_sample();

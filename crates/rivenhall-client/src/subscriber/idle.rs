@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rivenhall_protocol::Cursor;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use crate::selector::ActiveInput;
 use crate::{Client, Error};
 
 /// How long a node that is behind may stay silent after the idle timeout. It is twice the time that
@@ -27,6 +28,7 @@ pub(super) struct Progress {
 pub(super) async fn wait_until_idle(
     client: Client,
     mut progress: watch::Receiver<Progress>,
+    input: ActiveInput,
     idle_timeout: Duration,
 ) -> Result<(), Error> {
     let mut arrivals = progress.clone();
@@ -36,7 +38,7 @@ pub(super) async fn wait_until_idle(
         let end = async {
             sleep(idle_timeout).await;
             let cursor = client.get_current_cursor(CATCH_UP_TIMEOUT).await?;
-            wait_for_cursor(&mut progress, &cursor).await
+            wait_for_cursor(&mut progress, &input, &cursor).await
         };
         tokio::select! {
             biased;
@@ -49,6 +51,7 @@ pub(super) async fn wait_until_idle(
 /// Fails without progress, since the node that has `cursor` may have deleted what precedes it.
 async fn wait_for_cursor(
     progress: &mut watch::Receiver<Progress>,
+    input: &ActiveInput,
     cursor: &Cursor,
 ) -> Result<(), Error> {
     loop {
@@ -57,11 +60,30 @@ async fn wait_for_cursor(
             return Ok(());
         }
         let advance = progress.wait_for(|it| it.cursor.count_uncovered(cursor) < missing_count);
-        if !matches!(timeout(CATCH_UP_TIMEOUT, advance).await, Ok(Ok(_))) {
+        let has_advanced = tokio::select! {
+            biased;
+            result = advance => result.is_ok(),
+            () = wait_for_stall(input) => false,
+        };
+        if !has_advanced {
             return Err(Error::Unavailable(format!(
                 "the subscription is {missing_count} messages behind a current node, and no node \
                  has sent the next one for {CATCH_UP_TIMEOUT:?}; see `rivenhall status`"
             )));
+        }
+    }
+}
+
+/// Returns once no response has been arriving for `CATCH_UP_TIMEOUT`, on any connection in turn.
+async fn wait_for_stall(input: &ActiveInput) {
+    let mut stall_duration = Duration::ZERO;
+    while stall_duration < CATCH_UP_TIMEOUT {
+        let monitor = input.lock().clone();
+        let start = monitor.take_sample();
+        sleep(CATCH_UP_TIMEOUT / 4).await;
+        stall_duration += start.time.elapsed();
+        if monitor.has_transfer_since(start) {
+            stall_duration = Duration::ZERO;
         }
     }
 }

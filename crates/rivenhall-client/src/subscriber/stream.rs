@@ -63,7 +63,8 @@ impl SubscriptionStream {
 
     pub(super) async fn run(mut self) {
         let idle = (self.options.idle_timeout).map(|timeout| {
-            wait_until_idle(self.client.clone(), self.progress.subscribe(), timeout)
+            let input = self.selector.active_input.clone();
+            wait_until_idle(self.client.clone(), self.progress.subscribe(), input, timeout)
         });
         let error = tokio::select! {
             Err(error) = self.receive_from_any_node() => error,
@@ -184,7 +185,7 @@ impl SubscriptionStream {
             is_healthy =
                 delivered.is_some_and(|delivered| self.options.cursor.includes(&delivered));
         }
-        sleep(failover_timeout).await;
+        self.selector.get_input_monitor().wait_for_stall(failover_timeout).await;
     }
 
     /// Advances the cursor past `response`, and returns its messages and the last ID of each batch.

@@ -81,3 +81,14 @@ async fn subscriber_waits_for_a_first_response_that_is_arriving() {
     let message = run_with_timeout(subscriber.read_message()).await.unwrap();
     assert_eq!(message.payload().len(), PAYLOAD_BYTES);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_timeout_waits_for_a_response_that_is_arriving() {
+    let cluster = Cluster::start().await;
+    publish_file(&connect_to_node(&cluster, 0).await, Duration::MAX).await;
+    let client = connect_over_slow_links(&cluster, [Duration::ZERO, 2 * CHUNK_DELAY]).await;
+    let options = SubscribeOptions { idle_timeout: Some(CHUNK_DELAY), ..Default::default() };
+    let mut subscriber = client.subscribe(options).unwrap();
+    let message = run_with_timeout(subscriber.read_message()).await.unwrap();
+    assert_eq!(message.payload().len(), PAYLOAD_BYTES);
+}
