@@ -55,8 +55,8 @@ class AsyncProducer(_base.BaseProducer):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        with _base.prefer_exception(exception_type):
+    async def __aexit__(self, _type: object, exception: BaseException | None, *_: object) -> None:
+        with _base.prefer_exception(exception):
             await self.flush()
 
 
@@ -94,8 +94,8 @@ class AsyncConsumer(_base.BaseConsumer):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        with _base.prefer_exception(exception_type):
+    async def __aexit__(self, _type: object, exception: BaseException | None, *_: object) -> None:
+        with _base.prefer_exception(exception):
             await self.flush()
 
 

@@ -1,7 +1,7 @@
 """Options and non-blocking methods, which the synchronous and the asyncio classes share."""
 
-from collections.abc import Sequence
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import TypedDict
 
 from . import _native
@@ -12,9 +12,16 @@ DEFAULT_CONSUMER_TIMEOUT = 30.0
 DEFAULT_MAX_BATCH_COUNT = 1000
 
 
-def prefer_exception(exception_type: type[BaseException] | None) -> AbstractContextManager[None]:
-    """Keeps an error in `__exit__` from replacing the exception that ended the `with` block."""
-    return nullcontext() if exception_type is None else suppress(RivenhallError)
+@contextmanager
+def prefer_exception(exception: BaseException | None) -> Iterator[None]:
+    """Keeps an error in `__exit__` from replacing the failure that ended the `with` block."""
+    try:
+        yield
+    except RivenhallError as error:
+        is_successful_exit = isinstance(exception, SystemExit) and exception.code in (None, 0)
+        if exception is None or is_successful_exit or isinstance(exception, GeneratorExit):
+            raise
+        exception.add_note(f"`flush` also failed: {error}")
 
 
 class ProducerOptions(TypedDict, total=False):
@@ -105,6 +112,11 @@ class BaseProducer:
         return self._native.name
 
     @property
+    def publish_count(self) -> int:
+        """How many calls of `publish` have taken effect, including interrupted ones."""
+        return self._native.publish_count
+
+    @property
     def is_stopped(self) -> bool:
         """Whether a message has failed since the last `resume`."""
         return self._native.is_stopped
@@ -139,6 +151,11 @@ class BaseSubscriber:
     def cursor(self) -> Cursor:
         """Resumes after the last message returned. A waiting read moves it past filtered ones."""
         return self._native.cursor
+
+    @property
+    def read_count(self) -> int:
+        """How many messages the reads have taken, including interrupted ones."""
+        return self._native.read_count
 
     @property
     def node_id(self) -> int | None:

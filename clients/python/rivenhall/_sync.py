@@ -49,7 +49,7 @@ class Producer(_base.BaseProducer):
     ) -> PendingReceipt:
         """Queues a message under the next number, and waits only while the window is full.
 
-        If that wait is interrupted, nothing is queued.
+        After an exception from a signal handler, `publish_count` tells whether it is queued.
         """
         return PendingReceipt(self._native.publish(subject, payload, requires, after).wait())
 
@@ -64,16 +64,17 @@ class Producer(_base.BaseProducer):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        with _base.prefer_exception(exception_type):
+    def __exit__(self, _type: object, exception: BaseException | None, *_: object) -> None:
+        with _base.prefer_exception(exception):
             self.flush()
 
 
 class Subscriber(_base.BaseSubscriber):
     """An iterator that returns each message once and after its dependencies, across failover.
 
-    A read that times out or is interrupted while it waits consumes nothing. A `RivenhallError` is
-    final: subscribe again with `cursor`. Leaving a `with` block calls `close`.
+    A read that times out consumes nothing. A signal handler can raise just after a read has taken
+    messages, which `read_count` shows. A `RivenhallError` is final: subscribe again with `cursor`.
+    Leaving a `with` block calls `close`.
     """
 
     def read_message(self, timeout: float | None = None) -> Message:
@@ -111,8 +112,8 @@ class Consumer(_base.BaseConsumer):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        with _base.prefer_exception(exception_type):
+    def __exit__(self, _type: object, exception: BaseException | None, *_: object) -> None:
+        with _base.prefer_exception(exception):
             self.flush()
 
 

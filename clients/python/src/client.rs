@@ -34,6 +34,12 @@ impl Client {
     }
 }
 
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.runtime.leak_if_inherited(&self.inner);
+    }
+}
+
 #[pymethods]
 #[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
 impl Client {
@@ -69,8 +75,8 @@ impl Client {
     }
 
     #[getter]
-    fn observed_cursor(&self) -> Cursor {
-        self.wrap_cursor(self.inner.get_observed_cursor())
+    fn observed_cursor(&self) -> PyResult<Cursor> {
+        self.runtime.enter().map(|_| self.wrap_cursor(self.inner.get_observed_cursor()))
     }
 
     fn parse_cursor(&self, token: TextOr<Bound<'_, Cursor>>) -> PyResult<Cursor> {

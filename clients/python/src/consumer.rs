@@ -30,6 +30,12 @@ impl Consumer {
     }
 }
 
+impl Drop for Consumer {
+    fn drop(&mut self) {
+        self.client.runtime.leak_if_inherited(&self.inner);
+    }
+}
+
 #[pymethods]
 impl Consumer {
     #[getter]

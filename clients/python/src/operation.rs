@@ -4,6 +4,7 @@
 //! can only drop an unfinished future, and the Rust client's cancel safety carries over
 //! (`journal/python-client.md`).
 
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -27,10 +28,16 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 type PollFunction = dyn FnMut(Python<'_>, &Waker) -> PyResult<Option<Py<PyAny>>> + Send;
 
+thread_local! {
+    /// The restartable future whose `wait` is running Python's signal handlers.
+    static INTERRUPTED_FUTURE: Cell<Option<Box<PollFunction>>> = const { Cell::new(None) };
+}
+
 #[pyclass(module = "rivenhall._native")]
 pub(crate) struct Operation {
     /// `None` once it is cancelled. The mutex only makes the class `Sync`.
     poll_future: Mutex<Option<Box<PollFunction>>>,
+    restart: Option<Box<dyn Fn() -> Self + Send + Sync>>,
 }
 
 impl Operation {
@@ -48,7 +55,21 @@ impl Operation {
             drop(guard);
             result?.into_py_any(py).map(Some)
         };
-        Self { poll_future: Mutex::new(Some(Box::new(poll_future))) }
+        Self { poll_future: Mutex::new(Some(Box::new(poll_future))), restart: None }
+    }
+
+    /// For a cancel-safe future that holds a lock while it waits. A signal handler may wait for the
+    /// same lock on the same thread, so the future is then dropped, and afterwards created again.
+    pub(crate) fn new_restartable<T, F>(
+        runtime: Runtime,
+        create_future: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        T: for<'py> IntoPyObject<'py>,
+        F: Future<Output = PyResult<T>> + Send + 'static,
+    {
+        let restart = move || Self::new(runtime, create_future());
+        Self { poll_future: restart().poll_future, restart: Some(Box::new(restart)) }
     }
 
     /// Runs `future` on the runtime's threads. A cancellation can discard its result.
@@ -60,6 +81,18 @@ impl Operation {
             let result = AbortOnDropHandle::new(tokio::spawn(future)).await;
             result.map_err(|error| PyRuntimeError::new_err(error.to_string()))?
         })
+    }
+
+    fn run_signal_handlers(
+        &self,
+        py: Python<'_>,
+        poll_future: Box<PollFunction>,
+    ) -> PyResult<Box<PollFunction>> {
+        let Some(restart) = &self.restart else { return py.check_signals().map(|()| poll_future) };
+        // Within a handler, this drops the future that the handler has interrupted.
+        INTERRUPTED_FUTURE.set(Some(poll_future));
+        let (result, poll_future) = (py.check_signals(), INTERRUPTED_FUTURE.take());
+        result.and_then(|()| poll_future.map_or_else(|| restart().take_future(), Ok))
     }
 
     fn take_future(&mut self) -> PyResult<Box<PollFunction>> {
@@ -78,7 +111,7 @@ impl Operation {
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         let start_time = Instant::now();
         loop {
-            py.check_signals()?;
+            poll_future = self.run_signal_handlers(py, poll_future)?;
             if let Some(result) = poll_future(py, &waker)? {
                 return Ok(result);
             }

@@ -1,6 +1,7 @@
 //! A producer, and the outcomes of its messages.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use futures::future::Shared;
@@ -24,6 +25,7 @@ use crate::runtime::Runtime;
 pub(crate) struct Producer {
     inner: Arc<client::Producer>,
     committee: Arc<Committee>,
+    publish_count: Arc<AtomicU64>,
     runtime: Runtime,
 }
 
@@ -39,7 +41,17 @@ impl Producer {
         let (committee, runtime) = (client.inner.committee().clone(), client.runtime);
         let _guard = runtime.enter()?;
         let inner = client.inner.create_producer(options).map_err(convert_error)?;
-        Ok(Self { inner: inner.into(), committee, runtime })
+        Ok(Self { inner: inner.into(), committee, publish_count: Arc::default(), runtime })
+    }
+
+    fn get_inner(&self) -> PyResult<&client::Producer> {
+        self.runtime.enter().map(|_| &*self.inner)
+    }
+}
+
+impl Drop for Producer {
+    fn drop(&mut self) {
+        self.runtime.leak_if_inherited(&self.inner);
     }
 }
 
@@ -52,8 +64,8 @@ impl Producer {
         requires: Vec<TextOr<Bound<'_, Requirement>>>,
         after: Vec<Dependency<'_>>,
     ) -> PyResult<Operation> {
-        // This shares the buffer of a `bytes` object. `PyBackedBytes` has copied a `bytearray`.
-        let mut publication = Publication::new(subject, Bytes::from_owner(payload));
+        // Copied: a runtime thread that drops a Python object takes a lock that a fork would inherit.
+        let mut publication = Publication::new(subject, Bytes::copy_from_slice(&payload));
         for requirement in requires {
             publication.requires.push(requirement.to_requirement()?);
         }
@@ -66,42 +78,59 @@ impl Producer {
             };
         }
         let (producer, runtime) = (self.inner.clone(), self.runtime);
-        Ok(Operation::new(runtime, async move {
-            let outcome = producer.publish(publication).await;
-            let producer_sequence = outcome.producer_sequence();
-            Ok(PendingReceipt { producer_sequence, outcome: outcome.shared(), runtime })
+        let publish_count = self.publish_count.clone();
+        Ok(Operation::new_restartable(runtime, move || {
+            let (producer, publish_count) = (producer.clone(), publish_count.clone());
+            let publication = publication.clone();
+            async move {
+                let outcome = producer.publish(publication).await;
+                publish_count.fetch_add(1, Ordering::Relaxed);
+                let producer_sequence = outcome.producer_sequence();
+                Ok(PendingReceipt { producer_sequence, outcome: outcome.shared(), runtime })
+            }
         }))
     }
 
     fn flush(&self) -> Operation {
         let producer = self.inner.clone();
-        Operation::new(self.runtime, async move {
-            producer.flush().await;
-            match producer.get_stop_failure() {
-                Some(failure) => Err(ProducerStoppedError::new_err(describe_failure(&failure))),
-                None => Ok(()),
+        Operation::new_restartable(self.runtime, move || {
+            let producer = producer.clone();
+            async move {
+                producer.flush().await;
+                match producer.get_stop_failure() {
+                    Some(failure) => Err(ProducerStoppedError::new_err(describe_failure(&failure))),
+                    None => Ok(()),
+                }
             }
         })
     }
 
     fn resume(&self) -> Operation {
         let producer = self.inner.clone();
-        Operation::new(self.runtime, async move { Ok(producer.resume().await) })
+        Operation::new_restartable(self.runtime, move || {
+            let producer = producer.clone();
+            async move { Ok(producer.resume().await) }
+        })
     }
 
     #[getter]
-    fn name(&self) -> String {
-        self.inner.name().to_string()
+    fn publish_count(&self) -> u64 {
+        self.publish_count.load(Ordering::Relaxed)
     }
 
     #[getter]
-    fn is_stopped(&self) -> bool {
-        self.inner.is_stopped()
+    fn name(&self) -> PyResult<String> {
+        Ok(self.get_inner()?.name().to_string())
     }
 
     #[getter]
-    fn counters(&self) -> ProducerCounters {
-        ProducerCounters(self.inner.get_counters())
+    fn is_stopped(&self) -> PyResult<bool> {
+        Ok(self.get_inner()?.is_stopped())
+    }
+
+    #[getter]
+    fn counters(&self) -> PyResult<ProducerCounters> {
+        Ok(ProducerCounters(self.get_inner()?.get_counters()))
     }
 }
 

@@ -31,9 +31,22 @@ impl Runtime {
         Ok(*current.insert(Self { tokio: Box::leak(Box::new(tokio)), process_id }))
     }
 
+    /// Whether this process is a fork of the one that started the runtime. The runtime's threads may
+    /// have held any lock at the fork, so nothing that they share may be used or dropped.
+    pub(crate) fn is_inherited(self) -> bool {
+        self.process_id != std::process::id()
+    }
+
+    /// Keeps a forked process from dropping the state behind a reference-counted `handle`.
+    pub(crate) fn leak_if_inherited(self, handle: &impl Clone) {
+        if self.is_inherited() {
+            std::mem::forget(handle.clone());
+        }
+    }
+
     /// Lets the calling thread spawn tasks and timers. They would never run in a forked process.
     pub(crate) fn enter(self) -> PyResult<EnterGuard<'static>> {
-        if self.process_id != std::process::id() {
+        if self.is_inherited() {
             return Err(PyRuntimeError::new_err(format!(
                 "the client belongs to process {}; call connect() again after a fork",
                 self.process_id

@@ -3,9 +3,10 @@
 use std::future::poll_fn;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
 use rivenhall_client::{self as client, Committee, DeliveredMessage, SubscribeOptions};
 
@@ -27,6 +28,7 @@ struct Shared {
     inner: Mutex<client::Subscriber>,
     /// Held for a whole read, since `inner` wakes only its latest reader.
     read_lock: tokio::sync::Mutex<()>,
+    read_count: AtomicU64,
     committee: Arc<Committee>,
 }
 
@@ -35,28 +37,50 @@ impl Subscriber {
         let (committee, runtime) = (client.inner.committee().clone(), client.runtime);
         let _guard = runtime.enter()?;
         let inner = client.inner.subscribe(options).map_err(convert_error)?.into();
-        Ok(Self { shared: Arc::new(Shared { inner, read_lock: ().into(), committee }), runtime })
+        Ok(Self {
+            shared: Arc::new(Shared {
+                inner,
+                read_lock: ().into(),
+                read_count: 0.into(),
+                committee,
+            }),
+            runtime,
+        })
+    }
+
+    fn lock_inner(&self) -> PyResult<MutexGuard<'_, client::Subscriber>> {
+        self.runtime.enter().map(|_| self.shared.inner.lock())
     }
 
     /// Waits for a message. Then `collect` takes it, and any of those that arrived with it.
     fn read_messages<T: for<'py> IntoPyObject<'py>>(
         &self,
-        collect: impl Fn(&mut dyn Iterator<Item = Message>) -> T + Send + Sync + 'static,
+        collect: impl Fn(&mut dyn Iterator<Item = Message>) -> T + Copy + Send + Sync + 'static,
     ) -> Operation {
         let shared = self.shared.clone();
-        Operation::new(self.runtime, async move {
-            let _guard = shared.read_lock.lock().await;
-            poll_fn(|context| {
-                let mut subscriber = shared.inner.lock();
-                ready!(subscriber.poll_ready(context)).map_err(convert_error)?;
-                Poll::Ready(Ok(collect(&mut std::iter::from_fn(|| {
-                    let inner = subscriber.try_read_message()?;
-                    let cursor = Cursor::new(subscriber.cursor().clone(), &shared.committee);
-                    Some(Message { inner, cursor })
-                }))))
-            })
-            .await
+        Operation::new_restartable(self.runtime, move || {
+            let shared = shared.clone();
+            async move {
+                let _guard = shared.read_lock.lock().await;
+                poll_fn(|context| {
+                    let mut subscriber = shared.inner.lock();
+                    ready!(subscriber.poll_ready(context)).map_err(convert_error)?;
+                    Poll::Ready(Ok(collect(&mut std::iter::from_fn(|| {
+                        let inner = subscriber.try_read_message()?;
+                        shared.read_count.fetch_add(1, Ordering::Relaxed);
+                        let cursor = Cursor::new(subscriber.cursor().clone(), &shared.committee);
+                        Some(Message { inner, cursor })
+                    }))))
+                })
+                .await
+            }
         })
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.runtime.leak_if_inherited(&self.shared);
     }
 }
 
@@ -71,22 +95,29 @@ impl Subscriber {
     }
 
     fn close(&self) {
-        self.shared.inner.lock().close();
+        if !self.runtime.is_inherited() {
+            self.shared.inner.lock().close();
+        }
     }
 
     #[getter]
-    fn cursor(&self) -> Cursor {
-        Cursor::new(self.shared.inner.lock().cursor().clone(), &self.shared.committee)
+    fn cursor(&self) -> PyResult<Cursor> {
+        Ok(Cursor::new(self.lock_inner()?.cursor().clone(), &self.shared.committee))
     }
 
     #[getter]
-    fn node_id(&self) -> Option<u16> {
-        self.shared.inner.lock().node_id().map(|node| node.0)
+    fn read_count(&self) -> u64 {
+        self.shared.read_count.load(Ordering::Relaxed)
     }
 
     #[getter]
-    fn failover_count(&self) -> u64 {
-        self.shared.inner.lock().failover_count()
+    fn node_id(&self) -> PyResult<Option<u16>> {
+        Ok(self.lock_inner()?.node_id().map(|node| node.0))
+    }
+
+    #[getter]
+    fn failover_count(&self) -> PyResult<u64> {
+        Ok(self.lock_inner()?.failover_count())
     }
 }
 

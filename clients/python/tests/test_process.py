@@ -6,9 +6,10 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
-from rivenhall import Client
+from rivenhall import Client, ProducerStoppedError
 from rivenhall.testing import LocalCluster
 
 
@@ -70,3 +71,83 @@ producer = client.create_producer()
     command = [sys.executable, "-c", program, str(cluster.get_profile("firm-0")), name]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def run_program(program: str, profile: Path, name: str) -> str:
+    prelude = """
+import contextlib, os, signal, sys, rivenhall
+client, name = rivenhall.Client.connect(sys.argv[1]), sys.argv[2]
+"""
+    command = [sys.executable, "-c", prelude + program, str(profile), name]
+    return subprocess.check_output(command, text=True, timeout=120)
+
+
+def test_documented_loops_are_exactly_once_under_interrupts(
+    cluster: LocalCluster, name: str
+) -> None:
+    program = """
+def raise_interrupt(_, frame):
+    if frame.f_code.co_name in ("publish", "read_message"):
+        raise KeyboardInterrupt
+
+signal.signal(signal.SIGALRM, raise_interrupt)
+signal.setitimer(signal.ITIMER_REAL, 0.0003, 0.0003)
+with client.create_producer(name) as producer:
+    while (index := producer.publish_count) < 2000:
+        with contextlib.suppress(KeyboardInterrupt):
+            producer.publish(name, b"%d" % index)
+cursor, options = None, {"subjects": [name], "until": client.observed_cursor}
+with contextlib.suppress(rivenhall.SubscriberClosedError):
+    while True:
+        subscriber, message_count = client.subscribe(cursor, **options), 0
+        while subscriber.read_count == message_count:
+            with contextlib.suppress(KeyboardInterrupt):
+                message = subscriber.read_message()
+                cursor, message_count = message.cursor, message_count + 1
+                print(message.payload.decode())
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+    output = run_program(program, cluster.get_profile("firm-0"), name)
+    assert list(map(int, output.split())) == list(range(2000))
+
+
+def test_signal_handler_can_flush_while_a_publish_waits(cluster: LocalCluster, name: str) -> None:
+    program = """
+def flush_producer(*_):
+    client.create_producer(f"{name}-required").publish(name, b"")
+    producer.flush()
+    print(producer.counters.certified_count)
+
+producer = client.create_producer(name, window_bytes=1, timeout=600, dependency_timeout=600)
+producer.publish(name, b"", requires=[f"firm-0/{name}-required/1"])
+signal.signal(signal.SIGALRM, flush_producer)
+signal.alarm(1)
+print(producer.publish(name, b"").wait().producer_sequence)
+"""
+    assert run_program(program, cluster.get_profile("firm-0"), name).split() == ["1", "2"]
+
+
+def test_child_that_is_forked_during_traffic_can_connect(
+    private_cluster: LocalCluster, name: str
+) -> None:
+    program = """
+producer = client.create_producer()
+for _ in range(60):
+    [producer.publish(name, b"pay %d" % index) for index in range(3000)][0].wait()
+    if os.fork() == 0:
+        signal.alarm(60)
+        producer = rivenhall.Client.connect(sys.argv[1]).create_producer()
+        os._exit(0)
+    print(os.wait()[1], flush=True)
+"""
+    assert run_program(program, private_cluster.get_profile("firm-0"), name).split() == ["0"] * 60
+
+
+@pytest.mark.parametrize(("status", "expected"), [(0, ProducerStoppedError), (1, SystemExit)])
+def test_successful_exit_does_not_hide_a_refusal(
+    client: Client, status: int, expected: type[BaseException]
+) -> None:
+    with pytest.raises((SystemExit, expected)) as raised, client.create_producer() as producer:
+        producer.publish("invalid..subject", b"")
+        sys.exit(status)
+    assert raised.type is expected

@@ -48,6 +48,15 @@ pub(crate) fn report_error(error: &anyhow::Error) -> ExitCode {
     })
 }
 
+/// Ends the process from another thread than the main one, which is blocked.
+pub(crate) fn exit_with_error(message: &str) -> ! {
+    // Standard error may be the same full pipe.
+    let _ = crate::standard_error::start_queue();
+    print_diagnostic(format_args!("error: {message}"));
+    crate::standard_error::flush_queue();
+    std::process::exit(FAILED.into())
+}
+
 /// A wrong certificate or committee usually fails the first connection, before any publish. The
 /// exit status must be the same if the node was slow or down at that moment.
 fn is_profile_rejected(failure: &Failure) -> bool {

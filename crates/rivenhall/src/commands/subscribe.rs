@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, ValueEnum};
 use futures::future::OptionFuture;
@@ -12,9 +12,11 @@ use rivenhall_protocol::{
     ConsumerName, Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern,
 };
 use serde::Serialize;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::arguments::{ProfileArgument, parse_timeout};
+use crate::exit_status;
 use crate::output::JsonLineWriter;
 use crate::output_sync::OutputKind;
 
@@ -112,6 +114,9 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
         request_fingerprints: true,
         ..SubscribeOptions::default()
     };
+    let is_bounded = options.until.is_some()
+        || options.idle_timeout.is_some()
+        || arguments.message_count.is_some();
     let node_timeout = options.timeout;
     let consumer = match arguments.consumer {
         Some(name) => {
@@ -125,21 +130,38 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let subscriber = client.subscribe(SubscribeOptions { cursor, from_earliest, ..options })?;
 
     // Without a consumer there is nothing to commit, so a signal ends the process as usual.
-    let stop_signal = consumer.is_some().then(register_stop_signals).transpose()?;
+    let mut stop_signal = consumer.is_some().then(watch_stop_signals).transpose()?;
     let output = JsonLineWriter::new()?;
     let mut printer = Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
     let message_count = arguments.message_count.unwrap_or(u64::MAX);
-    tokio::select! {
-        result = printer.print_messages(message_count) => result?,
-        Some(()) = OptionFuture::from(stop_signal) => {
+    let is_stopped = tokio::select! {
+        result = printer.print_messages(message_count) => result.map(|()| false)?,
+        Some(_) = OptionFuture::from(stop_signal.as_mut().map(mpsc::Receiver::recv)) => {
             // Lines that a stalled reader leaves in the pipe stay uncommitted.
             timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
+            true
         }
-    }
+    };
+    drop(stop_signal);
     if let Some((_, consumer)) = printer.consumer {
         consumer.flush(node_timeout).await.context("cannot commit the printed messages")?;
     }
+    ensure!(!(is_stopped && is_bounded), "stopped by a signal before the last requested message");
     Ok(())
+}
+
+/// Reports a stop signal. Ends the process unless the receiver is dropped soon afterwards, because
+/// a write to a full pipe blocks the thread that would notice the signal.
+fn watch_stop_signals() -> Result<mpsc::Receiver<()>> {
+    let (stop_signal, (sender, receiver)) = (register_stop_signals()?, mpsc::channel(1));
+    tokio::spawn(async move {
+        stop_signal.await;
+        let _ = sender.try_send(());
+        if timeout(2 * STOP_TIMEOUT, sender.closed()).await.is_err() {
+            exit_status::exit_with_error("stopped by a signal while standard output was full");
+        }
+    });
+    Ok(receiver)
 }
 
 /// Whenever it waits, every message that `subscriber` has returned is in `output`.

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
@@ -215,4 +215,28 @@ async fn consumer_refuses_to_print_to_a_network_socket() {
     let mut subscriber = spawn_with_output(&cluster, &format!("{SUBSCRIBE} --count 1"), writer);
     assert_eq!(run_with_timeout(subscriber.wait()).await.unwrap().code(), Some(FAILED));
     wait_for_lags(&cluster, &[1, 1]).await;
+}
+
+#[tokio::test]
+async fn stop_signal_ends_a_consumer_whose_pipe_is_full() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", &"x".repeat(1 << 20)).await.expect_success();
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut subscriber = spawn_with_output(&cluster, SUBSCRIBE, writer);
+    wait_until(async || rustix::io::ioctl_fionread(&reader).unwrap() > 0).await;
+    let process_id = Pid::from_raw(subscriber.id().unwrap() as i32).unwrap();
+    kill_process(process_id, Signal::TERM).unwrap();
+    assert_eq!(run_with_timeout(subscriber.wait()).await.unwrap().code(), Some(FAILED));
+    wait_for_lags(&cluster, &[1, 1]).await;
+}
+
+#[tokio::test]
+async fn bounded_consumer_that_is_stopped_early_commits_and_fails() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "order").await.expect_success();
+    let mut subscriber = cluster.spawn(&format!("{SUBSCRIBE} --count 2"));
+    subscriber.read_line().await;
+    subscriber.send_signal(Signal::TERM);
+    subscriber.wait_for_exit().await.expect_failure(FAILED, &["stopped by a signal"]);
+    wait_for_lags(&cluster, &[0, 0]).await;
 }
