@@ -1,0 +1,53 @@
+"""Shows each open bug of the README's known issues on real processes.
+
+A script in `scripts` exits 1 while its bug exists, and 0 with `--control`, which leaves out the
+trigger. Once a bug is fixed, test it in the crate that owns it, and delete its script.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+SCRIPT_PATHS = [
+    path
+    for path in sorted(Path(__file__).with_name("scripts").glob("*.py"))
+    if path.stem != "harness" and not path.stem.endswith("_support")
+]
+# Apart from the ports of `LocalCluster` and of the Rust tests.
+FIRST_PORT, PORTS_PER_SCRIPT = 2000, 100
+TIMEOUT_SECONDS = 280
+
+
+class BugShownError(Exception):
+    """The script has exited with status 1."""
+
+
+# Not strict, because a bug that depends on timing does not show in every run.
+@pytest.mark.xfail(raises=BugShownError, strict=False, reason="a known issue in README.md")
+@pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
+def test_bug_is_fixed(path, tmp_path):
+    first_port = FIRST_PORT + PORTS_PER_SCRIPT * SCRIPT_PATHS.index(path)
+    port_range = f"{first_port}-{first_port + PORTS_PER_SCRIPT - 1}"
+    with (tmp_path / "output").open("w") as output:
+        process = subprocess.Popen(
+            [sys.executable, path],
+            env=os.environ | {"RIVENHALL_PORT_RANGE": port_range},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+    try:
+        status = process.wait(TIMEOUT_SECONDS)
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    text = (tmp_path / "output").read_text(errors="replace")
+    assert status in (0, 1) and "Traceback" not in text, text
+    if status == 1:
+        raise BugShownError(text)
