@@ -19,8 +19,8 @@ pub(super) struct Progress {
     /// Covers what is queued for the application.
     pub(super) cursor: Cursor,
     pub(super) received_count: usize,
-    /// Below `received_count` while the application's queue is full.
-    pub(super) queued_count: usize,
+    /// Whether a response waits for space in the application's queue.
+    pub(super) is_blocked: bool,
 }
 
 /// Returns once no message has arrived for `idle_timeout`, and the subscription has passed
@@ -33,7 +33,7 @@ pub(super) async fn wait_until_idle(
 ) -> Result<(), Error> {
     let mut arrivals = progress.clone();
     loop {
-        let queued = progress.wait_for(|it| it.queued_count == it.received_count);
+        let queued = progress.wait_for(|it| !it.is_blocked);
         let message_count = queued.await.map_err(|_| Error::Shutdown)?.received_count;
         let end = async {
             sleep(idle_timeout).await;
@@ -42,7 +42,7 @@ pub(super) async fn wait_until_idle(
         };
         tokio::select! {
             biased;
-            _ = arrivals.wait_for(|it| it.received_count > message_count) => {}
+            _ = arrivals.wait_for(|it| it.is_blocked || it.received_count > message_count) => {}
             result = end => return result,
         }
     }

@@ -84,14 +84,20 @@ impl SubscriptionStream {
                 cursor: encode_cursor(&self.options.cursor),
                 until: (self.options.until.as_ref())
                     .map(|until| proto::EndCursor { entries: encode_cursor(until) }),
-                from_earliest: std::mem::take(&mut self.options.from_earliest),
+                from_earliest: self.options.from_earliest,
                 omit_fingerprints: !self.options.request_fingerprints,
                 subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
             };
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
             let call = move |connection| open_stream(connection, request.clone());
             let stream = self.selector.call_until(deadline, call).await?;
-            match self.receive_responses(stream).await {
+            let result = self.receive_responses(stream).await;
+            // The node has deleted more between its first response and its first read.
+            if self.options.from_earliest && matches!(result, Err(Error::Deleted(_))) {
+                continue;
+            }
+            self.options.from_earliest = false;
+            match result {
                 Ok(ready_node) => self.selector.select_node(ready_node),
                 // Another node may retain more.
                 Err(error @ (Error::Unavailable(_) | Error::Deleted(_))) => {
@@ -147,10 +153,11 @@ impl SubscriptionStream {
             let is_healthy = response.ready && response.waiting_for.is_none();
             let (messages, batch_ends) = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
+            self.options.from_earliest &= messages.is_empty();
             self.progress.send_modify(|it| it.received_count += messages.len());
             self.queue_messages(messages, batch_ends).await;
             self.progress.send_modify(|progress| {
-                progress.queued_count = progress.received_count;
+                progress.is_blocked = false;
                 progress.cursor.merge(&self.options.cursor);
             });
             if self.options.until.as_ref().is_some_and(|until| self.options.cursor.includes(until))
@@ -171,6 +178,7 @@ impl SubscriptionStream {
                     return Err(Error::Unavailable(format!("{endpoint} has stopped sending")));
                 }
             }
+            self.options.from_earliest = false;
         }
     }
 
@@ -224,6 +232,8 @@ impl SubscriptionStream {
         let size_bytes = payload_bytes + (1 + messages.len() + batch_ends.len()) * ENTRY_BYTES;
         // Any two responses fit, so that one is decoded while the application processes another.
         let permit_count = size_bytes.min(MAX_QUEUED_BYTES / 2) as u32;
+        let is_blocked = self.queue_capacity.available_permits() < permit_count as usize;
+        self.progress.send_modify(|it| it.is_blocked = is_blocked);
         let permit = self.queue_capacity.clone().acquire_many_owned(permit_count).await;
         let (node, _capacity) =
             (self.selector.endpoint().node, permit.expect("it is never closed"));

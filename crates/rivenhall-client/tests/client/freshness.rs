@@ -73,3 +73,23 @@ async fn current_cursor_waits_for_a_node_that_is_restarting() {
     cluster.start_nodes(0..3).await;
     assert_eq!(call.await.unwrap(), Default::default());
 }
+
+#[tokio::test]
+async fn idle_timeout_waits_for_an_application_whose_queue_is_full_of_hidden_batches() {
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_replace(create_current_status("2:3", 0));
+    let idle_timeout = Some(Duration::from_millis(1));
+    let mut subscriber =
+        firm.client.subscribe(SubscribeOptions { idle_timeout, ..Default::default() }).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    for last_sequence in 1..=3 {
+        let mut response = create_response(2, &[], last_sequence);
+        // Two of these responses fill the queue.
+        response.batches = vec![response.batches[0].clone(); 5000];
+        call.send_response(response);
+    }
+    // Longer than a node may stay silent.
+    sleep(Duration::from_secs(11)).await;
+    let end = run_with_timeout(subscriber.read_message()).await.err();
+    assert!(matches!(end, Some(Error::EndOfSubscription)), "{end:?}");
+}

@@ -190,3 +190,31 @@ async fn subscriber_gives_up_without_any_node() {
         assert_contains(&error, "cannot connect to node 1");
     }
 }
+
+#[tokio::test]
+async fn only_a_deletion_before_the_first_read_is_skipped_again() {
+    let mut firm = ScriptedFirm::start().await;
+    let options = SubscribeOptions { from_earliest: true, ..Default::default() };
+    let mut subscriber = firm.client.subscribe(options).unwrap();
+    let [first_node, second_node] = &mut firm.nodes;
+    let mut accept_call = async || {
+        tokio::select! {
+            call = first_node.accept_subscribe() => call,
+            call = second_node.accept_subscribe() => call,
+        }
+    };
+    for (sequences, last_sequence) in [([].as_slice(), 4), (&[7], 7)] {
+        let call = accept_call().await;
+        assert!(call.request.from_earliest);
+        call.send_response(create_response(2, sequences, last_sequence));
+        rivenhall_node::testing::wait_until(async || {
+            subscriber.read_message().now_or_never();
+            subscriber.cursor().get(NodeId(2)).0 == last_sequence
+        })
+        .await;
+        let mut status = tonic::Status::out_of_range("deleted");
+        status.metadata_mut().insert(rivenhall_api::EARLIEST_CURSOR_KEY, "2:9".parse().unwrap());
+        call.responses.send(Err(status)).await.unwrap();
+    }
+    assert!(!accept_call().await.request.from_earliest);
+}
