@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::position::compute_intersection;
-use rivenhall_protocol::{BatchId, Height, LogIndex};
+use rivenhall_protocol::{BatchId, Cursor, Height, LogIndex};
 
 use super::layout::Layout;
 use super::layout_file::LayoutFile;
@@ -35,6 +35,8 @@ pub struct Archiver {
     context: ArchiveContext,
     /// What the data directory holds.
     saved: Option<LayoutFile>,
+    /// See [`LayoutFile::is_provisional`].
+    is_provisional: bool,
     /// The log is archived up to here. `None` until the archive is read, and again after an error.
     position: Option<LogProgress>,
     flush_at: Duration,
@@ -66,7 +68,11 @@ impl Archiver {
             archive.status.lock().heights = compute_intersection(&heights, &context.archived);
         }
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
+        let is_disk_new =
+            context.is_recovering && reader.get_delivered_cursor() == Cursor::default();
         Ok(Self {
+            is_provisional: !context.is_adopting
+                && saved.as_ref().map_or(is_disk_new, |it| it.is_provisional),
             reader: reader.clone(),
             archive,
             options,
@@ -148,12 +154,21 @@ impl Archiver {
 
     /// Saves the layout before it allows the deletion of anything up to `position`.
     fn report_position(&mut self, position: &LogProgress) -> Result<()> {
-        let file = LayoutFile { url: self.context.url.clone(), layout: self.archive.get_layout()? };
-        let get_version = |LayoutFile { url, layout }: &LayoutFile| {
+        let catalog = self.reader.store.catalog.read();
+        self.is_provisional &=
+            catalog.progress.has_snapshot() || catalog.retired.to_cursor() == Cursor::default();
+        drop(catalog);
+        let file = LayoutFile {
+            url: self.context.url.clone(),
+            layout: self.archive.get_layout()?,
+            is_provisional: self.is_provisional,
+        };
+        let get_version = |LayoutFile { url, layout, is_provisional }: &LayoutFile| {
             let Layout { identity, generations, last_number } = &**layout;
             let remaining = identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
             encode_body(&(
                 url,
+                is_provisional,
                 identity.id,
                 remaining,
                 last_number,
@@ -170,9 +185,22 @@ impl Archiver {
                 Err(error) => return Err(error),
             }
         }
+        self.check_provisional()?;
         let mut status = self.archive.status.lock();
         (status.heights, status.chunk_count) = (position.to_heights(), chunk_count);
         Ok(())
+    }
+
+    /// Peers delete only what this node has released, so a snapshot after a disk loss shows that
+    /// its archive should not have been empty.
+    fn check_provisional(&self) -> Result<()> {
+        if !(self.is_provisional && self.reader.store.catalog.read().progress.has_snapshot()) {
+            return Ok(());
+        }
+        *self.archive.layout.lock() = None;
+        self.archive.increment_revision();
+        let reason = "it has nothing from before the disk loss".to_owned();
+        Err(StorageError::WrongArchive { reason })
     }
 
     /// Returns whether what was unreadable is due to be read again.
@@ -198,7 +226,7 @@ impl Archiver {
 
     /// Returns where to continue: at the end of the archive if the log passes through exactly that
     /// state, and otherwise at the retention floor, with a new generation.
-    fn open_archive(&self) -> Result<LogProgress> {
+    fn open_archive(&mut self) -> Result<LogProgress> {
         let (archive, objects) = (&self.archive, &self.archive.objects);
         let stored_id = objects.read_id()?;
         let mut layout = match archive.read_layout() {
@@ -211,6 +239,12 @@ impl Archiver {
             let id = layout.identity.id;
             layout = archive.discover_layout(self.context.is_adopting)?;
             objects.set_id(layout.identity.id, Some(id))?;
+        }
+        let own = self.saved.as_ref().filter(|saved| !saved.layout.generations.is_empty());
+        self.is_provisional &= layout.generations.is_empty()
+            || own.is_some_and(|saved| saved.layout.identity.id == layout.identity.id);
+        if self.saved.is_some() {
+            self.check_provisional()?;
         }
         let layout = Arc::new(layout);
         archive.set_layout(layout.clone());
@@ -238,20 +272,21 @@ impl Archiver {
     /// Another archive needs no `--adopt-archive` if the log still has all that the expected one had.
     /// At an unchanged URL it must have chunks, because a bare mount point looks like an empty one.
     fn find_replacement(&self) -> Result<Option<Layout>> {
-        let Some(LayoutFile { url, layout: expected }) = &self.saved else { return Ok(None) };
+        let Some(LayoutFile { url, layout: expected, .. }) = &self.saved else { return Ok(None) };
         let (floor, delivered) =
             (self.reader.get_floor_cursor(), self.reader.get_delivered_cursor());
         let is_in_log = expected.generations.iter().all(|generation| {
             generation.base.to_floor_cursor().includes(&floor)
                 && delivered.includes(&generation.end.to_cursor())
         });
-        if !is_in_log {
+        if !is_in_log && !self.is_provisional {
             return Ok(None);
         }
         let found = self.archive.discover_layout(false)?;
         let is_other_archive =
             !found.generations.is_empty() && found.identity.id != expected.identity.id;
-        Ok((*url != self.context.url || (is_other_archive && found.identity.legacy_count == 0))
+        Ok((*url != self.context.url
+            || (is_other_archive && (found.identity.legacy_count == 0 || self.is_provisional)))
             .then_some(found))
     }
 

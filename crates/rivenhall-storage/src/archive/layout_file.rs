@@ -18,6 +18,8 @@ const FILE: MirroredFile =
 pub(super) struct LayoutFile {
     pub(super) url: String,
     pub(super) layout: Arc<Layout>,
+    /// Whether the archive was empty after a disk loss, and so may be a bare mount point.
+    pub(super) is_provisional: bool,
 }
 
 impl LayoutFile {

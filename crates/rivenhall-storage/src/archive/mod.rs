@@ -90,6 +90,7 @@ pub struct ArchiveContext {
     /// What the log says is archived. Empty if the node had no archive.
     pub archived: Vec<Height>,
     pub released: Vec<Height>,
+    pub is_recovering: bool,
 }
 
 impl ArchiveContext {
@@ -100,6 +101,7 @@ impl ArchiveContext {
             secret: key.derive_archive_secret(state.committee().digest()),
             archived: state.archived_heights().unwrap_or_default().to_vec(),
             released: state.released_heights().to_vec(),
+            is_recovering: state.is_recovering(),
             ..Self::default()
         }
     }

@@ -324,6 +324,25 @@ fn bare_mount_point_gets_no_object_and_the_log_is_kept() {
 }
 
 #[test]
+fn new_disk_does_not_take_a_bare_mount_point_for_its_archive() {
+    let (mut cluster, archive) = start_faulty_archive(Cluster::new(OPTIONS), 18);
+    cluster.delete_history();
+    let retry = create_retry(&cluster);
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    archive.start_fault(Fault::Unmounted);
+    for _ in 0..2 {
+        cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+        cluster.publish_rounds(4);
+        cluster.run_idle_steps();
+        assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+        assert_eq!(check_answers(cluster.reader(), &[], &retry), 3);
+    }
+    archive.clear_fault();
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn new_url_gets_everything_that_the_log_retains_before_a_deletion() {
     let mut cluster = Cluster::new(SMALL_OPTIONS);
     cluster.reopen_node(NODE, Some(&MemoryArchive::default()));
