@@ -83,6 +83,26 @@ async fn backup_is_restored() {
 }
 
 #[tokio::test]
+async fn lost_archive_is_adopted() {
+    let scenario = r#"
+        printf '\n[archive]\nurl = "file://%s/archive"\nflush_interval = "100ms"\n' "$PWD" >> node-0/node.toml
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        wait_for_status 0 '^Archive: +[1-9]'
+        systemctl stop $UNIT
+        rm -r archive
+        start_nodes 0
+        wait_for_status 0 '^Archive: .*--adopt-archive'
+        run_block_1
+        test ! -s node-0/environment
+        wait_for_status 0 '^Archive: +[1-9]'
+        systemctl restart $UNIT
+        wait_for_status 0 '^Archive: +[1-9]'
+        find archive -name '*.index'"#;
+    run_section(&Workspace::generate().await, "Lost archive", scenario, &["001.index"]).await;
+}
+
+#[tokio::test]
 async fn full_disk_names_its_holder_and_resumes_with_a_larger_budget() {
     let workspace = Workspace::generate_with_small_ranges();
     workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(100));

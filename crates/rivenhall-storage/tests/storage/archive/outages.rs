@@ -498,6 +498,25 @@ fn retry_is_unavailable_while_its_index_is_missing_and_succeeds_afterwards() {
 }
 
 #[test]
+fn filter_that_is_written_during_an_outage_hides_no_producer() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+    cluster.run_until_archived();
+    let (retry, chunk_count) = (create_retry(&cluster), cluster.get_archive_status(0).chunk_count);
+    let objects = remove_objects(&archive, "/chunks/");
+    archive.put_objects(&objects[objects.len() - 2..]).unwrap();
+    cluster.reopen_node(NODE, Some(&archive));
+    // The filter of a power of two covers all chunks.
+    while cluster.get_archive_status(0).chunk_count <= chunk_count.next_power_of_two() {
+        cluster.publish_rounds(1);
+    }
+    archive.put_objects(&objects).unwrap();
+    cluster.reopen_node(NODE, Some(&archive));
+    assert_eq!(cluster.reader().find_receipts(&retry).unwrap().len(), 3);
+}
+
+#[test]
 fn parts_that_return_are_readable_at_once_and_no_longer_count_as_damaged() {
     let (mut cluster, archive) = create_cluster();
     cluster.archive_rounds(20);
