@@ -14,7 +14,7 @@ from .consumer import FencedError, run_consumer
 from .database import Connection, LedgerError, check_payee, connect_database, create_schema
 from .instructions import InvalidInstruction
 from .publisher import run_publisher
-from .requests import UnknownOutcomeError, submit_once
+from .requests import UnknownOutcomeError, check_restored_orders, submit_once
 from .restore import restore_outbox
 
 # Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
@@ -33,7 +33,6 @@ def parse_arguments() -> argparse.Namespace:
     request = argparse.ArgumentParser(add_help=False)
     request.add_argument(
         "--request-id",
-        default=uuid.uuid4().hex,
         help="any unique text; a command that is repeated with it submits nothing again",
     )
     commands = parser.add_subparsers(dest="command", required=True)
@@ -65,7 +64,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
     def submit_instruction(submit: Callable[..., str], *arguments: str | int) -> None:
-        print(submit_once(connection, options.request_id, submit, *arguments))
+        request_id = uuid.uuid4().hex if options.request_id is None else options.request_id
+        print(submit_once(connection, request_id, submit, *arguments))
 
     match options.command:
         case "init":
@@ -74,7 +74,10 @@ def run_single_command(connection: Connection, options: argparse.Namespace) -> N
             submit_instruction(outbox.submit_limit_change, options.account, options.max_amount)
         case "order":
             check_payee(connection, options.payee)
-            submit_instruction(outbox.submit_order, options.account, options.payee, options.amount)
+            order = options.account, options.payee, options.amount
+            if options.request_id:
+                check_restored_orders(connection, options.request_id, *order)
+            submit_instruction(outbox.submit_order, *order)
         case "cancel":
             submit_instruction(outbox.submit_cancellation, options.order_key)
         case "restore":

@@ -30,6 +30,10 @@ CREATE TABLE outbox_renumbered (
     new_key text NOT NULL
 );
 
+CREATE TABLE outbox_restored (
+    key text NOT NULL
+);
+
 CREATE OR REPLACE VIEW conflicts AS
 SELECT key, array_agg(fingerprint ORDER BY fingerprint COLLATE "C") AS fingerprints
 FROM instructions GROUP BY key HAVING count(DISTINCT fingerprint) > 1;

@@ -39,12 +39,14 @@ def find_first_reused_sequence(
     for sequence, subject, incarnation, message_id in rows:
         key = f"{prefix}{sequence}"
         is_published = message_id is not None
-        # Two equal limit changes have the effect of one.
-        if is_published and sequence > sent_sequence and subject != LIMIT_SUBJECT:
+        if is_published and sequence > sent_sequence:
             is_published = incarnation == backup_incarnation
-            if is_published == (incarnation == current_incarnation):
+            # Repeating the last limit change has no effect, so either decision is right.
+            has_effect = subject != LIMIT_SUBJECT or sequence < used_sequence
+            if has_effect and is_published == (incarnation == current_incarnation):
                 undecided_keys.append(key)
                 is_published = key not in (unpublished_keys or ())
+            is_published |= not has_effect
         if not is_published:
             first_sequence = sequence
             break

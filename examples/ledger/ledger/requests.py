@@ -15,6 +15,22 @@ class UnknownOutcomeError(LedgerError):
     """The instruction may have been submitted."""
 
 
+def check_restored_orders(
+    connection: Connection, request_id: str, account: str, payee: str, amount: int
+) -> None:
+    """Refuses a `request_id` that may belong to an order which the database has lost and copied."""
+    if row := connection.execute(
+        """SELECT key FROM outbox_restored JOIN orders USING (key)
+           WHERE (account, payee, amount) = (%s, %s, %s)
+             AND NOT EXISTS (SELECT FROM outbox_requests WHERE request_id = %s)""",
+        (account, payee, amount, request_id),
+    ).fetchone():
+        raise LedgerError(
+            f"the equal order {row[0]} is published, and a restore has lost its request ID; if "
+            "this is another order, delete that key from outbox_restored and repeat the command"
+        )
+
+
 def submit_once(
     connection: Connection, request_id: str, submit: Callable[..., str], *arguments: str | int
 ) -> str:

@@ -93,6 +93,12 @@ def _check_consumer(connection: Connection, client: Client, used_sequences: dict
 
 def _copy_instructions(connection: Connection, producer: str, first_sequence: int) -> int:
     """Copies one content of a key that has several. The view `conflicts` lists those."""
+    connection.execute(
+        """INSERT INTO outbox_restored SELECT key FROM orders
+           JOIN outbox_producers ON starts_with(key, firm || '/' || producer || '/')
+           WHERE producer = %s AND split_part(key, '/', 3)::numeric >= %s""",
+        (producer, first_sequence),
+    )
     return connection.execute(
         """INSERT INTO outbox
            SELECT DISTINCT ON (key)

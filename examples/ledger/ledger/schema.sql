@@ -69,6 +69,11 @@ CREATE TABLE outbox_renumbered (
     new_key text NOT NULL
 );
 
+-- Orders that `ledger restore` has copied. Their request IDs are lost.
+CREATE TABLE outbox_restored (
+    key text NOT NULL
+);
+
 CREATE TABLE consumer_state (
     is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
     -- The fencing token. Only the consumer that set it may write. It is random, because a restore

@@ -54,7 +54,8 @@ def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path:
     command = ["restore", f"--profile={firm.profile}"]
     assert "has caught up" in firm.run_command(*command, expected_status=1)
     firm.run_consumer(6)
-    assert "added 3 rows to the outbox" in firm.run_command(*command)
+    assert_publisher_refuses(firm)
+    assert firm.run_command(*command).splitlines()[0] == "added 3 rows to the outbox"
     assert restore_outbox(firm) == 0
     # Equal to an order that the backup lacks, and allowed only by a limit that it lacks.
     firm.run_services(7, "order fx firm-1 100")
@@ -160,3 +161,22 @@ def test_consumer_from_before_a_restore_is_fenced(firm: Firm, tmp_path: Path) ->
     firm.wait_for_condition("epoch <> 0 FROM consumer_state")
     old_consumer.send_signal(signal.SIGCONT)
     assert old_consumer.wait(HANG_TIMEOUT_SECONDS) == FENCED_EXIT_STATUS
+
+
+def test_equal_limit_after_a_failover_replaces_a_later_one(firm: Firm, tmp_path: Path) -> None:
+    firm.server.save_backup(tmp_path / "backup")
+    firm.run_services(2, "limit fx 100", "limit fx 900")
+    firm.server.load_backup(tmp_path / "backup")
+    firm.run_command("limit", "fx", "100")
+    firm.run_consumer(2)
+    restore_outbox(firm)
+    assert firm.query_rows("SELECT * FROM outbox_accounts") == [("fx", "firm-0/risk/3")]
+
+
+def test_request_id_that_a_restore_may_have_lost_pays_nothing(restored_firm: Firm) -> None:
+    firm = restored_firm
+    firm.run_consumer(2)
+    restore_outbox(firm)
+    output = firm.run_command("order", "fx", "firm-1", "100", "--request-id=a", expected_status=1)
+    assert "firm-0/payments/1" in output
+    assert firm.run_command("order", "fx", "firm-1", "7", "--request-id=a") == "firm-0/payments/2"

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+use rustix::io::Errno;
 use serde::Serialize;
 
 use super::authority::Credentials;
@@ -38,7 +40,8 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || -> io::Result<()> {
         let previous = fs::metadata(path).ok();
         // Others may read the target of a symbolic link.
-        let path = if previous.is_some() { &fs::canonicalize(path)? } else { path };
+        let path =
+            &previous.as_ref().map_or(Ok(path.to_owned()), |it| resolve_links(path, it.uid()))?;
         let directory = path.with_file_name(".");
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
             .tempfile_in(&directory)?;
@@ -48,6 +51,7 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
             let has_group_rights = (previous.mode() >> 3 ^ previous.mode()) & 0o7 != 0;
             fchown(&file, Some(previous.uid()), has_group_rights.then(|| previous.gid()))?;
             file.as_file().set_permissions(previous.permissions())?;
+            copy_access_control_list(path, file.as_file())?;
         }
         file.write_all(text.as_bytes())?;
         let content = file.as_file();
@@ -56,6 +60,33 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         File::open(directory)?.sync_all()
     };
     write().map_err(|error| NodeError::from_io("write", path, error))
+}
+
+/// Refuses a link with which another user would make this one overwrite a third party's file.
+fn resolve_links(path: &Path, target_user_id: u32) -> io::Result<PathBuf> {
+    let metadata = path.symlink_metadata()?;
+    if !metadata.is_symlink() {
+        return Ok(path.to_owned());
+    }
+    if ![0, rustix::process::geteuid().as_raw(), target_user_id].contains(&metadata.uid()) {
+        return Err(io::Error::other(format!(
+            "it is a symbolic link of user {} to a file of user {target_user_id}",
+            metadata.uid()
+        )));
+    }
+    resolve_links(&path.with_file_name(path.read_link()?), target_user_id)
+}
+
+/// With such a list, the group bits of the mode are its mask, and not the rights of the group.
+fn copy_access_control_list(source: &Path, destination: &File) -> io::Result<()> {
+    const ATTRIBUTE_NAME: &str = "system.posix_acl_access";
+    let mut list = vec![0; 64 << 10];
+    match getxattr(source, ATTRIBUTE_NAME, &mut list) {
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        length => {
+            Ok(fsetxattr(destination, ATTRIBUTE_NAME, &list[..length?], XattrFlags::empty())?)
+        }
+    }
 }
 
 /// Creates a directory that only its owner can enter, unless it exists.
@@ -75,6 +106,34 @@ pub(super) fn create_empty_directory(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_access_control_list() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.key");
+        write_file(&path, "old", PRIVATE_MODE).unwrap();
+        // The version, and then the rights, tag and ID of the owner, a user, the group, the mask
+        // and others.
+        let words = [2, 0x6_0001, !0, 0x4_0002, 4242, 0x04, !0, 0x4_0010, !0, 0x20, !0];
+        let expected = words.map(u32::to_le_bytes).concat();
+        let (name, mut list) = ("system.posix_acl_access", [0; 44]);
+        rustix::fs::setxattr(&path, name, &expected, rustix::fs::XattrFlags::empty()).unwrap();
+        write_file(&path, "new", PRIVATE_MODE).unwrap();
+        rustix::fs::getxattr(&path, name, &mut list).unwrap();
+        assert_eq!(list.as_slice(), expected);
+    }
+
+    #[test]
+    fn link_is_followed_only_if_its_owner_could_write_the_target() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["other", "node.crt"].map(|name| directory.path().join(name));
+        write_file(&path, "old", PRIVATE_MODE).unwrap();
+        std::os::unix::fs::symlink("other", &link).unwrap();
+        // Only root can give the link to another user.
+        let is_foreign = std::os::unix::fs::lchown(&link, Some(4242), None).is_ok();
+        assert_eq!(write_file(&link, "new", PUBLIC_MODE).is_err(), is_foreign);
+        assert_eq!(fs::read_to_string(&path).unwrap() == "old", is_foreign);
+    }
 
     #[test]
     fn replaced_file_keeps_its_group_its_mode_and_the_link_to_it() {
