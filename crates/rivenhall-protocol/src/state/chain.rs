@@ -76,7 +76,7 @@ pub(crate) struct Chain {
     /// Each producer's highest number among the acked batches in `pending`.
     acked_numbers: BTreeMap<ProducerKey, u64>,
     pub(super) producers: Producers,
-    /// No delivered batch above this height has a message.
+    /// No delivered batch above this height has a message, unless it is skipped and of another firm.
     pub(super) last_message_height: Height,
     pub(crate) evidence: Option<Evidence>,
     pub(crate) conflict_count: u64,
@@ -364,7 +364,7 @@ impl Chain {
     }
 
     /// G5: has the effect of delivering every batch up to the header of `skip`.
-    pub(super) fn apply_skip(&mut self, skip: &Skip) {
+    pub(super) fn apply_skip(&mut self, skip: &Skip, is_own_firm: bool) {
         let tip = skip.header.tip();
         let skipped_count = tip.height.count_above(self.delivered_height());
         if let Some(batch) = self.get_pending(tip.height).filter(|it| it.header.tip() == tip) {
@@ -385,7 +385,10 @@ impl Chain {
         self.certified.drain(..skipped_count.min(self.certified.len()));
         self.delivered = Some(skip.header.clone());
         self.producers.clone_from(&skip.producers);
-        self.last_message_height = tip.height;
+        // D4: a snapshot does not say where the last message is, so a sibling assumes the latest.
+        if skip.header.message_count > 0 || (is_own_firm && skip.header.last_sequence().0 > 0) {
+            self.last_message_height = tip.height;
+        }
     }
 
     /// B4: the acked tip leaves its branch only once the first batch that differs is delivered.

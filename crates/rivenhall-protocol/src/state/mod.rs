@@ -157,7 +157,9 @@ impl DurableState {
             }
             Record::Delivery(delivery) => self.deliver_next(delivery),
             Record::Skip(skip) => {
-                self.chains[skip.header.sender.index()].apply_skip(skip);
+                let is_own_firm =
+                    self.committee.get_firm_of(self.node).contains(&skip.header.sender);
+                self.chains[skip.header.sender.index()].apply_skip(skip, is_own_firm);
                 self.apply_horizons(skip.header.sender);
                 self.release.handle_skip(&self.chains);
             }

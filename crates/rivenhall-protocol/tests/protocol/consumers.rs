@@ -168,3 +168,16 @@ fn nothing_is_released_when_a_consumer_and_an_archive_replace_each_other() {
         }
     }
 }
+
+#[test]
+fn g4_repeated_commit_ends_the_abandonment_of_a_current_consumer() {
+    let fixture = Fixture::new();
+    let (mut node, chain) =
+        (create_node(&fixture, &["ledger"], false), fixture.create_chain(1, 2, "a"));
+    node.receive_certified_batches(&chain[..1]);
+    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    node.replica.set_abandoned(CommitId(0), &Holder::Consumer(parse_name("ledger")), true).unwrap();
+    try_commit(&mut node, "ledger", &["1:1"]).unwrap();
+    node.receive_certified_batches(&chain[1..]);
+    assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
+}

@@ -151,3 +151,20 @@ fn b4_numbers_of_an_abandoned_branch_are_free_again() {
     node.receive_batches([&child]);
     assert_eq!(node.get_acked_tip(1), child.header.tip());
 }
+
+/// This takes more than f faults, such as an undeclared old disk beside f liars.
+#[test]
+fn b7_fork_between_two_delivered_branches_yields_evidence() {
+    let fixture = Fixture::new();
+    for length in [1, 3] {
+        let mut cluster = Cluster::new(&fixture);
+        cluster.nodes[0].receive_certified_batches(&fixture.create_chain(3, 1, "a"));
+        cluster.nodes[1].receive_certified_batches(&fixture.create_chain(3, length, "b"));
+        cluster
+            .nodes
+            .iter_mut()
+            .for_each(|node| node.sent.retain(|it| !matches!(it.1, PeerMessage::Batch(_))));
+        cluster.run_with_links(30 * SECOND, |source, destination| source.max(destination) < 2);
+        assert!(cluster.nodes[..2].iter().all(|it| it.get_member(3).has_equivocated), "{length}");
+    }
+}

@@ -1,5 +1,6 @@
 //! Tests of the store through its public API, on records that real replicas produce.
 
+mod abandonment;
 mod archive;
 mod bounded_reads;
 mod budget;

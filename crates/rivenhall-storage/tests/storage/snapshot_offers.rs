@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, ConsumerName, Hashed, Height, Holder, Member, NodeId, Progress, Settings,
-    SnapshotOffer, Warning,
+    CommitId, Committee, Hashed, Height, Holder, Member, NodeId, Progress, Settings, SnapshotOffer,
+    Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -14,9 +14,9 @@ use crate::fixture::{SMALL_OPTIONS, create_id, read_visible_ids};
 use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
 const RECOVERING: NodeId = NodeId(1);
-const ABSENT: NodeId = NodeId(2);
+pub(crate) const ABSENT: NodeId = NodeId(2);
 const LIAR: NodeId = NodeId(3);
-const REPLAY_OPTIONS: StoreOptions =
+pub(crate) const REPLAY_OPTIONS: StoreOptions =
     StoreOptions { replay_retention: Duration::from_secs(30), ..OPTIONS };
 
 fn create_seven_nodes(options: StoreOptions) -> Cluster {
@@ -44,7 +44,7 @@ fn is_missing_shards(cluster: &Cluster, node: NodeId) -> bool {
         .contains(&Warning::MissingShards)
 }
 
-fn abandon_absent_node(cluster: &mut Cluster) {
+pub(crate) fn abandon_absent_node(cluster: &mut Cluster) {
     for node in cluster.committee.node_ids().filter(|&node| node != ABSENT) {
         let replica = &mut cluster.nodes[node.index()].replica;
         replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), true).unwrap();
@@ -330,44 +330,6 @@ fn g1_empty_disk_learns_without_a_snapshot_what_an_absent_node_has_released() {
 }
 
 #[test]
-fn g4_reinstated_node_holds_what_its_peers_still_have() {
-    let mut cluster = Cluster::new(REPLAY_OPTIONS);
-    cluster.isolate_node(ABSENT);
-    abandon_absent_node(&mut cluster);
-    publish_batches(&mut cluster, 1..=30);
-    for node in [0, 1, 3].map(NodeId) {
-        let replica = &mut cluster.nodes[node.index()].replica;
-        replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), false).unwrap();
-        cluster.run_step();
-    }
-    cluster.reopen_node(NodeId(0), None);
-    run_for(&mut cluster, 45);
-    for node in [0, 1, 3].map(NodeId) {
-        assert_eq!(read_retained(&cluster, node).len(), 30, "node {node}");
-    }
-    cluster.reconnect_node();
-    cluster.run_until_delivered();
-}
-
-#[test]
-fn g4_consumer_holds_what_was_released_during_its_abandonment() {
-    let (mut cluster, name) = (Cluster::new(REPLAY_OPTIONS), ConsumerName::default());
-    let commit_cursor = |cluster: &mut Cluster, sequence| {
-        let cursor = [create_id(0, sequence)].into_iter().collect();
-        cluster.nodes[0].replica.commit_cursor(CommitId(0), name.clone(), cursor).unwrap();
-        run_for(cluster, 45);
-        read_retained(cluster, NodeId(0)).len()
-    };
-    cluster.nodes[0].replica.declare_consumers([name.clone()].into());
-    publish_batches(&mut cluster, 1..=2);
-    let holder = Holder::Consumer(name.clone());
-    cluster.nodes[0].replica.set_abandoned(CommitId(0), &holder, true).unwrap();
-    publish_batches(&mut cluster, 3..=40);
-    assert!(commit_cursor(&mut cluster, 2) >= 38);
-    assert!((10..20).contains(&commit_cursor(&mut cluster, 30)));
-}
-
-#[test]
 fn g5_log_before_a_snapshot_is_served_up_to_the_gap() {
     let mut cluster =
         Cluster::with_options(|node| if node == ABSENT { SMALL_OPTIONS } else { OPTIONS });
@@ -389,6 +351,17 @@ fn g5_log_before_a_snapshot_is_served_up_to_the_gap() {
     assert!(matches!(unbounded.read_next(usize::MAX), Err(StorageError::Deleted)));
     for sequence in [10, 11] {
         assert!(matches!(reader.subscribe(create_cursor(sequence)), Err(StorageError::Deleted)));
+    }
+}
+
+#[test]
+fn d4_snapshot_of_an_idle_firm_blames_none_of_its_nodes() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.falsify_offer = |_, offer| offer.floor.clone_from(&offer.released);
+    for node in [3, 1].map(NodeId) {
+        replace_disk(&mut cluster, node);
+        assert_eq!(list_warnings(&cluster, node), [], "node {node}");
     }
 }
 

@@ -243,11 +243,16 @@ impl GapFetcher {
     /// exposes the fork (B7). Of two nodes on different branches, the higher one notices.
     fn has_other_branch(&self, peer: NodeId, height: Height, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
-        self.has_checked_forks
-            && chain.evidence.is_none()
-            && !view.tally.is_tip_stored(peer, self.chain)
-            && (chain.get_pending(height).zip(view.tally.get_newest_ack(peer)))
-                .is_some_and(|(batch, ack)| batch.header.tip() != ack.tips[self.chain.index()])
+        let is_checked = self.has_checked_forks && chain.evidence.is_none();
+        let Some(ack) = is_checked.then(|| view.tally.get_newest_ack(peer)).flatten() else {
+            return false;
+        };
+        let tip = ack.tips[self.chain.index()];
+        match chain.get_pending(height) {
+            Some(batch) => !view.tally.is_tip_stored(peer, self.chain) && batch.header.tip() != tip,
+            None => (chain.delivered_header().map(|header| header.tip()))
+                .is_some_and(|delivered| delivered.slot() == tip.slot() && delivered != tip),
+        }
     }
 
     /// Returns the open gap, and whether `f + 1` peers claim its next height.
@@ -377,8 +382,10 @@ impl GapFetcher {
             // R1: a request may have failed because the peer's batches extend another branch. If
             // this node has not acked its own, the peer cannot notice. Only every second request
             // probes for that, because the probed batch alone may fill a response.
-            if failure_count % 2 == 1
-                && chain.stored_height() > chain.certified_height()
+            // A certified branch differs only after more than f faults, so it is probed less often.
+            let period = if chain.stored_height() > chain.certified_height() { 2 } else { 4 };
+            if failure_count % period == period - 1
+                && chain.stored_height() > Height(0)
                 && chain.evidence.is_none()
             {
                 outbox.counters.increment(Counter::ForkProbed);

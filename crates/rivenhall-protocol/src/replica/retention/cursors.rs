@@ -70,13 +70,15 @@ impl UnloggedCursors {
         self.remove_undeclared(state);
         self.cursors.retain(|name, cursor| {
             let logged = &state.consumers()[name];
-            if logged.cursor.includes(cursor) {
+            let ends_abandonment =
+                logged.abandoned_at.as_ref().is_some_and(|it| cursor.includes(it));
+            if logged.cursor.includes(cursor) && !ends_abandonment {
                 return false;
             }
             let is_due = !is_disk_full
                 || state.count_passed_frontiers(cursor)
                     > state.count_passed_frontiers(&logged.cursor)
-                || logged.abandoned_at.as_ref().is_some_and(|delivered| cursor.includes(delivered));
+                || ends_abandonment;
             if is_due {
                 let change = HoldChange::Commit(name.clone(), cursor.clone());
                 outbox.append_record(state, Record::Hold(change));
