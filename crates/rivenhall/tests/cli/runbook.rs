@@ -60,12 +60,14 @@ async fn check_disk_replacement(heading: &str) {
         start_nodes 0 1 2 3
         seq 1 | publish_lines
         systemctl stop $UNIT
-        BACKUP_DIRECTORY=backup
-        cp -a $DATA_DIRECTORY $BACKUP_DIRECTORY
+        BACKUP_DIRECTORY=latest
+        cp -a $DATA_DIRECTORY backup
+        ln -s $PWD/backup $BACKUP_DIRECTORY
         start_nodes 0
         seq 2 | publish_lines
         run_block_1
         test ! -s node-0/environment
+        test ! -L $DATA_DIRECTORY
         seq 3 | publish_lines
         rivenhall status --json --profile node-1/client.toml";
     let expected = [r#""duplicate":true} {"id":"0:3""#, r#""recovery_count":1"#];
