@@ -111,3 +111,5 @@ What all nodes had released was adopted only while a snapshot was installed, and
 committed. The warning therefore showed until they did, and after a restart before that, until the absent member returned.
 Saving the heights would leave a window after the installation. A node that misses shards now keeps polling for offers
 instead, and the search for missing shards ignores its own consumers.
+
+The exception to stability, and floors as claims, were [removed later](bug-successive_disk_losses.md).
