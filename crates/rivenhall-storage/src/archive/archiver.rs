@@ -1,6 +1,7 @@
 //! The archive's one writer: where it continues in the log, and when it uploads and scrubs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rivenhall_protocol::position::compute_intersection;
@@ -10,6 +11,7 @@ use super::layout::Layout;
 use super::layout_file::LayoutFile;
 use super::objects::{decode_body, seal_body};
 use super::opening::Expectation;
+use super::rebuild::MAX_ADJACENT_CHUNKS;
 use super::repair::Repairer;
 use super::scrub::Scrubber;
 use super::upload::Draft;
@@ -60,13 +62,12 @@ impl Archiver {
         let saved = LayoutFile::recover_file(store)?;
         let expectation = Expectation::new(store, &context, saved.as_ref());
         let archive = Arc::new(Archive::new(backend, store, &context, expectation, &options));
-        if let Some(saved) =
-            saved.as_ref().filter(|it| it.url == context.url && !context.is_adopting)
-        {
-            // A node that restarts during an outage can still delete what it has archived there.
-            let heights = saved.layout.compute_end_heights(&store.committee);
-            archive.status.lock().heights = compute_intersection(&heights, &context.archived);
-        }
+        let saved_heights = (saved.as_ref())
+            .filter(|it| it.url == context.url && !it.is_mismatched && !context.is_adopting)
+            .map(|saved| saved.layout.compute_end_heights(&store.committee))
+            .map(|heights| compute_intersection(&heights, &context.archived));
+        // A node that restarts during an outage can still delete these, after its first step.
+        archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
         let is_disk_new =
             context.is_recovering && reader.get_delivered_cursor() == Cursor::default();
@@ -102,16 +103,26 @@ impl Archiver {
             return self.repair_damage(now).map(|_| false);
         }
         let result = self.run_tasks(now);
-        let mut status = self.archive.status.lock();
-        status.error = result.as_ref().err().map(ToString::to_string);
+        self.archive.status.lock().error = result.as_ref().err().map(ToString::to_string);
         if let Err(error) = &result {
             self.position = None;
+            self.archive.is_patching_log.store(false, Ordering::Relaxed);
             if let StorageError::WrongArchive { .. } = error {
-                // G3: the log may be the only copy of what was archived.
-                status.heights.clear();
+                self.record_mismatch();
             }
         }
+        self.archive.has_finished_step.store(true, Ordering::SeqCst);
         result
+    }
+
+    /// G3: the log may be the only copy of what was archived, also after a restart.
+    fn record_mismatch(&mut self) {
+        self.archive.status.lock().heights.clear();
+        if let Some(saved) = self.saved.as_mut().filter(|saved| !saved.is_mismatched) {
+            saved.is_mismatched = true;
+            // After a failure, the next step writes the file again.
+            saved.is_mismatched = saved.write_file(&self.reader.store).is_ok();
+        }
     }
 
     fn run_tasks(&mut self, now: Duration) -> Result<bool> {
@@ -162,20 +173,23 @@ impl Archiver {
             url: self.context.url.clone(),
             layout: self.archive.get_layout()?,
             is_provisional: self.is_provisional,
+            is_mismatched: false,
         };
-        let get_version = |LayoutFile { url, layout, is_provisional }: &LayoutFile| {
-            let Layout { identity, generations, last_number } = &**layout;
-            let remaining = identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
-            encode_body(&(
-                url,
-                is_provisional,
-                identity.id,
-                remaining,
-                last_number,
-                generations.len(),
-                generations.last(),
-            ))
-        };
+        let get_version =
+            |LayoutFile { url, layout, is_provisional, is_mismatched }: &LayoutFile| {
+                let Layout { identity, generations, last_number, lost_numbers } = &**layout;
+                let remaining =
+                    identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
+                encode_body(&(
+                    url,
+                    (is_provisional, is_mismatched),
+                    identity.id,
+                    (remaining, lost_numbers.len()),
+                    last_number,
+                    generations.len(),
+                    generations.last(),
+                ))
+            };
         let chunk_count = file.layout.last_number;
         if self.saved.as_ref().map(get_version) != Some(get_version(&file)) {
             match file.write_file(&self.reader.store) {
@@ -246,7 +260,17 @@ impl Archiver {
         if self.saved.is_some() {
             self.check_provisional()?;
         }
-        let layout = Arc::new(layout);
+        if self.saved.as_ref().is_none_or(|saved| saved.layout.identity.id != layout.identity.id) {
+            archive.status.lock().heights.clear();
+        }
+        let layout = Arc::new(match self.find_shorter_layout(&layout)? {
+            Some(shorter) => {
+                archive.status.lock().heights.clear();
+                archive.increment_revision();
+                shorter
+            }
+            None => layout,
+        });
         archive.set_layout(layout.clone());
 
         let committee_key = objects.get_shared_key("committee.toml");
@@ -267,6 +291,24 @@ impl Archiver {
             }
         }
         Ok(self.clip_to_floor(LogProgress::default()))
+    }
+
+    /// The layout without its newest chunks, if too many are missing for a rebuild and the log still
+    /// has their deliveries. Their numbers stay unused, because they may return.
+    fn find_shorter_layout(&self, layout: &Layout) -> Result<Option<Layout>> {
+        let Some(expected) = layout.generations.last() else { return Ok(None) };
+        if self.archive.read_index(expected.last_number, Some(&layout.identity))?.is_some() {
+            return Ok(None);
+        }
+        // The check of the last index reports any failure.
+        let Ok(found) = self.archive.discover_layout(false) else { return Ok(None) };
+        let is_in_log = found.generations.last().is_some_and(|last| {
+            last.last_number + MAX_ADJACENT_CHUNKS < expected.last_number
+                && last.end.to_cursor().includes(&self.reader.get_floor_cursor())
+                && self.reader.get_delivered_cursor().includes(&expected.end.to_cursor())
+        });
+        Ok((is_in_log && found.identity.id == layout.identity.id)
+            .then_some(Layout { generations: found.generations, ..layout.clone() }))
     }
 
     /// Another archive needs no `--adopt-archive` if the log still has all that the expected one had.

@@ -4,6 +4,8 @@
 //! and a subscription changes from one to the next, and finally to the log, at a causally closed
 //! position.
 
+use std::collections::BTreeSet;
+
 use rivenhall_protocol::position::raise_heights;
 use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub(super) struct Layout {
     pub(super) generations: Vec<Generation>,
     /// Above the last generation's if a failed upload has used that number.
     pub(super) last_number: u64,
+    /// The chunks that had no index when the operator adopted the archive.
+    pub(super) lost_numbers: BTreeSet<u64>,
 }
 
 impl Layout {

@@ -20,6 +20,8 @@ pub(super) struct LayoutFile {
     pub(super) layout: Arc<Layout>,
     /// Whether the archive was empty after a disk loss, and so may be a bare mount point.
     pub(super) is_provisional: bool,
+    /// Whether the archive did not match `layout` when it last answered.
+    pub(super) is_mismatched: bool,
 }
 
 impl LayoutFile {

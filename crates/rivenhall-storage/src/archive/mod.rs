@@ -23,14 +23,14 @@ mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
     ArchiveStatus, BatchId, Certificate, Committee, Cursor, Digest, DurableState, Encoded, Height,
-    LogIndex, Patch, Refetched, SigningKey,
+    LogIndex, Patch, Refetched, SigningKey, covers_heights,
 };
 
 pub use self::archiver::Archiver;
@@ -131,6 +131,11 @@ pub(crate) struct Archive {
     lost_number: Mutex<Option<u64>>,
     /// The chunks whose index was a rebuilt one when it was last read. The original may return.
     rebuilt_numbers: Mutex<BTreeSet<u64>>,
+    /// Whether the archive has supplied a patch for the log since its last error. Until then, a
+    /// reader of a damaged batch does not wait for it, because peers may answer sooner.
+    pub(crate) is_patching_log: AtomicBool,
+    /// Until then, the heights in `status` are only the saved ones.
+    has_finished_step: AtomicBool,
     pub(crate) status: Mutex<ArchiveStatus>,
 }
 
@@ -164,6 +169,8 @@ impl Archive {
             unwritten_patches: Mutex::default(),
             lost_number: Mutex::default(),
             rebuilt_numbers: Mutex::default(),
+            is_patching_log: AtomicBool::default(),
+            has_finished_step: AtomicBool::default(),
             status: Mutex::default(),
         }
     }
@@ -180,6 +187,12 @@ impl Archive {
         self.layout.lock().as_ref().is_some_and(|layout| {
             layout.list_holding_generations(id.chain, |it| it.height >= id.height).next().is_some()
         })
+    }
+
+    /// G3: whether the log may delete up to `heights`. A request may be older than this answer.
+    pub(crate) fn allows_deletion(&self, heights: &[Height]) -> bool {
+        self.has_finished_step.load(Ordering::SeqCst)
+            && covers_heights(&self.status.lock().heights, heights)
     }
 
     /// Whether the archiver knows what the archive holds, and who owns it.

@@ -1,5 +1,6 @@
 //! The names of a node's objects, and verified reads and writes of them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -88,6 +89,31 @@ impl Objects {
         Ok(number)
     }
 
+    /// The numbers up to `last_number` that no index object has.
+    pub(super) fn list_missing_numbers(&self, last_number: u64) -> Result<BTreeSet<u64>> {
+        let mut missing = BTreeSet::new();
+        for first_number in (0..=last_number).step_by(NAMES_PER_LEVEL as usize) {
+            let key = self.get_rebuilt_key(first_number);
+            let (directory, _) = key.rsplit_once('/').expect("every key is in a directory");
+            let digits = self.list_digits(directory)?;
+            let numbers = first_number.max(1)..=last_number.min(first_number + NAMES_PER_LEVEL - 1);
+            missing.extend(numbers.filter(|number| !digits.contains(&(number - first_number))));
+        }
+        Ok(missing)
+    }
+
+    fn list_digits(&self, directory: &str) -> Result<BTreeSet<u64>> {
+        let names = add_context("list", directory, self.backend.list_directory(directory))?;
+        let digits = names.iter().filter_map(|name| name.split('.').next()?.parse().ok());
+        Ok(digits.filter(|&digit| digit < NAMES_PER_LEVEL).collect())
+    }
+
+    /// Whether one of the objects exists that precede the first chunk.
+    pub(super) fn is_initialized(&self) -> Result<bool> {
+        Ok(self.read_object(&self.get_id_key())?.is_some()
+            || self.read_object(&self.get_shared_key("committee.toml"))?.is_some())
+    }
+
     /// Whether the object exists. Fails if a read and a listing disagree.
     pub(super) fn check_existence(&self, key: &str) -> Result<bool> {
         let (directory, name) = key.rsplit_once('/').expect("every key is in a directory");
@@ -103,12 +129,7 @@ impl Objects {
     /// On a file system, a failed write may leave empty directories.
     fn find_last_in(&self, directory: &str, level_count: u32) -> Result<Option<u64>> {
         let Some(lower_count) = level_count.checked_sub(1) else { return Ok(Some(0)) };
-        let names = add_context("list", directory, self.backend.list_directory(directory))?;
-        let mut digits: Vec<u64> =
-            names.iter().filter_map(|name| name.split('.').next()?.parse().ok()).collect();
-        digits.retain(|&digit| digit < NAMES_PER_LEVEL);
-        digits.sort_unstable();
-        for digit in digits.into_iter().rev() {
+        for digit in self.list_digits(directory)?.into_iter().rev() {
             if let Some(lower) =
                 self.find_last_in(&format!("{directory}/{digit:03}"), lower_count)?
             {

@@ -63,6 +63,11 @@ impl Archive {
         match (current.as_ref(), &self.expectation) {
             (Some(known), _) | (None, Expectation::Layout(known)) => {
                 if known.generations.is_empty() {
+                    if !self.objects.is_initialized()? {
+                        return Err(StorageError::WrongArchive {
+                            reason: "it is empty".to_owned(),
+                        });
+                    }
                     return self.discover_layout(matches!(self.expectation, Expectation::Adoption));
                 }
                 self.verify_identity(known)?;
@@ -111,6 +116,9 @@ impl Archive {
         let mut layout = self.extend_layout(None, may_skip_lost)?;
         if layout.identity.id == Digest::default() {
             layout.identity.id = self.objects.read_id()?.unwrap_or(self.new_id);
+        }
+        if may_skip_lost {
+            layout.lost_numbers = self.objects.list_missing_numbers(layout.last_number)?;
         }
         Ok(layout)
     }

@@ -24,7 +24,7 @@ use crate::reader::StoreReader;
 use crate::summary::LogProgress;
 
 /// Bounds the memory of the batches' headers and summaries.
-const MAX_ADJACENT_CHUNKS: u64 = 16;
+pub(super) const MAX_ADJACENT_CHUNKS: u64 = 16;
 /// How many batches of one chain wait for their patches at a time.
 const MAX_QUEUED_BATCHES: usize = 16;
 

@@ -1,6 +1,7 @@
 //! S1: repairs the archive from the log and from peers, and the log from the archive.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{BatchId, Patch};
 
@@ -23,7 +24,7 @@ pub(super) struct Repairer {
 
 impl Repairer {
     pub(super) fn run_step(&mut self, archive: &Archive, reader: &StoreReader) -> Result<()> {
-        self.patch_log(reader)?;
+        self.patch_log(archive, reader)?;
         self.patch_archive(archive, reader)?;
         let lost_number = archive.lost_number.lock().take();
         if let Some(number) = lost_number
@@ -58,14 +59,17 @@ impl Repairer {
     }
 
     /// Maintenance writes the patches, and readers use them meanwhile.
-    fn patch_log(&mut self, reader: &StoreReader) -> Result<()> {
+    fn patch_log(&mut self, archive: &Archive, reader: &StoreReader) -> Result<()> {
         let damage = &reader.store.damage;
         for id in damage.list_first() {
             if !damage.has_unwritten_capacity() || self.unreadable.contains(&id) {
                 continue;
             }
             match reader.read_archived_patch(id)? {
-                Some(patch) => damage.insert_unwritten(&patch),
+                Some(patch) => {
+                    damage.insert_unwritten(&patch);
+                    archive.is_patching_log.store(true, Ordering::Relaxed);
+                }
                 None => drop(self.unreadable.insert(id)),
             }
         }

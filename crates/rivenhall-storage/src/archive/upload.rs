@@ -34,6 +34,9 @@ impl Archive {
             .map_or((number, &start), |generation| (generation.first_number, &generation.base));
         let generation = Generation { first_number, last_number: number, base: base.clone(), end };
 
+        if layout.generations.is_empty() {
+            self.objects.verify_id()?;
+        }
         self.verify_last_index()?;
         extract.patches.iter().try_for_each(|patch| self.write_patch(patch))?;
         let (records, parts) = RecordTable::pack_records(extract, part_bytes);

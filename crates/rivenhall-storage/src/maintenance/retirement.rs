@@ -56,6 +56,7 @@ impl Maintainer {
         // The request's pins say nothing about later records.
         if segment.progress.last_index > step.request.last_index
             || !covers_heights(step.released, &heights)
+            || self.store.archive.get().is_some_and(|archive| !archive.allows_deletion(&heights))
             || step.request.archived.as_ref().is_some_and(|it| !covers_heights(it, &heights))
         {
             return Ok(false);

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, LogIndex, NodeId, Patch,
@@ -219,6 +220,10 @@ impl StoredDelivery<'_> {
 
     /// Reads a batch that is damaged in the log. Fails with `error` if the archive lacks it too.
     fn load_archived_patch(&self, error: StorageError) -> Result<Patch> {
+        let archive = self.reader.store.archive.get();
+        if !archive.is_some_and(|archive| archive.is_patching_log.load(Ordering::Relaxed)) {
+            return Err(error);
+        }
         self.reader.read_archived_patch(BatchId::from(&**self))?.ok_or(error)
     }
 

@@ -547,3 +547,58 @@ fn history_before_a_gap_is_served_up_to_the_gap() {
     assert!(matches!(read_range(Cursor::default(), None), Err(StorageError::Deleted)));
     assert!(matches!(read_range(end.clone(), None), Err(StorageError::Deleted)));
 }
+
+#[test]
+fn restart_deletes_nothing_after_the_archive_was_found_missing() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), FaultyArchive::default());
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.publish_rounds(4);
+    cluster.run_until_archived();
+    archive.start_fault(Fault::Unmounted);
+    cluster.run_idle_steps();
+    archive.start_fault(Fault::Timeout);
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(ArchiveSettings::new(archive));
+    (0..3).for_each(|_| cluster.run_idle_steps());
+    assert_eq!(cluster.reader().get_floor_cursor(), Cursor::default());
+}
+
+#[test]
+fn unmount_before_the_first_chunk_starts_no_second_archive() {
+    let (mut cluster, archive) = (Cluster::new(OPTIONS), FaultyArchive::default());
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.run_step();
+    archive.start_fault(Fault::Unmounted);
+    cluster.publish_rounds(4);
+    assert_eq!(archive.mount_point.list_keys(), [""; 0]);
+    archive.clear_fault();
+    cluster.archive_rounds(0);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn old_copy_of_the_archive_is_completed_from_the_log() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(36);
+    archive.put_objects(&remove_objects(&archive, "/chunks/")[..4]).unwrap();
+    cluster.nodes[0].options = OPTIONS;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn retry_gets_a_final_answer_once_the_loss_of_its_index_is_adopted() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+    let retry = create_retry(&cluster);
+    remove_objects(&archive, "/chunks/000/000/00");
+    for is_adopting in [true, false] {
+        let settings = ArchiveSettings { is_adopting, ..ArchiveSettings::new(archive.clone()) };
+        cluster.restart_with_archive(settings);
+        cluster.run_step();
+        assert!(cluster.reader().resolve_comparison(&retry).unwrap().1.is_some());
+    }
+}

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Answer, ChunkId, CommitId, Comparison, Cursor, Holder, MaintenanceReport, MessageId, Query,
-    SnapshotPart,
+    Answer, ChunkId, CommitId, Comparison, Cursor, Holder, MaintenanceReport, MessageId, NodeId,
+    Query, SnapshotPart,
 };
-use rivenhall_storage::{ArchiveBackend, ArchiveOptions, Archiver, MemoryArchive};
+use rivenhall_storage::{ArchiveBackend, ArchiveOptions, Archiver, FileSystem, MemoryArchive};
 
 use super::outages::{Fault, create_retry, remove_objects, start_faulty_archive};
 use super::{OPTIONS, create_cluster, list_keys};
@@ -44,8 +44,6 @@ fn damaged_log_batch_that_no_peer_has_is_patched_from_the_archive() {
     let (mut cluster, expected) = create_last_holder(Some(&archive));
     damage_first_batch(&mut cluster);
     cluster.reopen_node(NODE, Some(&archive));
-    cluster.run_step();
-    assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
     cluster.run_until(|it| it.get_damage_status().repaired_count > 0);
     archive.fail_after_requests(0);
     assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
@@ -78,7 +76,8 @@ fn new_archive_is_the_holder_of_what_was_released_before_it() {
     replica.handle_maintenance(cluster.now, report);
     // The peers are holders too, because none has acked since the restart.
     let holders = replica.status_view().get_status().retention.holders;
-    assert!(holders.contains(&Holder::Archive), "{holders:?}");
+    let peers = [1, 2, 3].map(NodeId).map(Holder::Node);
+    assert_eq!(holders, [&[Holder::Archive], &peers[..]].concat());
 }
 
 #[test]
@@ -154,4 +153,16 @@ fn base_does_not_pass_a_consumers_backlog_while_its_chunks_are_missing() {
         let query = Query::Attest(ChunkId { position, part: SnapshotPart::Headers });
         assert!(matches!(cluster.reader().answer_query(query), Answer::Attest(Some(_))));
     }
+}
+
+#[test]
+fn reader_of_damaged_batches_waits_only_for_an_archive_that_has_supplied_a_patch() {
+    let archive = MemoryArchive::default();
+    let (mut cluster, expected) = create_last_holder(Some(&archive));
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_step();
+    cluster.nodes[0].file_system.remove_file(FIRST_SEGMENT).unwrap();
+    assert!(audit_messages(&cluster.reader().to_local()).unwrap_err().is_damage());
+    cluster.run_step();
+    assert_eq!(audit_messages(cluster.reader()).unwrap(), expected);
 }
