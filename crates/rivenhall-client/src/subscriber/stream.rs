@@ -113,22 +113,32 @@ impl SubscriptionStream {
     async fn select_longest_history(&mut self) -> Result<(), Error> {
         let deadline = compute_deadline(Instant::now(), self.options.timeout);
         let status = self.selector.call_until(deadline, request_availability).await?;
-        let count_skipped = |status: NodeStatus| {
-            decode_earliest(&status).map_or(u64::MAX, |it| self.options.cursor.count_uncovered(&it))
+        let cursor = &self.options.cursor;
+        let count_skipped = |status: &NodeStatus| {
+            decode_earliest(status).map_or(u64::MAX, |it| cursor.count_uncovered(&it))
         };
-        let skipped_count = count_skipped(status);
-        if skipped_count == 0 {
+        if status.current && count_skipped(&status) == 0 {
             return Ok(());
         }
-        let calls = self.client.select_each_node().into_iter().map(|mut selector| async move {
+        let first_node = self.selector.endpoint().node;
+        let mut selectors = self.client.select_each_node();
+        selectors.retain(|selector| selector.endpoint().node != first_node);
+        let calls = selectors.into_iter().map(|mut selector| async move {
             let status = selector.call_without_failover(&request_availability).await.ok()?;
-            Some((status, selector.endpoint().node))
+            // A node on an empty disk has deleted nothing, and has nothing to serve either.
+            (!status.delivered.is_empty()).then(|| (status, selector.endpoint().node))
         });
-        // A node on an empty disk has deleted nothing, and has nothing to serve either.
-        let candidates = join_all(calls).await.into_iter().flatten();
-        let candidates = candidates.filter(|(status, _)| !status.delivered.is_empty());
-        let best = candidates.map(|(status, node)| (count_skipped(status), node)).min();
-        if let Some((_, node)) = best.filter(|&(count, _)| count < skipped_count) {
+        let mut nodes = vec![(status, first_node)];
+        nodes.extend(join_all(calls).await.into_iter().flatten());
+        // An abandoned node's history ends before that of every current node begins.
+        let has_continuation = |status: &NodeStatus| {
+            let mut end = decode_cursor(&status.delivered).unwrap_or_default();
+            end.merge(cursor);
+            let starts_by_end = |it| decode_earliest(it).is_ok_and(|start| end.includes(&start));
+            nodes.iter().any(|(other, _)| other.current && starts_by_end(other))
+        };
+        let best = nodes.iter().min_by_key(|(it, _)| (!has_continuation(it), count_skipped(it)));
+        if let Some(&(_, node)) = best {
             self.selector.select_node(node);
         }
         Ok(())

@@ -33,8 +33,10 @@ impl ScriptedFirm {
     }
 
     pub(crate) async fn start_in(cluster: Cluster) -> Self {
-        let nodes = [0, 1].map(|node| ScriptedNode::start(&cluster, node));
-        Self { client: connect_to_firm(&cluster).await, nodes, _cluster: cluster }
+        // Node 1 starts last. Otherwise the client would select it if node 0 took over 500 ms.
+        let first_node = ScriptedNode::start(&cluster, 0);
+        let client = connect_to_firm(&cluster).await;
+        Self { client, nodes: [first_node, ScriptedNode::start(&cluster, 1)], _cluster: cluster }
     }
 }
 

@@ -218,3 +218,26 @@ async fn only_a_deletion_before_the_first_read_is_skipped_again() {
     }
     assert!(!accept_call().await.request.from_earliest);
 }
+
+#[tokio::test]
+async fn subscription_from_the_earliest_message_avoids_a_history_that_no_current_node_continues() {
+    let mut firm = ScriptedFirm::start().await;
+    let histories = [("2:1", "2:4", false), ("2:7", "2:9", true)];
+    for (node, (earliest_id, last_id, current)) in firm.nodes.iter().zip(histories) {
+        let earliest = vec![parse_id(earliest_id).into()];
+        node.status.send_modify(|status| {
+            status.retention = Some(proto::RetentionStatus { earliest, ..Default::default() });
+            (status.delivered, status.current) = (vec![parse_id(last_id).into()], current);
+        });
+    }
+    for preferred_node in [0, 1].map(|node| Some(NodeId(node))) {
+        let options =
+            SubscribeOptions { from_earliest: true, preferred_node, ..Default::default() };
+        let _subscriber = firm.client.subscribe(options).unwrap();
+        let [stale_node, current_node] = &mut firm.nodes;
+        tokio::select! {
+            _ = stale_node.accept_subscribe() => panic!("no node has messages 2:5 to 2:7"),
+            _ = current_node.accept_subscribe() => {}
+        }
+    }
+}
