@@ -75,7 +75,7 @@ impl DurableState {
             release,
             recovery,
         } = self;
-        codec::encode(&(
+        let mut bytes = codec::encode(&(
             node,
             last_index,
             ack_counter,
@@ -83,15 +83,20 @@ impl DurableState {
             chains,
             release,
             recovery,
-        ))
+        ));
+        if !release.resumed_consumers.is_empty() {
+            bytes.extend(codec::encode(&release.resumed_consumers));
+        }
+        bytes
     }
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
+        let (fields, trailer) = postcard::take_from_bytes(bytes)?;
         let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery) =
-            codec::decode(bytes)?;
+            fields;
         committee.check_member(node)?;
-        let state = Self {
+        let mut state = Self {
             committee,
             node,
             last_index,
@@ -102,6 +107,9 @@ impl DurableState {
             recovery,
             new_searches: Vec::new(),
         };
+        if !trailer.is_empty() {
+            state.release.resumed_consumers = codec::decode(trailer)?;
+        }
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         Ok(state)

@@ -5,7 +5,7 @@
 //! must be causally closed. So it moves between *frontiers*: prefixes of this node's own delivery
 //! order, of which a bounded sample is kept (see `journal/released-frontiers.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,9 @@ impl Frontier {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Release {
     consumers: BTreeMap<ConsumerName, ConsumerState>,
+    /// G4: the consumers whose abandonment has ended. A checkpoint ends with them, if there are any.
+    #[serde(skip)]
+    pub(super) resumed_consumers: BTreeSet<ConsumerName>,
     /// `None` without an archive.
     archived: Option<Vec<Height>>,
     /// In delivery order. Every consumer that is not new has passed the first, and the last is the
@@ -66,6 +69,7 @@ impl Release {
         let frontier = Frontier::from_delivered(chains);
         Self {
             consumers: BTreeMap::new(),
+            resumed_consumers: BTreeSet::new(),
             archived: None,
             heights: frontier.heights.clone(),
             frontiers: [frontier].into(),
@@ -115,6 +119,7 @@ impl Release {
         match change {
             HoldChange::Consumers(names) => {
                 self.consumers.retain(|name, _| names.contains(name));
+                self.resumed_consumers.retain(|name| names.contains(name));
                 for name in names {
                     self.consumers.entry(name.clone()).or_default();
                 }
@@ -122,7 +127,9 @@ impl Release {
             HoldChange::Commit(name, cursor) => {
                 let consumer = self.get_consumer_mut(name);
                 consumer.cursor.merge(cursor);
-                consumer.abandoned_at.take_if(|delivered| consumer.cursor.includes(delivered));
+                if consumer.abandoned_at.take_if(|it| consumer.cursor.includes(it)).is_some() {
+                    self.resumed_consumers.insert(name.clone());
+                }
             }
             HoldChange::Abandon(name) => {
                 let delivered = self.frontiers.back().map(|frontier| frontier.cursor.clone());
@@ -134,7 +141,9 @@ impl Release {
     }
 
     pub(super) fn clear_abandonments(&mut self) {
-        self.consumers.values_mut().for_each(|consumer| consumer.abandoned_at = None);
+        for (name, consumer) in &mut self.consumers {
+            self.resumed_consumers.extend(consumer.abandoned_at.take().map(|_| name.clone()));
+        }
     }
 
     /// Unions and intersections of causally closed sets are causally closed.
@@ -203,11 +212,11 @@ impl DurableState {
     }
 
     /// G4: the consumers that hold retention although the node has released messages that they lack,
-    /// as after an abandonment. One that has never committed needs none of those.
+    /// during an abandonment. A new consumer holds none of those.
     pub(crate) fn list_lagging_consumers(&self) -> impl Iterator<Item = (&ConsumerName, &Cursor)> {
         let names = self.release.list_consumers_before(0);
         (names.map(|name| (name, &self.release.consumers[name].cursor)))
-            .filter(|(_, cursor)| cursor.entries().next().is_some())
+            .filter(|(name, _)| self.release.resumed_consumers.contains(name))
     }
 
     /// G5: whether every consumer has passed a snapshot that is not yet released.

@@ -83,7 +83,7 @@ pub(crate) fn check_held_space(
     // Shards count until their files are deleted.
     let has_shards = || machine.disk.list_files().unwrap().iter().any(|it| it.ends_with(".shards"));
     let is_released = covers_heights(&request.stable, delivered)
-        && request.lagging_cursor.is_none()
+        && (request.lagging_cursor.is_none() || !world.history.is_consumer_abandoned)
         && !has_shards();
     for (chain, (&size_bytes, height)) in
         report.held.chain_bytes.iter().zip(&world.history.certified).enumerate()

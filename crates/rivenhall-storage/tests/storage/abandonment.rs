@@ -1,6 +1,6 @@
 //! G4: what a holder holds once its abandonment has ended.
 
-use rivenhall_protocol::{CommitId, ConsumerName, Holder, NodeId};
+use rivenhall_protocol::{CommitId, ConsumerName, DurableState, Holder, NodeId};
 
 use crate::cluster::Cluster;
 use crate::fixture::create_id;
@@ -42,5 +42,22 @@ fn g4_consumer_holds_what_was_released_during_its_abandonment() {
     cluster.nodes[0].replica.set_abandoned(CommitId(0), &holder, true).unwrap();
     publish_batches(&mut cluster, 3..=40);
     assert!(commit_cursor(&mut cluster, 2) >= 38);
+    let checkpoint = cluster.nodes[0].replica.durable_state().encode();
+    assert!(checkpoint.ends_with(name.to_string().as_bytes()));
+    assert_eq!(
+        DurableState::decode(&checkpoint, cluster.committee.clone()).unwrap().encode(),
+        checkpoint
+    );
     assert!((10..20).contains(&commit_cursor(&mut cluster, 30)));
+}
+
+#[test]
+fn g4_new_consumer_holds_nothing_that_is_released() {
+    let (mut cluster, name) = (Cluster::new(REPLAY_OPTIONS), ConsumerName::default());
+    publish_batches(&mut cluster, 1..=40);
+    let replica = &mut cluster.nodes[0].replica;
+    replica.declare_consumers([name.clone()].into());
+    replica.commit_cursor(CommitId(0), name, [create_id(0, 2)].into_iter().collect()).unwrap();
+    run_for(&mut cluster, 45);
+    assert!(read_retained(&cluster, NodeId(0)).len() < 10);
 }

@@ -394,3 +394,17 @@ fn g5_release_proof_with_altered_heights_allows_no_skip() {
         offer.release_proof.as_mut().unwrap().progress = Hashed::new(progress);
     }));
 }
+
+/// An open bug: `journal/bug-liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
+#[test]
+#[should_panic(expected = "a liar blocks the snapshot")]
+fn liar_holds_snapshot() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.isolate_node(LIAR);
+    cluster.nodes[0].replica.set_abandoned(CommitId(0), &Holder::Node(LIAR), true).unwrap();
+    publish_batches(&mut cluster, 31..=60);
+    replace_disk(&mut cluster, RECOVERING);
+    let is_held = list_warnings(&cluster, RECOVERING).contains(&Warning::SnapshotHeld(LIAR));
+    assert!(!is_held, "a liar blocks the snapshot");
+}
