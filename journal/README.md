@@ -1,6 +1,7 @@
 # Journal
 
-One file per design decision: the problem, the options with their numbers, and what failed.
+One file per design decision: the problem, the options with their numbers, and what failed. Each bug has a file `bug-NAME.md`,
+and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 
 | Entry | Decision |
 |---|---|

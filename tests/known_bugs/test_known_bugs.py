@@ -21,6 +21,17 @@ SCRIPT_PATHS = [
 # Apart from the ports of `LocalCluster` and of the Rust tests.
 FIRST_PORT, PORTS_PER_SCRIPT = 2000, 100
 TIMEOUT_SECONDS = 280
+# The others take many minutes together.
+DEFAULT_NAMES = [
+    "announcement_voids_receipt",
+    "evidence_voids_receipt",
+    "orphaned_message",
+    "old_disk_loses_receipt",
+    "second_content_after_disk_loss",
+    "causal_order_after_disk_loss",
+    "old_disk_forks_id",
+    "old_disk_stops_firm",
+]
 
 
 class BugShownError(Exception):
@@ -31,6 +42,8 @@ class BugShownError(Exception):
 @pytest.mark.xfail(raises=BugShownError, strict=False, reason="a known issue in README.md")
 @pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_bug_is_fixed(path, tmp_path):
+    if path.stem not in DEFAULT_NAMES and not os.environ.get("RIVENHALL_ALL_KNOWN_BUGS"):
+        pytest.skip("set RIVENHALL_ALL_KNOWN_BUGS=1 to run it")
     first_port = FIRST_PORT + PORTS_PER_SCRIPT * SCRIPT_PATHS.index(path)
     port_range = f"{first_port}-{first_port + PORTS_PER_SCRIPT - 1}"
     with (tmp_path / "output").open("w") as output:

@@ -9,14 +9,17 @@ import contextlib
 import sys
 import time
 
-import harness
 import rivenhall
+
+import harness
 from clients_support import create_client_proxies, create_peer_proxies
 
 with harness.create_cluster(nodes_per_firm=2, start=False) as cluster:
     proxies = create_peer_proxies(cluster)
     cluster.start_nodes(cluster.nodes)
-    profile, client_proxies = create_client_proxies(cluster, cluster.directory / "firm-0/client.toml")
+    profile, client_proxies = create_client_proxies(
+        cluster, cluster.directory / "firm-0/client.toml"
+    )
     for nodes, proxy in proxies.items():
         proxy.is_paused = 1 in nodes
     cluster.publish_lines(0, ["order"])
@@ -38,5 +41,7 @@ with harness.create_cluster(nodes_per_firm=2, start=False) as cluster:
         proxy.is_paused = 0 in nodes
     producer.flush()
     payloads = [message["payload"] for message in cluster.read_messages(1)]
-    harness.require(payloads == ["order", "cancellation"], f"VIOLATION: node 1 delivered {payloads}")
+    harness.require(
+        payloads == ["order", "cancellation"], f"VIOLATION: node 1 delivered {payloads}"
+    )
 print("the order precedes its cancellation")

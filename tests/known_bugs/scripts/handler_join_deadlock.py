@@ -31,13 +31,23 @@ time.sleep(60)
 
 with harness.create_cluster() as cluster:
     window_bytes = 64 << 20 if "--control" in sys.argv else 10_000
-    command = [sys.executable, "-c", APPLICATION, cluster.get_path(0, "client.toml"), str(window_bytes)]
+    command = [
+        sys.executable,
+        "-c",
+        APPLICATION,
+        cluster.get_path(0, "client.toml"),
+        str(window_bytes),
+    ]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             process.stdout.readline()
             time.sleep(0.5)
             process.terminate()
-            harness.wait_until(lambda: process.poll() is not None, "VIOLATION: flush hangs on a healthy cluster", 10)
+            harness.wait_until(
+                lambda: process.poll() is not None,
+                "VIOLATION: flush hangs on a healthy cluster",
+                10,
+            )
         finally:
             process.kill()
 print("flush returned")

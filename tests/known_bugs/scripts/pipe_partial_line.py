@@ -16,8 +16,15 @@ import harness
 with harness.create_cluster() as cluster:
     expected = ["order " + "x" * 100_000, "cancellation"]
     cluster.publish_lines(0, expected)
-    command = harness.build_command("subscribe", "--consumer", "default", "--idle-timeout", "500ms",
-                                    "--profile", cluster.get_path(0, "client.toml"))
+    command = harness.build_command(
+        "subscribe",
+        "--consumer",
+        "default",
+        "--idle-timeout",
+        "500ms",
+        "--profile",
+        cluster.get_path(0, "client.toml"),
+    )
     reader, writer = os.pipe()
     process = subprocess.Popen(command, stdout=writer)
     select.select([reader], [], [], 30)
@@ -34,7 +41,11 @@ with harness.create_cluster() as cluster:
         except ValueError:
             print(f"invalid line of {len(line)} bytes")
     process.wait()
-    payloads += [message["payload"] for message in cluster.read_messages(0, "--consumer", "default")]
-    harness.require(set(payloads) == set(expected),
-                    f"both messages are committed, but only {[payload[:12] for payload in payloads]} has a valid line")
+    payloads += [
+        message["payload"] for message in cluster.read_messages(0, "--consumer", "default")
+    ]
+    harness.require(
+        set(payloads) == set(expected),
+        f"both messages are committed, but only {[payload[:12] for payload in payloads]} has a valid line",
+    )
 print("every message has a valid line")

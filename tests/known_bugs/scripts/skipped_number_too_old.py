@@ -16,18 +16,28 @@ with support.create_cluster(7, nodes_per_firm=3, disk_budget="256MiB") as cluste
     proxy = network.route_peers(cluster, extra_port_count=1)
     start = "1h" if support.IS_CONTROL else "4s"
     cluster.get_path(2, "liar.toml").write_text(
-        f'behaviors = {{ conflicting_content = "{start}", ignore_fetches = "0s", withhold_acks = "0s" }}')
+        f'behaviors = {{ conflicting_content = "{start}", ignore_fetches = "0s", withhold_acks = "0s" }}'
+    )
     cluster.processes[2] = subprocess.Popen(
-        harness.build_command("node", "run", "--config", cluster.get_path(2, "node.toml"), binary="rivenhall-testbed"),
-        stderr=subprocess.DEVNULL)
+        harness.build_command(
+            "node", "run", "--config", cluster.get_path(2, "node.toml"), binary="rivenhall-testbed"
+        ),
+        stderr=subprocess.DEVNULL,
+    )
     lie_time = time.monotonic() + 4
     cluster.start_nodes([0, 1, 3, 4, 5, 6])
     failover_port = proxy.base_port + 49
     with cluster.get_path(0, "client.toml").open("a") as profile:
         profile.write(f'[[endpoints]]\nnode = 1\naddress = "127.0.0.1:{failover_port}"\n')
     publisher = subprocess.Popen(
-        harness.build_command("publish", "--subject", "order", "--lines", "--profile", profile.name),
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+        harness.build_command(
+            "publish", "--subject", "order", "--lines", "--profile", profile.name
+        ),
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        bufsize=0,
+    )
     support.clients.append(publisher)
     time.sleep(max(0, lie_time - 0.5 - time.monotonic()))
     proxy.block_directions(network.list_directions([0], [1, 3, 4, 5, 6]))
@@ -38,7 +48,11 @@ with support.create_cluster(7, nodes_per_firm=3, disk_budget="256MiB") as cluste
     cluster.kill_nodes([0])
     proxy.add_route(("client", 1), failover_port, cluster.base_port + harness.PORTS_PER_NODE + 1)
     error = " ".join(publisher.communicate(timeout=40)[1].decode().splitlines()[-1:])
-    delivered = [(message["producer_sequence"], message["payload"]) for message in cluster.read_messages(1)]
-    harness.require("TOO_OLD_TO_COMPARE" not in error,
-                    f"the whole history is {delivered}, but publish exits {publisher.returncode}: {error}")
+    delivered = [
+        (message["producer_sequence"], message["payload"]) for message in cluster.read_messages(1)
+    ]
+    harness.require(
+        "TOO_OLD_TO_COMPARE" not in error,
+        f"the whole history is {delivered}, but publish exits {publisher.returncode}: {error}",
+    )
 print("ok", delivered)

@@ -1,0 +1,8 @@
+# Cost of the bug fixes
+
+Alternating runs on one machine with 32 cores. The spread hides any difference in throughput.
+
+| Commit | `local-throughput`, messages/s | `idle-latency`, completion p50 in ms |
+|---|---|---|
+| 7fc9b6a | 85,407; 212,853; 113,997 | 4.8; 4.8; 4.9 |
+| 73aeb2a | 98,354; 192,279; 129,976 | 5.2; 4.9; 4.9 |
