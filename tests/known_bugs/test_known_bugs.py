@@ -19,7 +19,7 @@ SCRIPT_PATHS = [
     if path.stem != "harness" and not path.stem.endswith("_support")
 ]
 # Apart from the ports of `LocalCluster` and of the Rust tests.
-FIRST_PORT, PORTS_PER_SCRIPT = 2000, 100
+FIRST_PORT, PORTS_PER_WORKER = 2000, 1000
 TIMEOUT_SECONDS = 280
 # The others take many minutes together.
 DEFAULT_NAMES = [
@@ -44,8 +44,10 @@ class BugShownError(Exception):
 def test_bug_is_fixed(path, tmp_path):
     if path.stem not in DEFAULT_NAMES and not os.environ.get("RIVENHALL_ALL_KNOWN_BUGS"):
         pytest.skip("set RIVENHALL_ALL_KNOWN_BUGS=1 to run it")
-    first_port = FIRST_PORT + PORTS_PER_SCRIPT * SCRIPT_PATHS.index(path)
-    port_range = f"{first_port}-{first_port + PORTS_PER_SCRIPT - 1}"
+    first_port = FIRST_PORT + PORTS_PER_WORKER * int(
+        os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]
+    )
+    port_range = f"{first_port}-{first_port + PORTS_PER_WORKER - 1}"
     with (tmp_path / "output").open("w") as output:
         process = subprocess.Popen(
             [sys.executable, path],
