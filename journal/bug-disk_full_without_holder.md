@@ -1,10 +1,9 @@
-# Bug: disk_full_without_holder
+# disk_full_without_holder
 
-Found by a model tester of the running system.
+Found by a model tester of the clients.
 
-**Symptom.** Just after a holder returns, DISK_FULL names no holder, and advises freeing file system space.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/disk_full_without_holder.py` is expected to fail.
+- **Symptom.** Just after the holder returned, `DISK_FULL` named nobody and advised freeing the file system.
+- **Cause.** Fullness came from the last maintenance report, and the holders from the present.
+- **Fix.** Once the holders that the report waited for have caught up, publishes wait for the next step.
+- **Test.** `g4_node_is_not_full_between_the_last_release_and_the_next_maintenance_step`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). None.

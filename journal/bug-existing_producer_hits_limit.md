@@ -1,10 +1,10 @@
-# Bug: existing_producer_hits_limit
+# existing_producer_hits_limit
 
-Found by a model tester of the running system.
+Found by a model tester of the clients.
 
-**Symptom.** The producer limit refuses an existing named producer after a failover.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/existing_producer_hits_limit.py` is expected to fail.
+- **Symptom.** After a failover to a sibling at its limit, a named producer got `LIMIT_REACHED`.
+- **Cause.** "New" meant new to that chain.
+- **Fix.** A named producer is new only at number 1. D5 proves the predecessor, so all nodes decide alike. An unnamed producer may
+  skip numbers, so it is still new to each node.
+- **Test.** `d4_producer_that_continues_from_a_sibling_is_not_new`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). A chain may hold the named producers of its whole firm.

@@ -1,10 +1,9 @@
-# Bug: failed_rename_leaks_segment
+# failed_rename_leaks_segment
 
-Found by a model tester of the running system.
+Found by a model tester of disk faults.
 
-**Symptom.** A segment whose rename to a spare fails with ENOSPC stays on the disk until a restart.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/failed_rename_leaks_segment.py` is expected to fail.
+- **Symptom.** ENOSPC from the rename to a spare left the segment on disk until a restart.
+- **Cause.** The manifest had already dropped it, and nothing repeated the rename.
+- **Fix.** The file is removed instead.
+- **Test.** `segment_that_cannot_be_renamed_to_a_spare_is_removed`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). None.

@@ -1,10 +1,9 @@
-# Bug: failed_sync_is_retried
+# failed_sync_is_retried
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** A failed sync of a snapshot does not stop the node, which retries without end.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/failed_sync_is_retried.py` is expected to fail.
+- **Symptom.** A node kept running after repeated EIO from the sync of a snapshot.
+- **Cause.** Queries and index rebuilds only logged their errors.
+- **Fix.** They pass a failed write or sync to the next step of maintenance, which stops the node.
+- **Test.** `failed_sync_of_a_query_fails_the_next_step_of_maintenance`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). None.

@@ -1,10 +1,9 @@
-# Bug: fingerprints_fill_all_disks
+# fingerprints_fill_all_disks
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** Small messages beside a silent, abandoned sibling fill every disk, and stop all firms for good.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/fingerprints_fill_all_disks.py` is expected to fail.
+- **Symptom.** Tiny messages beside a silent sibling filled every disk with fingerprints.
+- **Cause.** The limit counted only outline files, and the fingerprints of a segment can exceed the segment.
+- **Fix.** The limit and the shares also count 32 bytes for each such message that is still in the log.
+- **Test.** `digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). That firm is refused earlier.

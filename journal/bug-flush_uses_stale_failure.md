@@ -1,10 +1,9 @@
-# Bug: flush_uses_stale_failure
+# flush_uses_stale_failure
 
-Found by a model tester of the running system.
+Found by a model tester of the clients.
 
-**Symptom.** `flush` succeeds without the commit on a reachable node, because it reuses a failure from before the call.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/flush_uses_stale_failure.py` is expected to fail.
+- **Symptom.** `flush` succeeded without the commit on a node that had just returned.
+- **Cause.** It accepted a failed attempt from before its call.
+- **Fix.** A failure counts only if its attempt started after the call.
+- **Test.** `flush_asks_a_node_that_has_returned_and_fails_while_it_defers_the_commit`. It was run only with the fix, and the tester's script was not run again.
+- **Cost** (reasoned, not measured). While a node is down, `flush` waits for one more attempt.

@@ -1,10 +1,9 @@
-# Bug: lost_segment_blocks_deletion
+# lost_segment_blocks_deletion
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** One lost segment of stable messages stops deletion for good, and the node stays full.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/lost_segment_blocks_deletion.py` is expected to fail.
+- **Symptom.** A lost stable segment with over 1,024 batches stopped deletion, and then publishing.
+- **Cause.** Retirement waited for every damaged batch, and each scrub pass queued the failed ones as new.
+- **Fix.** It waits only for batches whose outlines are needed, and for at most 30 s without a repair.
+- **Test.** `lost_segment_does_not_block_deletion_for_good`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). None.

@@ -1,10 +1,13 @@
-# Bug: producers_fill_every_disk
+# producers_fill_every_disk
 
-Found by a model tester of the running system.
+Found by a model tester of other systems' bug reports.
 
-**Symptom.** One firm's named producers stop every firm with DISK_FULL, at half of its producer limit.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/producers_fill_every_disk.py` is expected to fail.
+- **Symptom.** 510,000 producers of one firm gave every firm `DISK_FULL` with 80 MiB.
+- **Cause.** Producers were charged to no firm.
+- **Fix.** They count 192 bytes each against 3/32 of the capacity, with a reserve per chain. The sender refuses new ones there, and peers
+  stop acking new ones at twice that. A higher minimum budget would have kept existing nodes from starting.
+- **Test.** `d4_producers_beyond_the_disk_budget_are_refused_and_not_acked`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+  Its first version was wrong twice: it sent one batch per producer, which a node without acks stops at the window, and it expected
+  height 2 for the ninth batch.
+- **Cost** (reasoned, not measured). Below about 8 GiB, the budget limits producers before the default `max_producers` does.
+  A sender whose peers have under half its budget can get a batch with a new producer that waits until they raise theirs.

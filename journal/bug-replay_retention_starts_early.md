@@ -1,10 +1,9 @@
-# Bug: replay_retention_starts_early
+# replay_retention_starts_early
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** replay_retention counts from when a segment was written, not from when its messages became stable.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/replay_retention_starts_early.py` is expected to fail.
+- **Symptom.** Messages that were held for longer than `replay_retention` were deleted at their release.
+- **Cause.** The time counted from the write.
+- **Fix.** It counts from when nobody holds the segment.
+- **Test.** `retention_starts_when_the_last_holder_has_released_a_segment`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). Data stays longer, within the budget.

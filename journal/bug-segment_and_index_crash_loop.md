@@ -1,10 +1,10 @@
-# Bug: segment_and_index_crash_loop
+# segment_and_index_crash_loop
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** One bit in a segment and one in its index stop the node at every start.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/segment_and_index_crash_loop.py` is expected to fail.
+- **Symptom.** With a bit flipped in a stable segment and in its index, the node exited after every start.
+- **Cause.** The failed rebuild of the index ended maintenance.
+- **Fix.** Deletion continues without the index. Records that are still referenced are carried as damaged, so reads have them repaired.
+  Until its deletion the segment stays unreadable on that node.
+- **Test.** `stable_segment_is_deleted_although_it_and_its_index_are_damaged`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). The base may move to the checkpoint.

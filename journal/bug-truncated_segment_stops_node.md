@@ -1,10 +1,9 @@
-# Bug: truncated_segment_stops_node
+# truncated_segment_stops_node
 
-Found by a model tester of the running system.
+Found by a model tester of storage.
 
-**Symptom.** With direct_io, a truncated segment is repaired, and stops the node when its file is reused.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/storage.patch` has its analysis and any attempted fix, which has
-not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/truncated_segment_stops_node.py` is expected to fail.
+- **Symptom.** With `direct_io`, reusing a truncated segment stopped the node.
+- **Cause.** The spare's size came from the summary.
+- **Fix.** A spare that is missing or shorter than expected is dropped, by maintenance and by the writer.
+- **Test.** `truncated_or_missing_file_is_not_used_as_a_spare`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Cost** (reasoned, not measured). One `open` and `fstat` per segment.

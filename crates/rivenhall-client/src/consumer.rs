@@ -32,9 +32,15 @@ pub struct Consumer {
 }
 
 struct NodeCommitter {
-    /// The cursor and the result of the latest call.
-    attempts: watch::Receiver<Option<(Cursor, Result<CommitResponse, Error>)>>,
+    /// The latest call.
+    attempts: watch::Receiver<Option<Attempt>>,
     _task: AbortOnDropHandle<()>,
+}
+
+struct Attempt {
+    cursor: Cursor,
+    started_at: Instant,
+    result: Result<CommitResponse, Error>,
 }
 
 #[derive(Clone)]
@@ -113,9 +119,9 @@ impl Consumer {
     /// Waits until the commits so far are durable on every reachable node. Fails if one of them
     /// rejects the consumer or cannot store them within `timeout`, or if none is reachable by then.
     pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
-        let cursor = &self.get_cursor();
+        let (cursor, called_at) = (&self.get_cursor(), Instant::now());
         let wait_for_nodes =
-            || join_all(self.nodes.iter().map(|node| node.wait_for_attempt(cursor)));
+            || join_all(self.nodes.iter().map(|node| node.wait_for_attempt(cursor, called_at)));
         let deadline = compute_deadline(Instant::now(), timeout);
         loop {
             let responses =
@@ -134,13 +140,19 @@ impl Consumer {
 }
 
 impl NodeCommitter {
-    async fn wait_for_attempt(&self, cursor: &Cursor) -> Result<CommitResponse, Error> {
+    /// A failure from before `called_at` does not count, since the node may have returned.
+    async fn wait_for_attempt(
+        &self,
+        cursor: &Cursor,
+        called_at: Instant,
+    ) -> Result<CommitResponse, Error> {
         let mut attempts = self.attempts.clone();
         loop {
-            if let Some((attempted, result)) = &*attempts.borrow_and_update()
-                && attempted.includes(cursor)
+            if let Some(attempt) = &*attempts.borrow_and_update()
+                && attempt.cursor.includes(cursor)
+                && (attempt.result.is_ok() || attempt.started_at >= called_at)
             {
-                return result.clone();
+                return attempt.result.clone();
             }
             attempts.changed().await.map_err(|_| Error::Shutdown)?;
         }
@@ -151,11 +163,11 @@ async fn commit_to_node(
     mut selector: NodeSelector,
     name: ConsumerName,
     mut cursors: watch::Receiver<Cursor>,
-    attempts: watch::Sender<Option<(Cursor, Result<CommitResponse, Error>)>>,
+    attempts: watch::Sender<Option<Attempt>>,
 ) {
     let (endpoint, mut was_rejected) = (&selector.endpoint().to_string(), false);
     loop {
-        let cursor = cursors.borrow_and_update().clone();
+        let (cursor, started_at) = (cursors.borrow_and_update().clone(), Instant::now());
         let request = proto::CommitCursorRequest {
             consumer: name.to_string(),
             cursor: encode_cursor(&cursor),
@@ -182,7 +194,7 @@ async fn commit_to_node(
             Ok(CommitResponse::Durable) => (COMMIT_INTERVAL, REPEAT_INTERVAL),
             _ => (RETRY_INTERVAL, Duration::ZERO),
         };
-        attempts.send_replace(Some((cursor, result)));
+        attempts.send_replace(Some(Attempt { cursor, started_at, result }));
         sleep(min_delay).await;
         let _ = timeout(max_idle_time, cursors.changed()).await;
     }

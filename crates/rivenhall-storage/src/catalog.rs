@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::LogIndex;
+use rivenhall_protocol::{Height, LogIndex, covers_heights};
 
 use crate::identity::Salt;
 use crate::index::{IndexEntry, SegmentIndex};
@@ -77,6 +77,13 @@ impl Catalog {
     /// The sealed segments whose files are final: truncated to their records, and indexed.
     pub(crate) fn list_finished(&self) -> &[Arc<SegmentSummary>] {
         &self.sealed[..self.sealed.len() - self.unfinished.len()]
+    }
+
+    /// The end of the last sealed segment within `heights`, or else of the deleted segments.
+    pub(crate) fn find_progress_within(&self, heights: &[Height]) -> &LogProgress {
+        let count =
+            self.sealed.partition_point(|it| covers_heights(heights, &it.progress.to_heights()));
+        self.sealed[..count].last().map_or(&self.manifest.deleted, |it| &it.progress)
     }
 
     /// How many of the oldest sealed segments are retired.

@@ -82,10 +82,12 @@ impl DamageQueue {
         self.0.lock().unwritten.len() < MAX_REPORTED_BATCHES
     }
 
-    /// Whether a batch up to `heights` may still get its patch.
-    pub(crate) fn is_fetching_within(&self, heights: &[Height]) -> bool {
+    /// Whether a batch above `floor` and up to `heights` may still get its patch.
+    pub(crate) fn is_fetching_between(&self, floor: &[Height], heights: &[Height]) -> bool {
         self.0.lock().entries.iter().any(|Entry { id, has_failed, .. }| {
-            !has_failed && Some(&id.height) <= heights.get(id.chain.index())
+            !has_failed
+                && id.height > floor[id.chain.index()]
+                && Some(&id.height) <= heights.get(id.chain.index())
         })
     }
 

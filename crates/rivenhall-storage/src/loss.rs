@@ -67,7 +67,7 @@ pub(crate) fn truncate_log(
     remove_files(directory, |name| match name {
         FileName::Segment(other) => other > first_index,
         FileName::Index(other) => other >= first_index,
-        _ => name == FileName::SyncMark,
+        _ => matches!(name, FileName::StableAges | FileName::SyncMark),
     })?;
     if end.index == first_index {
         remove_files(directory, |name| name == FileName::Segment(first_index))?;

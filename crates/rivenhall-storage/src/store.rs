@@ -131,6 +131,7 @@ pub fn open_store(
         segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
         active_index: active_index.0.into(),
         spares: Mutex::default(),
+        write_failure: Mutex::default(),
         catalog: RwLock::new(catalog),
         recent_batches: Cache::new(
             options.batch_cache_bytes - loaded_batches_bytes - replayed_batches_bytes,
@@ -167,6 +168,8 @@ pub(crate) struct Store {
     pub(crate) active_index: AtomicU64,
     /// Held throughout a commit, and while maintenance seals a segment.
     pub(crate) sync_mark: Mutex<SyncMark>,
+    /// A reader's failed write or sync, which the next step of maintenance returns.
+    pub(crate) write_failure: Mutex<Option<StorageError>>,
     /// Maintenance adds them, and the writer takes them.
     pub(crate) spares: Mutex<Vec<Spare>>,
     /// Never held during I/O.
@@ -192,6 +195,17 @@ impl Store {
     /// For a read of what the log has deleted, which fails without an archive.
     pub(crate) fn get_archive(&self) -> Result<&Archive> {
         self.archive.get().map(Arc::as_ref).ok_or(StorageError::Deleted)
+    }
+
+    /// Stops the node if `error` is from a change to the directory, unless that is full.
+    pub(crate) fn report_failure(&self, error: StorageError) {
+        let is_write = matches!(
+            error,
+            StorageError::Io { operation: "create" | "remove" | "rename" | "sync" | "write", .. }
+        );
+        if is_write && !error.is_disk_full() {
+            self.write_failure.lock().get_or_insert(error);
+        }
     }
 
     pub(crate) fn get_segment_bytes(&self) -> u64 {

@@ -23,8 +23,7 @@ pub(crate) struct SegmentSummary {
     pub(crate) progress: LogProgress,
     /// The oldest record before the segment that one of its records refers to.
     pub(crate) oldest_reference: Option<LogIndex>,
-    /// When maintenance wrote the index file; `None` before that, for a rebuilt one, and if the
-    /// wall clock was doubtful.
+    /// Unused. Only index files of format version 1 have it.
     pub(crate) finished_unix_ms: Option<NonZeroU64>,
     /// D3: each chain's first duplicate in the segment.
     pub(crate) first_duplicates: Vec<MessageId>,

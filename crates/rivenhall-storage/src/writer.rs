@@ -137,7 +137,13 @@ impl Store {
     fn seal_active_segment(&self) -> Result<()> {
         let next_index = self.catalog.read().active.get_end().index;
         let name = FileName::Segment(next_index);
-        let spare = self.spares.lock().pop();
+        let mut spare = self.spares.lock().pop();
+        if let Some(candidate) = spare
+            && candidate.open_file(self)?.is_none()
+        {
+            self.directory.remove_file(FileName::Spare(candidate.number))?;
+            spare = None;
+        }
         match spare {
             Some(spare) => (self.directory.rename_file(FileName::Spare(spare.number), name))
                 .inspect_err(|_| self.spares.lock().push(spare))?,

@@ -151,3 +151,18 @@ async fn documented_consumer_commits_only_stored_cursors_and_refills_an_empty_da
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flush_asks_a_node_that_has_returned_and_fails_while_it_defers_the_commit() {
+    let firm = crate::scripted::ScriptedFirm::start().await;
+    firm.nodes[1].commit_error.send_replace(Some(tonic::Status::unavailable("down")));
+    let consumer = open_consumer(&firm.client).await;
+    consumer.commit(&Cursor::from_iter([parse_id("2:7")])).unwrap();
+    consumer.flush(TEST_TIMEOUT).await.unwrap();
+
+    firm.nodes[1].commit_error.send_replace(Some(tonic::Status::resource_exhausted("no space")));
+    let error = consumer.flush(std::time::Duration::ZERO).await.unwrap_err();
+    assert!(error.to_string().contains("no space"), "{error}");
+    firm.nodes[1].commit_error.send_replace(None);
+    consumer.flush(TEST_TIMEOUT).await.unwrap();
+}

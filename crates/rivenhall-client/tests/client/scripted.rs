@@ -42,6 +42,8 @@ impl ScriptedFirm {
 
 pub(crate) struct ScriptedNode {
     pub(crate) status: watch::Sender<proto::GetStatusResponse>,
+    /// The error with which commits fail, if any.
+    pub(crate) commit_error: watch::Sender<Option<Status>>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -57,10 +59,11 @@ impl ScriptedNode {
         let tls = ServerTlsConfig::new().identity(Identity::from_pem(certificate, key));
         let (publish_sender, publish_calls) = mpsc::channel(CHANNEL_CAPACITY);
         let (subscribe_sender, subscribe_calls) = mpsc::channel(CHANNEL_CAPACITY);
-        let status = watch::Sender::default();
+        let (status, commit_error) = (watch::Sender::default(), watch::Sender::default());
         let service = BroadcastServiceServer::new(Service {
             node,
             status: status.subscribe(),
+            commit_error: commit_error.subscribe(),
             publish_sender,
             subscribe_sender,
         });
@@ -73,7 +76,14 @@ impl ScriptedNode {
         };
         let server = Server::builder().tls_config(tls).unwrap();
         runtime.spawn(server.serve_with_incoming(service, listener));
-        Self { status, publish_calls, subscribe_calls, runtime: Some(runtime), pause_guard: None }
+        Self {
+            status,
+            commit_error,
+            publish_calls,
+            subscribe_calls,
+            runtime: Some(runtime),
+            pause_guard: None,
+        }
     }
 
     /// Waits for a Publish stream that carries `numbers`. Streams without a request are skipped.
@@ -211,6 +221,7 @@ impl SubscribeCall {
 struct Service {
     node: u16,
     status: watch::Receiver<proto::GetStatusResponse>,
+    commit_error: watch::Receiver<Option<Status>>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -246,6 +257,20 @@ impl BroadcastService for Service {
             node: self.node.into(),
             ..self.status.borrow().clone()
         }))
+    }
+
+    async fn list_consumers(
+        &self,
+        _: Request<proto::ListConsumersRequest>,
+    ) -> Result<Response<proto::ListConsumersResponse>, Status> {
+        Ok(Response::new(proto::ListConsumersResponse { consumers: vec![Default::default()] }))
+    }
+
+    async fn commit_cursor(
+        &self,
+        _: Request<proto::CommitCursorRequest>,
+    ) -> Result<Response<proto::CommitCursorResponse>, Status> {
+        self.commit_error.borrow().clone().map_or(Ok(Response::new(Default::default())), Err)
     }
 
     async fn get_evidence(

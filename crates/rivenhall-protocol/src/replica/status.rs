@@ -132,7 +132,10 @@ impl<'a> StatusView<'a> {
 
     fn is_disk_full(self) -> bool {
         let Replica { retention, outbox, state, .. } = self.0;
+        // The last holder has caught up since the report, so the next step frees space.
+        let is_draining = || retention.has_awaited_holder() && self.list_holders().is_empty();
         retention.is_disk_full(&outbox.space, state)
+            && (outbox.space.is_write_blocked || !is_draining())
     }
 
     fn list_holders(self) -> Vec<Holder> {

@@ -82,6 +82,9 @@ pub(crate) struct Chain {
     pub(crate) conflict_count: u64,
     /// G4
     pub(super) is_sender_abandoned: bool,
+    /// D4: how many producers the disk budget has space for. Set only on this node's own chain.
+    #[serde(skip)]
+    pub(super) max_stored_producers: Option<u64>,
 }
 
 impl Chain {

@@ -11,6 +11,7 @@ use crate::types::header::get_producer_expiry;
 use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::outline::Outline;
+use crate::types::summary::ProducerRun;
 use crate::types::warning::{LimitKind, LimitUsage};
 
 /// The results of the checks on a pending batch. Without them, a sender could make every step of
@@ -134,7 +135,7 @@ impl DurableState {
         }
         let expiry_unix_ms = Some(self.get_horizon(sender).expiry_unix_ms);
         let is_within_limit = batch.findings.rejected_expiry_unix_ms != expiry_unix_ms
-            && (batch.summary.runs.iter().all(|run| chain.get_acked_number(run.producer) > 0)
+            && (!self.has_new_producer(sender, &batch.summary.runs)
                 || chain.count_producers() < max_count);
         if !is_within_limit {
             self.get_pending_mut(sender, height).findings.rejected_expiry_unix_ms = expiry_unix_ms;
@@ -144,10 +145,36 @@ impl DurableState {
 
     /// D4: the limit that keeps the next message of `producer` out of this node's chain.
     pub(crate) fn find_reached_limit(&self, producer: &ProducerName) -> Option<LimitUsage> {
-        self.list_limit_usage(self.node, 100).find(|usage| {
-            usage.kind == LimitKind::NeededDigests
-                || self.own_chain().get_acked_number(producer.to_key()) == 0
+        let (chain, key) = (self.node, producer.to_key());
+        let is_new = || {
+            self.own_chain().get_acked_number(key) == 0
+                && !(key.is_named() && self.get_delivered_number(chain, key) > 0)
+        };
+        let (count, limit) = (
+            self.own_chain().estimate_producer_count() as u64,
+            self.own_chain().max_stored_producers.unwrap_or(u64::MAX),
+        );
+        let stored =
+            LimitUsage { chain, kind: LimitKind::StoredProducers, count, limit, holder: None };
+        (self.list_limit_usage(chain, 100).chain((count >= limit).then_some(stored)))
+            .find(|usage| usage.kind == LimitKind::NeededDigests || is_new())
+    }
+
+    /// D4. A named producer that continues from a sibling is not new: its predecessor must exist (D5).
+    pub(crate) fn has_new_producer(&self, sender: NodeId, runs: &[ProducerRun]) -> bool {
+        runs.iter().any(|run| {
+            !(run.producer.is_named() && run.first_number > 1)
+                && self.get_chain(sender).get_acked_number(run.producer) == 0
         })
+    }
+
+    pub(crate) fn set_max_stored_producers(&mut self, max_count: Option<u64>) {
+        self.chains[self.node.index()].max_stored_producers = max_count;
+    }
+
+    /// By chain, the delivered producers.
+    pub(crate) fn list_producer_counts(&self) -> Vec<u64> {
+        self.chains.iter().map(|chain| chain.producers.producer_count() as u64).collect()
     }
 
     /// The limits of which `sender` uses at least `min_percent`.

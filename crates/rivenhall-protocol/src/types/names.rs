@@ -111,6 +111,10 @@ pub struct ProducerKey {
 }
 
 impl ProducerKey {
+    pub(crate) fn is_named(&self) -> bool {
+        self.created_unix_ms() == u64::MAX
+    }
+
     pub fn new(name: &str) -> Self {
         let digest = Domain::PRODUCER.hash(name.as_bytes());
         Self {

@@ -181,3 +181,22 @@ fn g4_repeated_commit_ends_the_abandonment_of_a_current_consumer() {
     node.receive_certified_batches(&chain[1..]);
     assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
 }
+
+#[test]
+fn g4_node_is_not_full_between_the_last_release_and_the_next_maintenance_step() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
+    for peer in 1..4 {
+        node.replica.set_abandoned(CommitId(0), &Holder::Node(NodeId(peer)), true).unwrap();
+    }
+    let disk = DiskUsage { capacity_bytes: 1 << 30, ..DiskUsage::default() };
+    let awaited = Some(vec![Height(0), Height(1)]);
+    node.replica
+        .handle_maintenance(node.now, MaintenanceReport { disk, awaited, ..Default::default() });
+    let holders = vec![Holder::Consumer(parse_name("ledger"))];
+    assert_eq!(node.replica.status_view().find_outage(), Some(RefusalReason::DiskFull { holders }));
+    let cursor = Cursor::from_iter(["1:1".parse().unwrap()]);
+    node.replica.commit_cursor(CommitId(1), parse_name("ledger"), cursor).unwrap();
+    assert_eq!(node.replica.status_view().find_outage(), None);
+}

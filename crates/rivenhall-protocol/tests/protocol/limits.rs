@@ -170,6 +170,52 @@ fn d4_new_producer_above_the_limit_is_acked_once_others_are_dropped() {
 }
 
 #[test]
+fn d4_producer_that_continues_from_a_sibling_is_not_new() {
+    let fixture = Fixture::with_limits(4, 2, Limits { max_producers: 4, ..Limits::default() });
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    assert_eq!(submit_first(&mut cluster.nodes[1], &create_unnamed(1, 0)), None);
+    cluster.run_for(SECOND);
+    cluster.nodes[1].submit_numbers(77, 2..=2, "a");
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.list_sequences(1), [2; 4]);
+}
+
+#[test]
+fn d4_producers_beyond_the_disk_budget_are_refused_and_not_acked() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let names = Vec::from_iter((0..2100).map(|index| create_unnamed(index + 1, 0)));
+    let mut tip = fixture.draft_first(2).sign();
+    node.receive_certified_batches(std::slice::from_ref(&tip));
+    for chunk in names.chunks(300) {
+        let messages = chunk.iter().map(|name| create_message(name.as_str(), 1, "a"));
+        tip = messages.fold(fixture.draft_child(&tip), |draft, it| draft.add_message(it)).sign();
+        node.receive_certified_batches(std::slice::from_ref(&tip));
+    }
+    // Without acks, one batch per producer would stop at the window.
+    for (session, name) in (100..).zip(&names[..1024]) {
+        node.queue_messages(session, &[create_message(name.as_str(), 1, "a")], Cursor::default());
+    }
+    node.run_for(SECOND);
+    // The minimum of 1,024 producers applies, and peers allow twice as many.
+    let disk = DiskUsage { capacity_bytes: 1 << 20, free_bytes: 1 << 30, ..DiskUsage::default() };
+    node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+
+    let refusal = submit_first(&mut node, &names[1024]);
+    let Some(RefusalReason::LimitReached(usage)) = refusal else { panic!("{refusal:?}") };
+    assert_eq!(usage.kind, LimitKind::StoredProducers);
+    let known =
+        fixture.draft_child(&tip).add_message(create_message(names[0].as_str(), 2, "a")).sign();
+    let new = fixture.draft_child(&known).add_message(create_message("q", 1, "a")).sign();
+    node.receive_batches([&known, &new].into_iter().chain(&fixture.create_chain(1, 1, "a")));
+    assert_eq!(
+        [1, 2].map(|chain| node.get_acked_tip(chain).height),
+        [Height(1), known.header.height]
+    );
+}
+
+#[test]
 fn d4_sender_at_the_producer_limit_refuses_only_new_producers() {
     let fixture = Fixture::with_limits(4, 1, Limits { max_producers: 4, ..Limits::default() });
     let mut cluster = Cluster::new(&fixture);

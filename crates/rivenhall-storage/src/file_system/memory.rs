@@ -44,6 +44,7 @@ struct Disk {
     boot_count: u64,
     operations_until_failure: Option<u64>,
     capacity_bytes: Option<u64>,
+    full_rename_suffix: Option<&'static str>,
     sync_count: u64,
     read_bytes: u64,
     read_count: u64,
@@ -127,6 +128,11 @@ impl MemoryFileSystem {
     /// A write that would take the total file size above `capacity_bytes` stops there and fails.
     pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
         self.disk.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
+    /// Makes each rename of a file whose name ends with `suffix` fail, as in a full directory.
+    pub fn fail_renames_from(&self, suffix: &'static str) {
+        self.disk.lock().full_rename_suffix = Some(suffix);
     }
 
     /// Reverts `fail_after_operations` and `set_capacity_bytes`.
@@ -291,6 +297,9 @@ impl FileSystem for MemoryFileSystem {
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
         let mut disk = self.disk.lock();
         let inode = disk.get_inode(source)?;
+        if disk.full_rename_suffix.is_some_and(|suffix| source.ends_with(suffix)) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         disk.modify_directory(DirectoryOperation::Link {
             name: target.to_owned(),
             inode,

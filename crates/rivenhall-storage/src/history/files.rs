@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
+    Committee, Digest, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
     SnapshotHeaders,
 };
 use serde::de::DeserializeOwned;
@@ -133,6 +133,38 @@ impl Store {
             digest_bytes[chain.index()] = space.sum_bytes_above(height);
         }
         digest_bytes
+    }
+
+    /// D4: like [`Self::measure_digest_bytes`], with what the segments will add when they are retired.
+    /// The fingerprints of small messages exceed their segment.
+    pub(crate) fn forecast_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
+        let mut digest_bytes = self.measure_digest_bytes(horizon);
+        let catalog = self.catalog.read();
+        let unretired = &catalog.sealed[catalog.count_retired()..];
+        for ((chain, size_bytes), &height) in
+            self.committee.node_ids().zip(&mut digest_bytes).zip(horizon)
+        {
+            let start = if catalog.retired.get_chain(chain).height >= height {
+                &catalog.retired
+            } else {
+                let count =
+                    unretired.partition_point(|it| it.progress.get_chain(chain).height < height);
+                unretired.get(count).map_or(&catalog.progress, |it| &it.progress)
+            };
+            // G5: the outlines of skipped messages are in files already.
+            let counted =
+                start.get_chain(chain).sequence.max(catalog.progress.get_skipped(chain).sequence);
+            let message_count =
+                catalog.progress.get_chain(chain).sequence.0.saturating_sub(counted.0);
+            *size_bytes += message_count * self.get_fingerprint_bytes(chain);
+        }
+        digest_bytes
+    }
+
+    /// What one message of `chain` adds to an outline file.
+    pub(crate) fn get_fingerprint_bytes(&self, chain: NodeId) -> u64 {
+        let is_saved = self.committee.get_firm_of(chain).len() > 1 && self.get_archive().is_err();
+        if is_saved { size_of::<Digest>() as u64 } else { 0 }
     }
 
     /// A file within `headers` of which a base with those headers would not need some range.

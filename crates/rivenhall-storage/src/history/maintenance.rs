@@ -57,7 +57,19 @@ impl HistoryMaintainer {
     }
 }
 
-/// Afterwards no search and no snapshot needs the deliveries of `segment`.
+/// Moves the base past `segment`, as far as that is stable. Returns the heights above which outlines
+/// are needed.
+pub(crate) fn advance_horizon(step: &Step, segment: &SegmentSummary) -> Result<Vec<Height>> {
+    let store = &step.reader.store;
+    let _guard = store.history.write_lock.lock();
+    let end = segment.progress.to_position(&store.committee);
+    if !is_within(&end, &store.history.catalog.read().horizon) {
+        advance_base(step, &find_boundary_after(store, &end))?;
+    }
+    Ok(store.history.catalog.read().horizon.clone())
+}
+
+/// Follows [`advance_horizon`]. Afterwards no search and no snapshot needs the deliveries of `segment`.
 pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()> {
     let (reader, store) = (&step.reader.keep_segments_open(), &step.reader.store);
     let _guard = store.history.write_lock.lock();
@@ -65,7 +77,6 @@ pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()>
     if is_within(&end, &store.history.catalog.read().horizon) {
         return Ok(());
     }
-    advance_base(step, &find_boundary_after(store, &end))?;
     // G3: a retired segment is archived.
     if store.get_archive().is_ok() {
         return Ok(());
@@ -97,6 +108,7 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
         return Ok(false);
     }
     step.save_releases(&target)?;
+    let parents = Vec::from_iter(target.iter().map(|it| Height(it.0.saturating_sub(1))));
     let Base { snapshot: base, skips } = store.read_base()?;
     let snapshot = match ignore_lost(base.advance_to(
         &target,
@@ -105,6 +117,8 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
     ))? {
         Some(snapshot) => snapshot,
         None if store.defer_to_archiver(&target) => return Ok(false),
+        // S1: a damaged header at the target may still get its patch.
+        None if store.damage.is_fetching_between(&parents, &target) => return Ok(false),
         // The base or an outline is lost. The node then attests no position before its checkpoint.
         None => {
             let checkpoint = read_checkpoint(&store.directory, &store.identity.salt, committee)?;

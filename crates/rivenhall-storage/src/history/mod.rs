@@ -22,7 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use self::archived::ArchiveTask;
 use self::files::{FileSummary, OutlineFile};
-pub(crate) use self::maintenance::{HistoryMaintainer, get_snapshot_floor, save_outlines};
+pub(crate) use self::maintenance::{
+    HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
+};
 use self::space::ChainSpace;
 use crate::cache::Cache;
 use crate::directory::FileName;

@@ -16,7 +16,7 @@ use super::certificates::CertificateCache;
 use super::encoding::EncodingRound;
 use super::pace::Pace;
 use super::{Maintainer, Step};
-use crate::error::Result;
+use crate::error::{Result, ignore_lost};
 use crate::shards::{EncodedShard, ShardEntry};
 use crate::summary::{ChainProgress, SegmentSummary};
 
@@ -322,7 +322,10 @@ impl Maintainer {
         for (chain, height) in committee.node_ids().zip(&mut heights) {
             let floor = self.get_floor(chain);
             let id = RangeId { chain, number: floor.closed_range_count };
-            if step.reader.find_range_end(id)?.is_none_or(|last| last.height > *height) {
+            if ignore_lost(step.reader.find_range_end(id))?
+                .flatten()
+                .is_none_or(|last| last.height > *height)
+            {
                 *height = floor.closed_height.min(*height);
             }
         }

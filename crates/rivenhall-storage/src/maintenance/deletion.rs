@@ -15,6 +15,9 @@ use crate::manifest::{CarriedRecord, Manifest};
 use crate::segment::{Extent, Position, Segment};
 use crate::summary::SegmentSummary;
 
+/// S1: a record that no index locates is carried as this many zeros, so that a read has it repaired.
+const LOST_RECORD_BYTES: u64 = 64;
+
 type DeliveriesByChain = BTreeMap<NodeId, Vec<Arc<Delivery>>>;
 
 impl Maintainer {
@@ -53,9 +56,11 @@ impl Maintainer {
         };
         let mut moved = BTreeMap::new();
         if let Some(segment) = segment {
-            let records = step.reader.load_index(segment)?;
+            let records = ignore_lost(step.reader.load_index(segment))?;
+            let get_bytes =
+                |index| records.as_ref().map_or(LOST_RECORD_BYTES, |it| it.get_record_bytes(index));
             let indexes = live.range(segment.first_index..=segment.progress.last_index);
-            moved.extend(indexes.map(|&index| (index, records.get_record_bytes(index))));
+            moved.extend(indexes.map(|&index| (index, get_bytes(index))));
         }
         let disk = self.measure_disk()?;
         let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
@@ -101,9 +106,10 @@ impl Maintainer {
         };
         manifest.kept.values().flatten().for_each(&mut keep_delivery);
         for segment in retired {
-            if !covers_heights(&discardable, &segment.progress.to_heights()) {
-                for entry in step.reader.load_index(&segment)?.list_deliveries(segment.first_index)
-                {
+            if !covers_heights(&discardable, &segment.progress.to_heights())
+                && let Some(index) = ignore_lost(step.reader.load_index(&segment))?
+            {
+                for entry in index.list_deliveries(segment.first_index) {
                     keep_delivery(&entry.delivery);
                 }
             }
@@ -126,12 +132,12 @@ impl Maintainer {
             segment.first_index > retired_index
                 && segment.oldest_reference.is_some_and(|index| index <= retired_index)
         }) {
-            reader.query_index_at(first_index, |index| {
+            ignore_lost(reader.query_index_at(first_index, |index| {
                 live.extend(index.references());
                 let delivered =
                     index.list_deliveries(first_index).iter().map(|it| it.delivery.batch);
                 batches.extend(delivered.filter(|&batch| batch <= retired_index));
-            })?;
+            }))?;
         }
         // A certificate covers the ancestors of its batch, and one per batch would take more space
         // than the batches.
@@ -222,12 +228,9 @@ impl Step<'_> {
     /// G1: makes it durable which sealed segments are stable. After a restart, they would otherwise
     /// count as held by any peer that is down.
     pub(super) fn save_stable_segments(&self) -> Result<()> {
-        let catalog = self.reader.store.catalog.read();
-        let stable_count = (catalog.sealed)
-            .partition_point(|it| covers_heights(self.stable, &it.progress.to_heights()));
-        let heights = catalog.sealed[..stable_count].last().map(|it| it.progress.to_heights());
-        drop(catalog);
-        heights.map_or(Ok(()), |heights| self.save_releases(&heights))
+        let heights =
+            self.reader.store.catalog.read().find_progress_within(self.stable).to_heights();
+        self.save_releases(&heights)
     }
 
     /// G5: makes the peers' releases durable, unless the saved ones justify the snapshot `floor`.

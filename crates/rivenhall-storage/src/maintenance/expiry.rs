@@ -1,79 +1,73 @@
-//! G1: which segments are older than the replay retention.
+//! G1: which segments have been stable for the replay retention.
 //!
-//! The monotonic clock measures the age of what this process has written. The wall clock counts
-//! only for segments from before its start, and only as far as an [`ExpiryClock`] confirms it.
+//! Only the monotonic clock counts. A node cannot tell downtime from a wrong wall clock, so it saves
+//! the ages now and then, and continues from them after a restart.
 
 use std::collections::VecDeque;
-use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{ExpiryClock, LogIndex, MaintenanceRequest};
+use rivenhall_protocol::LogIndex;
 
-use crate::catalog::Catalog;
-use crate::summary::SegmentSummary;
+use crate::directory::FileName;
+use crate::envelope::Envelope;
+use crate::error::Result;
+use crate::store::Store;
+
+const MAGIC: &[u8; 8] = b"RVNHAGES";
+/// A restart lengthens the retention by at most one such interval, beside its downtime.
+const SAVES_PER_RETENTION: u32 = 16;
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
 
 pub(super) struct ReplayExpiry {
-    retention: Duration,
-    wall_clock: ExpiryClock,
-    /// The time for the index file of a segment that is finished now, unless it is doubtful.
-    pub(super) finished_unix_ms: Option<NonZeroU64>,
-    /// The last record from before the start of this process.
-    recovered_index: LogIndex,
-    /// The records up to this index have expired by the monotonic clock.
-    expired_index: LogIndex,
-    /// The last records of later sealed segments, each with a monotonic time at which it existed.
-    seal_times: VecDeque<(LogIndex, Duration)>,
+    /// For how long the segments up to each index have been stable, in the order of the log.
+    ages: VecDeque<(LogIndex, Duration)>,
+    /// Both are `None` before the first step.
+    updated_at: Option<Duration>,
+    saved_at: Option<Duration>,
 }
 
 impl ReplayExpiry {
-    pub(super) fn new(retention: Duration, recovered_index: LogIndex) -> Self {
-        Self {
-            retention,
-            wall_clock: ExpiryClock::new(retention),
-            finished_unix_ms: None,
-            recovered_index,
-            expired_index: LogIndex(0),
-            seal_times: VecDeque::new(),
+    /// Without an intact file, every age starts at zero.
+    pub(super) fn open(store: &Store) -> Result<Self> {
+        let file = store.directory.open_file(FileName::StableAges)?;
+        let body = file.map(|file| get_envelope(store).read_body(&file, 0)).transpose()?.flatten();
+        let ages = body.and_then(|body| postcard::from_bytes(&body).ok()).unwrap_or_default();
+        Ok(Self { ages, updated_at: None, saved_at: None })
+    }
+
+    /// Nobody holds the segments up to `stable_index`.
+    pub(super) fn advance_time(&mut self, now: Duration, stable_index: LogIndex, store: &Store) {
+        let elapsed = now.saturating_sub(self.updated_at.replace(now).unwrap_or(now));
+        let retired_index = store.catalog.read().retired.last_index;
+        let mut previous_index = retired_index;
+        self.ages.retain_mut(|(index, age)| {
+            // A segment that is held again after an abandonment starts anew.
+            (*index, *age) = (stable_index.min(*index), age.saturating_add(elapsed));
+            *index > std::mem::replace(&mut previous_index, retired_index.max(*index))
+        });
+        if stable_index > previous_index {
+            self.ages.push_back((stable_index, Duration::ZERO));
         }
     }
 
-    pub(super) fn advance_time(
-        &mut self,
-        request: &MaintenanceRequest,
-        unix_ms: u64,
-        catalog: &Catalog,
-    ) {
-        self.wall_clock.handle_reading(request.now, unix_ms);
-        self.finished_unix_ms =
-            NonZeroU64::new(unix_ms).filter(|_| self.wall_clock.is_valid_start(unix_ms));
-
-        let known_index = self.seal_times.back().map_or(self.expired_index, |&(index, _)| index);
-        let mut last_indexes = catalog.sealed.iter().map(|segment| segment.progress.last_index);
-        if let Some(index) = last_indexes.rfind(|&index| index <= request.last_index)
-            && index > known_index
-        {
-            self.seal_times.push_back((index, request.now));
-        }
-        while let Some(&(index, sealed_at)) = self.seal_times.front() {
-            if request.now.saturating_sub(sealed_at) >= self.retention {
-                self.expired_index = index;
-            } else if index > catalog.retired.last_index {
-                break;
-            }
-            self.seal_times.pop_front();
-        }
+    pub(super) fn is_expired(&self, index: LogIndex, store: &Store) -> bool {
+        let entry = self.ages.iter().find(|&&(last_index, _)| last_index >= index);
+        entry.is_some_and(|&(_, age)| age >= store.options.replay_retention)
     }
 
-    /// Whether the first of the consecutive `segments` has expired.
-    pub(super) fn is_first_expired(&self, segments: &[Arc<SegmentSummary>]) -> bool {
-        let Some(first) = segments.first() else { return false };
-        let is_expired_by_wall_clock = || {
-            // A segment without a time is at least as old as any later one.
-            (segments.iter().find_map(|segment| segment.finished_unix_ms))
-                .is_some_and(|unix_ms| Some(unix_ms.get()) <= self.wall_clock.get_expiry_unix_ms())
-        };
-        first.progress.last_index <= self.expired_index
-            || (first.progress.last_index <= self.recovered_index && is_expired_by_wall_clock())
+    pub(super) fn save_ages(&mut self, now: Duration, store: &Store) -> Result<()> {
+        let interval = (store.options.replay_retention / SAVES_PER_RETENTION)
+            .clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL);
+        if now < *self.saved_at.get_or_insert(now) + interval || self.ages.is_empty() {
+            return Ok(());
+        }
+        self.saved_at = Some(now);
+        let content = get_envelope(store).encode_value(&self.ages);
+        store.directory.replace_file(FileName::StableAges, &[&content]).map(drop)
     }
+}
+
+fn get_envelope(store: &Store) -> Envelope<'_> {
+    Envelope { magic: MAGIC, salt: &store.identity.salt }
 }

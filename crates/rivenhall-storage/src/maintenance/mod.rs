@@ -46,7 +46,6 @@ use crate::history::{HistoryMaintainer, get_snapshot_floor};
 use crate::reader::StoreReader;
 use crate::segment::Segment;
 use crate::store::Store;
-use crate::summary::SegmentSummary;
 
 /// Under pressure, a step repeats its work this often: about four segments are retired and deleted.
 /// The replica learns of the freed space only after the step, so more would delay publishes.
@@ -97,7 +96,6 @@ impl Maintainer {
         let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
         let heights = vec![Height(0); stable.len()];
         peer_releases.resize(stable.len(), PeerRelease { heights, proof: None });
-        let recovered_index = store.catalog.read().progress.last_index;
         Ok(Self {
             stable,
             peer_releases: peer_releases.into(),
@@ -107,7 +105,7 @@ impl Maintainer {
             checkpoints: Checkpoints::default(),
             compaction: Compaction::default(),
             cursors: CursorFile::open(&store)?,
-            expiry: ReplayExpiry::new(store.options.replay_retention, recovered_index),
+            expiry: ReplayExpiry::open(&store)?,
             history: HistoryMaintainer::default(),
             scrubber: Scrubber::new(&store)?,
             held_space: HeldSpaceMeter::default(),
@@ -117,14 +115,14 @@ impl Maintainer {
         })
     }
 
-    /// Blocks for a few units of each kind of work. `unix_ms` is the wall clock, which decides
-    /// only when the replay retention has passed. A full file system is not an error.
+    /// Blocks for a few units of each kind of work. The wall clock `_unix_ms` decides nothing.
+    /// A full file system is not an error.
     pub fn run_step(
         &mut self,
         request: &MaintenanceRequest,
-        unix_ms: u64,
+        _unix_ms: u64,
     ) -> Result<MaintenanceReport> {
-        self.expiry.advance_time(request, unix_ms, &self.store.catalog.read());
+        self.store.write_failure.lock().take().map_or(Ok(()), Err)?;
         raise_heights(&mut self.stable, &request.stable);
         for (index, proof) in request.peer_releases.iter().enumerate() {
             let known = &mut Arc::make_mut(&mut self.peer_releases)[index];
@@ -147,6 +145,9 @@ impl Maintainer {
             dispensable: &self.compute_dispensable_heights(),
             is_under_pressure: self.measure_disk()?.is_under_pressure(),
         };
+        let unheld_index =
+            self.store.catalog.read().find_progress_within(step.dispensable).last_index;
+        self.expiry.advance_time(request.now, unheld_index.min(request.last_index), &self.store);
         let mut report = MaintenanceReport::default();
         let is_reclaiming = match self.run_tasks(&step, &mut report) {
             Err(error) if error.is_disk_full() => self.spares.remove_spare(&self.store)?,
@@ -157,7 +158,7 @@ impl Maintainer {
         let mut unneeded = step.dispensable.to_vec();
         raise_heights(&mut unneeded, &request.released_by_all);
         let search = Step { dispensable: &unneeded, ..step };
-        report.missing_ranges = self.list_missing_ranges(&search)?;
+        report.missing_ranges = ignore_lost(self.list_missing_ranges(&search))?.unwrap_or_default();
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
         report.held = self.held_space.measure_space(&step);
         report.held.reclaimable_bytes += self.discarded.get_size_bytes();
@@ -173,7 +174,7 @@ impl Maintainer {
         drop(catalog);
         report.peer_releases = self.peer_releases.clone();
         report.stable = self.stable.clone();
-        report.digest_bytes = self.store.measure_digest_bytes(&request.horizon);
+        report.digest_bytes = self.store.forecast_digest_bytes(&request.horizon);
         report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
@@ -237,6 +238,7 @@ impl Maintainer {
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
         step.save_releases(&get_snapshot_floor(step))?;
         ignore_disk_full(step.save_stable_segments())?;
+        ignore_disk_full(self.expiry.save_ages(step.request.now, &self.store))?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
         self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;
@@ -279,11 +281,7 @@ impl Maintainer {
         let store = &self.store;
         let catalog = store.catalog.read();
         let Some(index) = catalog.unfinished.values().next().cloned() else { return Ok(false) };
-        let position = catalog.list_finished().len();
-        let summary = SegmentSummary {
-            finished_unix_ms: self.expiry.finished_unix_ms,
-            ..(*catalog.sealed[position]).clone()
-        };
+        let summary = catalog.sealed[catalog.list_finished().len()].clone();
         drop(catalog);
 
         // The index of a lost segment still names the batches to fetch again.
@@ -297,9 +295,7 @@ impl Maintainer {
         store.directory.replace_file(name, &[&index.encode_file(&summary)])?;
 
         store.indexes.insert(summary.first_index, index);
-        let mut catalog = store.catalog.write();
-        catalog.unfinished.remove(&summary.first_index);
-        catalog.sealed[position] = Arc::new(summary);
+        store.catalog.write().unfinished.remove(&summary.first_index);
         Ok(true)
     }
 }

@@ -7,8 +7,8 @@ use rivenhall_protocol::{Height, covers_heights};
 
 use super::compaction::Progress;
 use super::{Maintainer, Step};
-use crate::error::Result;
-use crate::history::save_outlines;
+use crate::error::{Result, ignore_lost};
+use crate::history::{advance_horizon, save_outlines};
 use crate::summary::SegmentSummary;
 
 impl Maintainer {
@@ -23,7 +23,9 @@ impl Maintainer {
         let catalog = self.store.catalog.read();
         let (retired, unretired) = catalog.list_finished().split_at(catalog.count_retired());
         let (oldest, next) = (retired.first().cloned(), unretired.first().cloned());
-        let is_expired = self.expiry.is_first_expired(unretired);
+        let is_expired = next
+            .as_ref()
+            .is_some_and(|it| self.expiry.is_expired(it.progress.last_index, &self.store));
         // A compaction takes space until its segment is deleted, so it runs one segment ahead at most.
         let may_retire_ahead = retired.len() == 1
             || next
@@ -62,14 +64,16 @@ impl Maintainer {
             return Ok(false);
         }
         if !covers_heights(step.dispensable, &heights) {
-            match self.compact_segment(step, segment)? {
+            match ignore_lost(self.compact_segment(step, segment))?.unwrap_or(Progress::Blocked) {
                 Progress::Done => {}
                 Progress::Incomplete => return Ok(true),
                 Progress::Blocked => return Ok(false),
             }
         }
         // D4: a batch's fingerprints may outlive it, so one that is found damaged is fetched first.
-        let is_fetching = || self.store.damage.is_fetching_within(&heights);
+        let horizon = advance_horizon(step, segment)?;
+        let may_wait = self.scrubber.may_await_patches(step, segment.first_index);
+        let is_fetching = || may_wait && self.store.damage.is_fetching_between(&horizon, &heights);
         if !is_fetching() {
             save_outlines(step, segment)?;
         }
@@ -106,5 +110,6 @@ fn is_referenced(
     let Some(source) = source else { return Ok(false) };
     let indexes = target.first_index..=target.progress.last_index;
     Ok(source.oldest_reference.is_some_and(|index| index <= *indexes.end())
-        && step.reader.load_index(source)?.references().range(indexes).next().is_some())
+        && ignore_lost(step.reader.load_index(source))?
+            .is_some_and(|it| it.references().range(indexes).next().is_some()))
 }

@@ -28,6 +28,8 @@ const MAX_DIVISOR: u64 = 16;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a short log from being read continuously.
 pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(10);
+/// Each pass queues the batches of a large lost segment again, so their fetches never all fail.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -38,6 +40,8 @@ pub(super) struct Scrubber {
     next_kept: Option<BatchId>,
     /// The repairs in the log that a restart would not undo.
     repaired_count: u64,
+    /// The segment that is retired next and the number of repairs, with the time of their last change.
+    awaited_repair: Option<((LogIndex, u64), Duration)>,
     next_step_at: Duration,
     /// The log's total at the previous step.
     logged_bytes: u64,
@@ -88,7 +92,15 @@ impl Scrubber {
             }
             self.next_step_at = step.request.now + interval;
         }
-        self.metadata.run_step(store, step.request.now)
+        self.metadata.run_step(step.reader, step.request.now)
+    }
+
+    /// False once the segment at `first_index` has waited for [`REPAIR_TIMEOUT`] without any repair.
+    pub(super) fn may_await_patches(&mut self, step: &Step, first_index: LogIndex) -> bool {
+        let (key, now) =
+            ((first_index, step.reader.store.damage.count_repaired()), step.request.now);
+        self.awaited_repair.take_if(|(awaited, _)| *awaited != key);
+        now < self.awaited_repair.get_or_insert((key, now)).1 + REPAIR_TIMEOUT
     }
 
     pub(super) fn report_damage(&mut self, step: &Step, report: &mut MaintenanceReport) {

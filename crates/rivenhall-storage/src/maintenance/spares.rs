@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rivenhall_protocol::DiskUsage;
 
-use crate::directory::FileName;
-use crate::error::{Result, StorageError};
+use crate::directory::{FileName, NamedFile};
+use crate::error::{Result, ignore_disk_full};
 use crate::identity::Identity;
 use crate::store::Store;
 use crate::summary::SegmentSummary;
@@ -28,6 +28,19 @@ const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Spare {
     pub(crate) number: u64,
     pub(crate) size_bytes: u64,
+}
+
+impl Spare {
+    /// Returns `None` if the file is missing or truncated.
+    pub(crate) fn open_file(&self, store: &Store) -> Result<Option<NamedFile>> {
+        match store
+            .directory
+            .open_file_with(FileName::Spare(self.number), store.get_append_mode())?
+        {
+            Some(file) if file.get_size_bytes()? >= self.size_bytes => Ok(Some(file)),
+            _ => Ok(None),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -86,15 +99,17 @@ impl SparePool {
         segment: &SegmentSummary,
     ) -> Result<Option<Spare>> {
         let (directory, name) = (&store.directory, FileName::Segment(segment.first_index));
+        let spare = Spare { number: self.last_number + 1, size_bytes: segment.segment_bytes };
         if self.count_spares(store) >= MAX_SPARE_COUNT
             || segment.segment_bytes < store.get_segment_bytes() / 2
             || Identity::read(directory, name)? != Some(store.identity)
+            // The manifest no longer lists the segment, so nothing would repeat the rename.
+            || ignore_disk_full(directory.rename_file(name, FileName::Spare(spare.number)))?.is_none()
         {
             return directory.remove_file(name).map(|()| None);
         }
         self.last_number += 1;
-        directory.rename_file(name, FileName::Spare(self.last_number))?;
-        Ok(Some(Spare { number: self.last_number, size_bytes: segment.segment_bytes }))
+        Ok(Some(spare))
     }
 
     /// The rename must be durable: under its old name, a start would remove the file with any
@@ -114,11 +129,8 @@ impl SparePool {
     /// Brings an incomplete spare closer to the segment size, and returns whether there was one.
     fn fill_spare(&mut self, store: &Store) -> Result<bool> {
         let Some(spare) = self.incomplete.last_mut() else { return Ok(false) };
-        let (name, segment_bytes) = (FileName::Spare(spare.number), store.get_segment_bytes());
-        let file =
-            (store.directory.open_file_with(name, store.get_append_mode())?).ok_or_else(|| {
-                StorageError::MissingSegment { path: store.directory.get_file_path(name) }
-            })?;
+        let Some(file) = spare.open_file(store)? else { return self.remove_spare(store) };
+        let segment_bytes = store.get_segment_bytes();
         let size_bytes = segment_bytes.min(spare.size_bytes + FILL_STEP_BYTES);
         match size_bytes.checked_sub(spare.size_bytes) {
             Some(fill_bytes) => {

@@ -282,6 +282,7 @@ impl StoreReader {
             && let Err(error) = store.directory.replace_file(name, &[&index.encode_file(summary)])
         {
             tracing::warn!(%error, "cannot save the rebuilt index; serving it from memory");
+            store.report_failure(error);
         }
         Ok(index)
     }

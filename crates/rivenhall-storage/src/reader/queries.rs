@@ -14,6 +14,11 @@ impl StoreReader {
         }
     }
 
+    fn check_write<T>(&self, result: Result<T>, operation: &str) -> Option<T> {
+        let result = result.inspect_err(|error| tracing::error!(%error, "cannot {operation}"));
+        result.map_err(|error| self.store.report_failure(error)).ok()
+    }
+
     /// Fails if this reader must not wait for the archive.
     pub(crate) fn check_archive_access(&self) -> Result<()> {
         self.check_medium(Medium::Archive)
@@ -30,11 +35,13 @@ impl StoreReader {
             // A peer chooses the chunk, so a failure is not worth a log line.
             Query::Attest(chunk) => Answer::Attest(self.attest_chunk(chunk).ok().flatten()),
             Query::StoreOutlines(set) => {
-                let is_stored = log_failure(self.store_outlines(set), "store outlines").is_some();
+                let is_stored =
+                    self.check_write(self.store_outlines(set), "store outlines").is_some();
                 Answer::StoreOutlines { is_stored }
             }
             Query::InstallSnapshot(snapshot) => {
-                let skips = log_failure(self.install_snapshot(&snapshot), "install a snapshot");
+                let skips =
+                    self.check_write(self.install_snapshot(&snapshot), "install a snapshot");
                 Answer::InstallSnapshot(skips.unwrap_or_default())
             }
         }

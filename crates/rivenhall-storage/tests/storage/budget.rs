@@ -186,6 +186,9 @@ fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
     });
     let Some(RefusalReason::LimitReached(usage)) = reason else { panic!("{reason:?}") };
     assert_eq!((usage.kind, usage.holder), (LimitKind::DigestBytes, Some(sibling)));
+    // The limit also counts the fingerprints of the messages that are still in the log.
+    let digest_bytes = 32 * cluster.published.get(sender).0;
+    assert!(digest_bytes < usage.limit * 3 / 2, "{digest_bytes} bytes are needed at {usage:?}");
 
     for number in 1..=BUDGET_BYTES / PAYLOAD_BYTES {
         cluster.publish(broker, "quotes", number..=number, |_| vec![7; PAYLOAD_BYTES as usize]);

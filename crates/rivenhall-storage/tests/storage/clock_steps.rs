@@ -72,10 +72,19 @@ fn forward_step_of_any_duration_does_not_shorten_the_retention() {
 #[test]
 fn retention_continues_across_a_restart_even_if_the_clock_starts_wrong() {
     for error_s in [0, 8 * DAY_S, -8 * DAY_S] {
-        let mut process = Process::start(&store_history(0).0, 80);
-        process.run_maintenance(80..85, error_s);
-        process.assert_deletion_time(85, 120..141);
+        let (file_system, mut process) = store_history(0);
+        process.run_maintenance(21..80, 0);
+        let mut process = Process::start(&file_system, 80);
+        process.run_maintenance(80..119, error_s);
+        process.assert_deletion_time(119, 120..129);
     }
+}
+
+#[test]
+fn retention_starts_when_the_last_holder_has_released_a_segment() {
+    let mut process = Process::start(&format_node(NODE), 0);
+    process.store.commit_groups(usize::MAX).unwrap();
+    process.assert_deletion_time(150, 250..251);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
-    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, ReleaseProof, Tip,
+    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, Query, ReleaseProof, Tip,
     covers_heights,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
@@ -285,4 +285,35 @@ fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
         let (floor, released) = (report.snapshot_floor.unwrap(), &report.peer_releases[1].heights);
         assert!(covers_heights(released, &floor), "floor {floor:?} is above {released:?}");
     }
+}
+
+#[test]
+fn segment_that_cannot_be_renamed_to_a_spare_is_removed() {
+    let (file_system, mut store) = store_pruned_history();
+    let name = list_files(&file_system, ".log").swap_remove(0);
+    file_system.fail_renames_from(".log");
+    store.delete_stable().unwrap();
+    assert_eq!(list_files(&file_system, &name), [""; 0]);
+}
+
+/// No replica fetches the damaged batches, so no fetch ever fails.
+#[test]
+fn lost_segment_does_not_block_deletion_for_good() {
+    let (file_system, mut store) = store_pruned_history();
+    let names = list_files(&file_system, ".log");
+    file_system.remove_file(&names[1]).unwrap();
+    for second in [20, 60, 100, 140] {
+        store.delete_stable_at(Duration::from_secs(second), 1).unwrap();
+    }
+    assert_eq!(list_files(&file_system, &names[names.len() - 3]), [""; 0]);
+}
+
+#[test]
+fn failed_sync_of_a_query_fails_the_next_step_of_maintenance() {
+    let (file_system, mut store) = store_pruned_history();
+    // The creation and the write succeed.
+    file_system.fail_after_operations(2);
+    store.reader.answer_query(Query::InstallSnapshot(store.state.to_snapshot()));
+    file_system.clear_faults();
+    assert!(matches!(store.run_maintenance(), Err(StorageError::Io { operation: "sync", .. })));
 }

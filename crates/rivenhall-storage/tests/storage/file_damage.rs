@@ -6,7 +6,9 @@ use rivenhall_protocol::{Cursor, MessageId, NodeId, Settings};
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
 use crate::cluster::{Cluster, create_committee};
-use crate::fixture::{NODE, SMALL_OPTIONS, list_files, read_file, read_from_cursor};
+use crate::fixture::{
+    NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, list_files, read_file, read_from_cursor,
+};
 
 const OPTIONS: StoreOptions = StoreOptions {
     disk_budget_bytes: 2 << 20,
@@ -203,5 +205,46 @@ fn start_restores_the_base_from_its_copy() {
         fault.apply_to(&file_system, "base");
         cluster.restart_node(NODE, file_system.clone(), Settings::default());
         assert!(read_file(&file_system, "base") == expected, "{fault:?}");
+    }
+}
+
+#[test]
+fn stable_segment_is_deleted_although_it_and_its_index_are_damaged() {
+    for fault in FAULTS {
+        let mut cluster = Cluster::with_deletions();
+        let (file_system, name) =
+            (cluster.nodes[0].file_system.clone(), &cluster.list_node_files(".log")[3]);
+        file_system.flip_bit(name, 8 * SEGMENT_HEADER_BYTES).unwrap();
+        fault.apply_to(&file_system, name);
+        let index_name = name.replace("log", "index");
+        file_system
+            .flip_bit(&index_name, 8 * read_file(&file_system, &index_name).len() as u64 - 1)
+            .unwrap();
+        cluster.restart_without_loss(&format!("{fault:?}"));
+        cluster.run_until_ready();
+        cluster.publish_until_deleted(6);
+    }
+}
+
+#[test]
+fn truncated_or_missing_file_is_not_used_as_a_spare() {
+    for fault in [Fault::Truncation, Fault::Removal] {
+        let mut cluster = Cluster::with_deletions();
+        let (file_system, spares) =
+            (cluster.nodes[0].file_system.clone(), cluster.list_node_files(".spare"));
+        let spare_bytes = read_file(&file_system, &spares[0]).len();
+        spares.iter().for_each(|name| fault.apply_to(&file_system, name));
+        fault.apply_to(&file_system, &cluster.list_node_files(".log")[3]);
+        for _ in 0..8 {
+            cluster.publish_until_deleted(0);
+            for name in cluster.list_node_files(".spare").iter().filter(|it| !spares.contains(it)) {
+                let content = read_file(&file_system, name);
+                // Each segment has one large payload, whose end a truncated file has lost.
+                let payload_bytes = content.iter().filter(|&&byte| byte == 7).count();
+                assert!(
+                    content.len() == spare_bytes && !(1 << 10..24 << 10).contains(&payload_bytes)
+                );
+            }
+        }
     }
 }

@@ -91,6 +91,7 @@ impl Retention {
         outbox: &mut Outbox,
     ) {
         outbox.space.finish_measurement(&report);
+        outbox.space.limit_producers(state);
         if let Some(archive) = &report.archive {
             holders::record_archived(&archive.heights, state, outbox);
         }
@@ -175,6 +176,11 @@ impl Retention {
     /// G4. While maintenance is still freeing space, publishes wait for it instead.
     pub(super) fn is_disk_full(&self, space: &DiskSpace, state: &DurableState) -> bool {
         space.is_write_blocked || (self.report.awaited.is_some() && space.is_low(state))
+    }
+
+    /// Whether the last step of maintenance has waited for a holder, and not for the file system.
+    pub(super) fn has_awaited_holder(&self) -> bool {
+        self.report.awaited.as_ref().is_some_and(|it| !covers_heights(&self.report.stable, it))
     }
 
     /// Whether space is low, and maintenance is still freeing some.

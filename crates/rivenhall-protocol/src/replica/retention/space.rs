@@ -54,6 +54,13 @@ const DIGEST_QUOTA: u64 = 6;
 const DIGEST_RESERVE: u64 = 2;
 /// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
 const PEER_DIGEST_QUOTA: u64 = 10;
+/// D4: producers outlive their messages too. Peers allow twice the sender's limits.
+const PRODUCER_QUOTA: u64 = 3;
+const PRODUCER_RESERVE: u64 = 1;
+/// Both copies of the checkpoint and of the base, and the reserve for two checkpoints.
+const PRODUCER_BYTES: u64 = 6 * 32;
+/// A full file system has no capacity, and its refusal must remain `DISK_FULL`.
+const MIN_PRODUCER_LIMIT: u64 = 1024;
 
 impl Committee {
     /// Every chain may exceed its share of the quota by one batch, and keeps the last quorum of its
@@ -138,13 +145,15 @@ impl MaintenanceReport {
     /// By chain, the size of its digests, and the larger of its share of `reserve` and what the
     /// other chains leave of `quota`.
     fn list_digest_limits(&self, quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
-        let (unit_bytes, sizes) = (self.disk.get_unit_bytes(), &self.digest_bytes);
-        let total_bytes: u64 = sizes.iter().sum();
-        sizes.iter().map(move |&size_bytes| {
-            let remaining_bytes = (unit_bytes * quota).saturating_sub(total_bytes - size_bytes);
-            (size_bytes, remaining_bytes.max(unit_bytes * reserve / sizes.len() as u64))
-        })
+        let unit_bytes = self.disk.get_unit_bytes();
+        list_limits(&self.digest_bytes, unit_bytes * quota, unit_bytes * reserve)
     }
+}
+
+/// Each chain's size, and the larger of its share of `reserve` and what the others leave of `quota`.
+fn list_limits(sizes: &[u64], quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
+    let (total, share) = (sizes.iter().sum::<u64>(), reserve / sizes.len().max(1) as u64);
+    sizes.iter().map(move |&size| (size, quota.saturating_sub(total - size).max(share)))
 }
 
 /// A lower bound of the free space: the last measurement, less every record since. The budget
@@ -156,6 +165,8 @@ pub(crate) struct DiskSpace {
     unmeasured_bytes: u64,
     /// D4: the chains whose digests exceed what this node acks.
     digest_limited_chains: Vec<NodeId>,
+    /// D4: the chains of which this node acks no new producer.
+    producer_limited_chains: Vec<NodeId>,
     /// G6: by chain. Empty before the first measurement.
     pub(super) allowances: Vec<ChainAllowance>,
     /// S5: by chain, the height that a settling peer waits for.
@@ -175,6 +186,7 @@ impl DiskSpace {
             usage,
             unmeasured_bytes: 0,
             digest_limited_chains: Vec::new(),
+            producer_limited_chains: Vec::new(),
             allowances: Vec::new(),
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
@@ -205,6 +217,20 @@ impl DiskSpace {
         self.digest_limited_chains = (limits.zip(0..))
             .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
             .map(|(_, chain)| NodeId(chain))
+            .collect();
+    }
+
+    /// D4: keeps one firm's producers from filling the disk for all firms.
+    pub(crate) fn limit_producers(&mut self, state: &mut DurableState) {
+        let (counts, unit) =
+            (state.list_producer_counts(), self.usage.get_unit_bytes() / PRODUCER_BYTES);
+        let list_scaled = |factor: u64| {
+            list_limits(&counts, factor * unit * PRODUCER_QUOTA, factor * unit * PRODUCER_RESERVE)
+                .map(move |(count, limit)| (count, limit.max(factor * MIN_PRODUCER_LIMIT)))
+        };
+        state.set_max_stored_producers(list_scaled(1).nth(state.node().index()).map(|it| it.1));
+        self.producer_limited_chains = (state.committee().node_ids().zip(list_scaled(2)))
+            .filter_map(|(chain, (count, limit))| (count > limit).then_some(chain))
             .collect();
     }
 
@@ -254,6 +280,7 @@ impl DiskSpace {
         let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
         let is_draining = is_deliverable || header.message_count == 0;
         let is_within_limits = (is_draining || self.can_add_digests(header.sender, state))
+            && self.can_add_producers(batch, state)
             && (self.allowances.get(header.sender.index()))
                 .is_none_or(|it| it.admits_batch(header, state));
         let is_awaited = || {
@@ -301,6 +328,15 @@ impl DiskSpace {
     /// S4: a recovery needs whatever a peer has acked, which is at most a window more.
     fn can_add_digests(&self, sender: NodeId, state: &DurableState) -> bool {
         !self.digest_limited_chains.contains(&sender) || state.is_recovering()
+    }
+
+    /// A certified batch is delivered whatever it adds.
+    fn can_add_producers(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let header = batch.header();
+        !self.producer_limited_chains.contains(&header.sender)
+            || state.is_recovering()
+            || header.height <= state.get_chain(header.sender).certified_height()
+            || !state.has_new_producer(header.sender, &batch.summary.runs)
     }
 
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
