@@ -1,10 +1,5 @@
-# Bug: ready_behind_slow_link
+# `ready_behind_slow_link`: a node stayed ready however far it was behind
 
-Found by a model tester of the running system.
+Found by a model tester of the core. Behind queueing links, a node was ready with a `lag_ms` of 137 while it was 17.5 s behind.
 
-**Symptom.** A node behind queueing links stays ready however far it is behind.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/leases-and-freshness.patch` has its analysis and any attempted
-fix, which has not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/ready_behind_slow_link.py` is expected to fail.
+The cause, the fix, the test and the cost are those of [idle_timeout_in_partition](bug-idle_timeout_in_partition.md).

@@ -1,10 +1,9 @@
-# Bug: recovering_node_compares_retries
+# `recovering_node_compares_retries`: a recovering node answered from its old log
 
-Found by a model tester of the running system.
+Found by a model tester of the clients' leads.
 
-**Symptom.** A recovering node without a quorum answers from its incomplete log instead of refusing temporarily.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/leases-and-freshness.patch` has its analysis and any attempted
-fix, which has not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/recovering_node_compares_retries.py` is expected to fail.
+- **How it showed.** A restored node without a quorum refused with `SEQUENCE_CONFLICT`, and named a used number as free.
+- **Cause.** Admission recognized a recovery by the outage's reason, and "no quorum" took precedence.
+- **Fix.** Admission is told the phase itself, and refuses temporarily unless the node is active.
+- **Test.** `s2_recovering_node_without_a_quorum_compares_no_retry` failed before.
+- **Cost.** A node that restarts without a quorum answers no retry until it has one.

@@ -1,10 +1,14 @@
-# Bug: stale_expected_sequence
+# `stale_expected_sequence`: the "next free number" already had a receipt
 
-Found by a model tester of the running system.
+Found by a model tester of recorded histories.
 
-**Symptom.** `expected_sequence` names a number that already has a receipt.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/leases-and-freshness.patch` has its analysis and any attempted
-fix, which has not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/stale_expected_sequence.py` is expected to fail.
+- **How it showed.** A node that was cut off refused with `SEQUENCE_CONFLICT` and named number 2, although its sibling had certified 2
+  and 3. A new, equal payment under 2 counted as a retry.
+- **Cause.** A comparison reported the node's local next number without a check.
+- **Fix.** The check of D6 now confirms the node's next number, whatever number the stream sends. A comparison waits up to 1 s for it.
+  Without it, equal content still gets its receipt, and other content gets a temporary refusal.
+- **Test.** `d6_lagging_node_names_no_next_number_that_has_a_receipt` failed before.
+- **Cost.** Reasoned: one round trip for a named producer's retry in a firm with several nodes.
+- **Not changed.** `GetProducer` and `producer show` report each node's own view, which can lag.
+- **Failed attempt.** The first version compared with the sibling's *current* number, which a busy sibling keeps raising, so a conflict
+  got `RECOVERING`. Only the numbers from the start of the check matter: `d6_comparison_names_a_next_number_while_a_sibling_keeps_publishing`.

@@ -1,10 +1,6 @@
-# Bug: stale_sequence_gap
+# `stale_sequence_gap`: a correct number got a final `SEQUENCE_GAP`
 
-Found by a model tester of the running system.
+Found by a model tester of the clients. A lagging node refused number 2 and named number 1, which had a receipt from its sibling.
 
-**Symptom.** A producer that restarts at its correct number gets a final SEQUENCE_GAP with a used "next free" number.
-
-**Fix.** None yet; the bug is open. `experiments/pending-fixes/leases-and-freshness.patch` has its analysis and any attempted
-fix, which has not passed the full tests.
-
-**Test.** `tests/known_bugs/scripts/stale_sequence_gap.py` is expected to fail.
+The cause and the test are those of [stale_expected_sequence](bug-stale_expected_sequence.md). A gap is now final only after the check
+of D6 has passed, and is otherwise a temporary refusal. That adds no message and no wait.

@@ -1,8 +1,9 @@
 //! Exactly-once delivery with real nodes, while nodes stop and while two nodes race (P6).
 
 use std::collections::HashSet;
+use std::time::UNIX_EPOCH;
 
-use rivenhall_client::{Cursor, NodeId, SubscribeOptions, Subscriber};
+use rivenhall_client::{Cursor, NodeId, ProducerName, SubscribeOptions, Subscriber};
 use tokio::sync::watch;
 
 use crate::*;
@@ -89,6 +90,10 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
     let live_subscribers = [0, 1, 2, 3].map(|index| subscribe_at(index, Cursor::default()));
 
     // Each round gives the same messages to both nodes at once, until enough were certified twice.
+    // The producer is unnamed, because D6 lets only one node at a time send a named one's numbers.
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let name = Some(ProducerName::new_unnamed(unix_ms, [1; 16]));
+    let create_options = |number| ProducerOptions { name: name.clone(), ..create_options(number) };
     let options = ProducerOptions { request_certificates: true, ..create_options(1) };
     let producers = [0, 1].map(|index| clients[index].create_producer(options.clone()).unwrap());
     let (mut order_count, mut raced_ids) = (0, Vec::new());
@@ -145,6 +150,26 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
         read_order(&mut failover_subscriber, number).await;
     }
     assert_eq!(failover_subscriber.failover_count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn racing_retries_of_a_named_producer_succeed_without_a_refusal() {
+    let cluster = Cluster::start().await;
+    let clients = [connect_to_node(&cluster, 0).await, connect_to_node(&cluster, 1).await];
+    let producers = clients.each_ref().map(|it| it.create_producer(create_options(1)).unwrap());
+    let race = async {
+        for round in 0..60 {
+            let numbers = [1, 2, 3, 4, 5].map(|offset| 5 * round + offset);
+            let first_outcomes = publish_orders(&producers[0], numbers).await;
+            let second_outcomes = publish_orders(&producers[1], numbers).await;
+            for (first, second) in first_outcomes.into_iter().zip(second_outcomes) {
+                let (first, second) = (expect_receipt(first).await, expect_receipt(second).await);
+                assert_eq!(first.fingerprint, second.fingerprint);
+            }
+        }
+    };
+    run_with_timeout(race).await;
+    assert_eq!(producers.map(|it| it.get_counters().retry_count), [0, 0]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

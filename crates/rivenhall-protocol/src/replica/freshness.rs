@@ -3,12 +3,14 @@
 //!
 //! The node repeats one check: it takes the heights that its peers report as a target, and measures
 //! how long it needs to deliver them durably. A time, unlike a count of batches, does not grow with
-//! the load.
+//! the load. `probes` bounds the age of those reports.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::broadcast::tally::{Tally, select_height};
+use super::outbox::Outbox;
+use super::probes::Prober;
 use crate::state::DurableState;
 use crate::{Height, LogIndex, NodeId, PeerMessage};
 
@@ -41,7 +43,8 @@ pub enum Staleness {
 pub struct Freshness {
     /// `None` if the node is current.
     pub staleness: Option<Staleness>,
-    /// The node has durably delivered everything that `f+1` peers had reported by this time.
+    /// The node has durably delivered everything that `f+1` peers had reported by this time, and
+    /// everything that `q-1` peers had delivered.
     pub verified_at: Option<Duration>,
 }
 
@@ -73,10 +76,16 @@ pub(super) struct FreshnessTracker {
     /// A sum of ticks, so that a pause of the process is not blamed on the disk.
     stall_duration: Duration,
     next_tick_at: Duration,
+    pub(super) prober: Prober,
 }
 
 impl FreshnessTracker {
+    pub(super) fn new(nonce: u128) -> Self {
+        Self { prober: Prober::new(nonce), ..Self::default() }
+    }
+
     pub(super) fn handle_connected(&mut self, peer: NodeId) {
+        self.prober.handle_connected(peer);
         self.connections.insert(peer, Connection::default());
     }
 
@@ -103,7 +112,7 @@ impl FreshnessTracker {
     pub(super) fn get_freshness(&self, quorum: usize) -> Freshness {
         let staleness = if self.stall_duration >= STALE_THRESHOLD {
             Some(Staleness::DiskStalled)
-        } else if self.is_caught_up {
+        } else if self.is_caught_up && self.prober.is_confirmed {
             None
         } else if let report_count = self.list_reporters().count()
             && report_count < quorum - 1
@@ -112,7 +121,7 @@ impl FreshnessTracker {
         } else {
             Some(Staleness::Behind)
         };
-        Freshness { staleness, verified_at: self.verified_at }
+        Freshness { staleness, verified_at: self.verified_at.min(self.prober.confirmed_at) }
     }
 
     pub(super) fn advance(
@@ -120,13 +129,15 @@ impl FreshnessTracker {
         now: Duration,
         tally: &Tally,
         state: &DurableState,
-        durable_index: LogIndex,
+        outbox: &mut Outbox,
     ) {
         if now < self.next_tick_at {
             return;
         }
         self.next_tick_at = now + TICK_INTERVAL;
         self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
+        self.prober.handle_tick(now, self.connections.keys().copied(), state, outbox);
+        let durable_index = outbox.durable_index();
         self.update_stall(durable_index, state.last_index());
         self.finish_check(now, durable_index, state.committee().repair_delay());
         let reporters = Vec::from_iter(self.list_reporters());

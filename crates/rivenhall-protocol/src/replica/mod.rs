@@ -11,6 +11,7 @@ mod fetch;
 mod freshness;
 mod outbox;
 mod peers;
+mod probes;
 mod publish;
 mod recovery;
 mod relay;
@@ -128,7 +129,7 @@ impl Replica {
             forwarder: Forwarder::new(topology),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
-            freshness: FreshnessTracker::default(),
+            freshness: FreshnessTracker::new(nonce),
             timeout: None,
             state,
         };
@@ -150,6 +151,10 @@ impl Replica {
         }
         if self.recovery.is_halted() {
             return;
+        }
+        // A probe is no sign that the peer's feeds work (R6), and starts no scan.
+        if let PeerMessage::Probe(probe) = message {
+            return self.freshness.prober.handle_probe(now, peer, probe);
         }
         self.fetcher.handle_message(now, &message, &self.tally);
         self.snapshots.activate(now);
@@ -183,17 +188,12 @@ impl Replica {
             PeerMessage::Recovery(message) => {
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
-            PeerMessage::NumberCheck(NumberCheck::Request { round, producers }) => {
-                // D6: a node that cannot sign yet may have forgotten acks (S2).
-                if self.recovery.can_sign() {
-                    let get_number = |producer| state.get_sibling_number(peer, producer);
-                    let response = NumberCheck::new_response(round, &producers, get_number);
-                    outbox.send_immediately(peer, PeerMessage::NumberCheck(response));
-                }
+            // D6: a node that cannot sign yet may have forgotten acks (S2).
+            PeerMessage::NumberCheck(NumberCheck::Request { .. }) if !self.recovery.can_sign() => {}
+            PeerMessage::NumberCheck(check) => {
+                self.batcher.handle_check(now, peer, check, state, outbox)
             }
-            PeerMessage::NumberCheck(NumberCheck::Response { round, numbers }) => {
-                self.batcher.handle_check_response(peer, round, numbers, state);
-            }
+            PeerMessage::Probe(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
             }
@@ -269,6 +269,7 @@ impl Replica {
     pub fn handle_disconnected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = false;
         self.freshness.handle_disconnected(peer);
+        self.batcher.handle_disconnected(peer);
         self.forwarder.handle_disconnected(peer);
     }
 
@@ -324,6 +325,11 @@ impl Replica {
 
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
+        self.freshness.prober.unix_ms = Some(unix_ms);
+        // An expiry cannot be undone, so a clock that is ahead of the peers' does not count.
+        let peer_unix_ms =
+            self.freshness.prober.compute_peer_unix_ms(self.state.committee().max_faulty());
+        let unix_ms = unix_ms.min(peer_unix_ms.unwrap_or(u64::MAX));
         if self.expiry_clock.handle_reading(now, unix_ms)
             && let Some(latest_unix_ms) = self.expiry_clock.get_expiry_unix_ms()
             && let Some(expiry_unix_ms) = self.state.find_useful_expiry(latest_unix_ms)
@@ -441,7 +447,10 @@ impl Replica {
         self.advance_dissemination(now);
         let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
         retention.request_maintenance(now, (recovery, snapshots), fetcher, tally, state, outbox);
-        self.freshness.advance(now, &self.tally, &self.state, self.outbox.durable_index());
+        if self.recovery.can_sign() {
+            self.freshness.prober.send_responses(&self.state, &mut self.outbox);
+        }
+        self.freshness.advance(now, &self.tally, &self.state, &mut self.outbox);
         if self.status_view().get_freshness().staleness.is_none() {
             self.snapshots.handle_current();
         }
@@ -516,6 +525,7 @@ impl Replica {
     /// Returns whether it signed an ack.
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.status_view().find_outage();
+        self.batcher.is_log_complete = self.phase() == Phase::Active;
         let Self { key, state, outbox, pacer, tally, .. } = self;
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);

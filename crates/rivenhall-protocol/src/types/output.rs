@@ -104,8 +104,29 @@ pub struct Comparison {
     pub producer: ProducerName,
     pub first_number: u64,
     pub fingerprints: Vec<Digest>,
-    /// The producer's next free number, which a conflict names.
+    /// The producer's next free number, which a conflict names, or [`Self::UNCONFIRMED_NUMBER`].
     pub next_number: u64,
+}
+
+impl Comparison {
+    /// D6: no check has confirmed the node's next number.
+    pub const UNCONFIRMED_NUMBER: u64 = 0;
+
+    /// The refusal of `first_number`, whose content is not known to be equal.
+    pub fn to_refusal(&self, first_number: u64, reason: RefusalReason) -> Refusal {
+        let (next_number, reason) = match reason {
+            _ if self.next_number != Self::UNCONFIRMED_NUMBER => (self.next_number, reason),
+            RefusalReason::SequenceConflict { .. } => {
+                (first_number, RefusalReason::NumberUnconfirmed)
+            }
+            // Clients take a number below `next_number` as unknown.
+            _ => (
+                self.first_number + self.fingerprints.len() as u64,
+                RefusalReason::NumberUnconfirmed,
+            ),
+        };
+        Refusal { first_number, next_number, reason }
+    }
 }
 
 /// This session's messages from `first_number` on will never be sent.

@@ -6,6 +6,7 @@ pub(crate) mod datagram;
 pub(crate) mod feed;
 pub(crate) mod number_check;
 pub(crate) mod parity;
+pub(crate) mod probe;
 pub(crate) mod recovery_message;
 pub(crate) mod send_queue;
 pub(crate) mod snapshot_message;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::codec::Encoded;
 use self::feed::RelayRequest;
 use self::number_check::NumberCheck;
+use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
 use crate::crypto::Digest;
@@ -57,6 +59,7 @@ pub enum PeerMessage {
     ShareExceeded(bool),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
+    Probe(Probe),
     /// C2: how far the sender and its subscribers are behind.
     LagReport {
         lag_ms: u16,
@@ -124,6 +127,7 @@ enum Frame<'a> {
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
     LagReport(u16),
+    Probe(Probe),
 }
 
 impl Frame<'_> {
@@ -171,6 +175,7 @@ impl PeerMessage {
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
+            Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
             Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
@@ -255,6 +260,7 @@ impl PeerMessage {
             }
             Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
+            Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
             Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),

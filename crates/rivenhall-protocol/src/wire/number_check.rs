@@ -14,6 +14,16 @@ pub struct CheckRound {
     pub index: u64,
 }
 
+/// Whether a sibling of the requester has checked the same producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rivalry {
+    None,
+    /// It may hold a lease.
+    Recent,
+    /// It is also connected, and may be about to send.
+    Active,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NumberCheck {
     /// Asks for each producer's highest number on the chains of the requester's siblings.
@@ -24,6 +34,12 @@ pub enum NumberCheck {
     Response {
         round: CheckRound,
         numbers: Vec<(SessionId, u64)>,
+    },
+    /// The part of a response whose producers have a rival.
+    Contested {
+        round: CheckRound,
+        numbers: Vec<(SessionId, u64)>,
+        rivalry: Rivalry,
     },
 }
 
@@ -43,7 +59,7 @@ impl NumberCheck {
     pub(crate) fn validate(self) -> Result<Self, PeerFault> {
         let entry_count = match &self {
             Self::Request { producers, .. } => producers.len(),
-            Self::Response { numbers, .. } => numbers.len(),
+            Self::Response { numbers, .. } | Self::Contested { numbers, .. } => numbers.len(),
         };
         ensure(entry_count <= Self::MAX_ENTRIES, postcard::Error::DeserializeBadEncoding)?;
         Ok(self)

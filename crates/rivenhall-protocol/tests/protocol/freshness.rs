@@ -135,3 +135,25 @@ fn c1_paused_process_checks_again_and_does_not_blame_its_disk() {
     node.now += 60 * SECOND;
     assert_eq!(find_staleness_after(&mut node, Duration::ZERO), Some(Staleness::Behind));
 }
+
+#[test]
+fn c1_node_behind_silent_or_slow_links_verifies_nothing_and_becomes_stale() {
+    for input_delay in [None, Some(8 * SECOND)] {
+        let mut cluster = Cluster::new(&Fixture::new());
+        cluster.run_for(6 * SECOND);
+        let get_freshness = |it: &Cluster| it.nodes[0].replica.status_view().get_freshness();
+        assert_eq!(get_freshness(&cluster).staleness, None);
+        let cut_at = cluster.nodes[0].now;
+        for number in 1..=20 {
+            cluster.nodes[1].submit_numbers(1, number..=number, "a");
+            cluster.run_with_network(SECOND, |_, destination, _| {
+                if destination == 0 { input_delay } else { Some(MILLISECOND) }
+            });
+            let freshness = get_freshness(&cluster);
+            assert!(number > 7 || freshness.verified_at <= Some(cut_at), "{freshness:?}");
+            assert!(number < 6 || freshness.staleness.is_some(), "current after {number} s");
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!(get_freshness(&cluster).staleness, None);
+    }
+}

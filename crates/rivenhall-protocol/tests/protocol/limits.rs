@@ -233,3 +233,12 @@ fn d4_sender_at_the_producer_limit_refuses_only_new_producers() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_sequences(0), [2; 4]);
 }
+
+#[test]
+fn d1_clock_that_is_ahead_of_its_peers_moves_no_expiry_time_into_the_future() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    submit_first(&mut cluster.nodes[0], &create_unnamed(4900, 0));
+    report_clock(&mut cluster, &[1, 2, 3], &[100]);
+    report_clock(&mut cluster, &[0], &[5000; 3]);
+    assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(108, 0)), None);
+}

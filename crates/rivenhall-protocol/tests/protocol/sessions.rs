@@ -120,7 +120,8 @@ fn d5_message_waits_for_predecessor_after_and_requires_until_its_timeout() {
     let independent = create_message("q", 1, "a");
     let requiring = Message { requires: vec![requirement.clone()].into(), ..independent.clone() };
     for (message, after, reason) in [
-        (create_message("p", 2, "a"), Cursor::default(), RefusalReason::SequenceGap),
+        // D6: the acked predecessor may have a receipt, so no refusal may name its number as free.
+        (create_message("p", 2, "a"), Cursor::default(), RefusalReason::NumberUnconfirmed),
         (independent, Cursor::from_iter([id]), RefusalReason::MissingMessage(id)),
         (requiring, Cursor::default(), RefusalReason::MissingRequirement(requirement)),
     ] {

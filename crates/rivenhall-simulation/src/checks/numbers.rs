@@ -74,14 +74,8 @@ pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
             let mut messages = batches.flat_map(|known| known.batch.messages());
             messages.any(|it| (it.producer, it.producer_sequence) == (producer, number - 1))
         };
-        // A lease relies on the clocks' rates, and on one stream having sent the predecessor.
-        let is_lease_void = has_sent_predecessor(node)
-            && (receipt.has_clock_jumped
-                || world
-                    .committee
-                    .get_firm_of(node)
-                    .iter()
-                    .any(|&it| it != node && has_sent_predecessor(it)));
+        // A lease relies on the clocks' rates.
+        let is_lease_void = has_sent_predecessor(node) && receipt.has_clock_jumped;
         let is_superseded =
             world.list_honest_machines().filter_map(|it| it.process.as_ref()).any(|process| {
                 process.replica.durable_state().get_incarnation(receipt.sender)

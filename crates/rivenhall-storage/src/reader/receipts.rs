@@ -31,7 +31,7 @@ impl StoreReader {
         } else {
             RefusalReason::TooOldToCompare { producer, number }
         };
-        let refusal = Refusal { first_number: number, next_number: comparison.next_number, reason };
+        let refusal = comparison.to_refusal(number, reason);
         Ok((receipts, Some(refusal)))
     }
 

@@ -31,6 +31,8 @@ pub(crate) struct Draft<'a> {
     state: &'a DurableState,
     /// Why the node accepts no new message at all.
     outage: Option<RefusalReason>,
+    /// S2: if false, there is an outage, and the log may lack this node's own messages.
+    is_log_complete: bool,
     fields: HeaderFields,
     builder: BatchBuilder,
     /// Each producer's highest number in `builder`.
@@ -42,7 +44,11 @@ pub(crate) struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub(crate) fn new(state: &'a DurableState, outage: Option<RefusalReason>) -> Self {
+    pub(crate) fn new(
+        state: &'a DurableState,
+        outage: Option<RefusalReason>,
+        is_log_complete: bool,
+    ) -> Self {
         let (chain, committee) = (state.own_chain(), state.committee());
         let limits = committee.limits();
         let free_bytes = committee.get_window_bytes().saturating_sub(chain.pending_bytes());
@@ -51,6 +57,7 @@ impl<'a> Draft<'a> {
         Self {
             state,
             outage,
+            is_log_complete,
             fields: HeaderFields {
                 producer_expiry_unix_ms: state.producer_expiry_unix_ms(),
                 ..HeaderFields::new_child(
@@ -113,7 +120,7 @@ impl<'a> Draft<'a> {
     pub(crate) fn decide(&mut self, submission: &mut Submission, is_cleared: bool) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
         // S2: the log may lack the producer's numbers.
-        if let Some(reason @ RefusalReason::Recovering(_)) = &self.outage {
+        if let Some(reason) = self.outage.as_ref().filter(|_| !self.is_log_complete) {
             return Decision::Refuse(reason.clone());
         }
         let next_number = self.get_next_number(producer);

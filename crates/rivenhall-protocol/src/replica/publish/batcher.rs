@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Draft;
-use super::clearance::{CheckSender, Clearance};
+use super::clearance::{CheckSender, Claim, Clearance};
 use super::handover::Handovers;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
 use super::wait_list::WaitList;
@@ -19,11 +19,12 @@ use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
 use crate::types::ids::{Height, NodeId};
-use crate::types::names::ProducerName;
+use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::output::{ClientId, Outgoing, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
+use crate::wire::PeerMessage;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
-use crate::wire::number_check::CheckRound;
+use crate::wire::number_check::{CheckRound, NumberCheck, Rivalry};
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
 /// batch. They are then released before their segment is deleted.
@@ -63,6 +64,10 @@ struct Admission {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Batcher {
     sessions: BTreeMap<SessionId, (ClientId, Session)>,
+    /// The sessions that have a clearance.
+    sessions_by_producer: BTreeSet<(ProducerKey, SessionId)>,
+    /// S2: whether the log holds everything that this node has sent.
+    pub(crate) is_log_complete: bool,
     /// One turn per runnable session.
     run_queue: Vec<Turn>,
     /// The highest finish time that has been served.
@@ -96,7 +101,7 @@ impl Batcher {
         state: &DurableState,
     ) -> Self {
         let has_siblings = state.committee().get_firm_of(state.node()).len() > 1;
-        let check_sender = CheckSender::new(nonce, state.committee());
+        let check_sender = CheckSender::new(nonce, state);
         Self { max_queued_bytes, is_striping, has_siblings, check_sender, ..Self::default() }
     }
 
@@ -108,6 +113,7 @@ impl Batcher {
         let has_capacity = self.queued_bytes < self.max_queued_bytes;
         self.sessions.entry(id).or_insert_with(|| {
             let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
+            self.sessions_by_producer.extend(clearance.as_ref().map(|it| (it.producer(), id)));
             (submission.client, Session::new(clearance))
         });
         self.update_session(id, |session| session.push_submission(submission, has_capacity));
@@ -132,15 +138,83 @@ impl Batcher {
             self.run_queue.retain(|turn| turn.session != id);
             self.wait_list.remove(id);
             self.handovers.remove(id);
+            if let Some(clearance) = session.clearance {
+                self.sessions_by_producer.remove(&(clearance.producer(), id));
+            }
         }
     }
 
+    pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
+        self.check_sender.rivals.handle_disconnected(peer);
+    }
+
     /// D6
-    pub(crate) fn handle_check_response(
+    pub(crate) fn handle_check(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        check: NumberCheck,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        match check {
+            NumberCheck::Request { round, producers } => {
+                let mut parts = BTreeMap::<_, Vec<_>>::new();
+                for (id, producer) in producers {
+                    let claim = self.answer_check(now, peer, producer, state);
+                    parts.entry(claim.rivalry).or_default().push((id, claim.number));
+                }
+                for (rivalry, numbers) in parts {
+                    let response = match rivalry {
+                        Rivalry::None => NumberCheck::Response { round, numbers },
+                        _ => NumberCheck::Contested { round, numbers, rivalry },
+                    };
+                    outbox.send_immediately(peer, PeerMessage::NumberCheck(response));
+                }
+            }
+            NumberCheck::Response { round, numbers } => {
+                self.handle_check_response(peer, round, numbers, Rivalry::None, state);
+            }
+            NumberCheck::Contested { round, numbers, rivalry } => {
+                self.handle_check_response(peer, round, numbers, rivalry, state);
+            }
+        }
+    }
+
+    /// A sibling learns the actual number only once this node's sessions have lost their clearances.
+    fn answer_check(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        producer: ProducerKey,
+        state: &DurableState,
+    ) -> Claim {
+        let rivals = &mut self.check_sender.rivals;
+        rivals.handle_request(now, peer, producer);
+        let rivalry = rivals.find_rivalry(now, peer, producer, state.committee());
+        let mut is_yielding = true;
+        if state.committee().get_firm_of(state.node()).contains(&peer) {
+            let keys = (producer, SessionId(0))..=(producer, SessionId(u64::MAX));
+            let mut ids = BTreeSet::from_iter(self.sessions_by_producer.range(keys).map(|it| it.1));
+            let mut clearances = ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
+            is_yielding = !clearances.any(|it| it.has_priority(now, state.node(), peer));
+            ids.retain(|id| {
+                let (_, session) = self.sessions.get_mut(id).expect("an indexed session is open");
+                session.clearance.iter_mut().for_each(|it| it.handle_rival(is_yielding));
+                session.is_awaiting_clearance()
+            });
+            self.wake_sessions(ids);
+        }
+        let number = if is_yielding { state.get_sibling_number(peer, producer) } else { u64::MAX };
+        Claim { number, rivalry }
+    }
+
+    fn handle_check_response(
         &mut self,
         peer: NodeId,
         round: CheckRound,
         numbers: Vec<(SessionId, u64)>,
+        rivalry: Rivalry,
         state: &DurableState,
     ) {
         if !self.check_sender.accept_response(peer, round) {
@@ -148,7 +222,7 @@ impl Batcher {
         }
         let passed = numbers.into_iter().filter_map(|(id, number)| {
             let clearance = self.sessions.get_mut(&id)?.1.clearance.as_mut()?;
-            clearance.handle_claim(peer, round, number, state).then_some(id)
+            clearance.handle_claim(peer, round, Claim { number, rivalry }, state).then_some(id)
         });
         let ids = BTreeSet::from_iter(passed);
         // A draft that only started checks does not count against the batch interval.
@@ -158,10 +232,10 @@ impl Batcher {
         self.wake_sessions(ids);
     }
 
-    fn renew_clearances(&mut self, now: Duration) {
+    fn renew_clearances(&mut self, now: Duration, state: &DurableState) {
         let clearances = (self.sessions.iter_mut())
             .filter_map(|(&id, (_, session))| Some((id, session.clearance.as_mut()?)));
-        if self.check_sender.renew_clearances(now, clearances) {
+        if self.check_sender.renew_clearances(now, clearances, state) {
             // A sibling's batch that a session waits for may be forked or superseded by now.
             let waiting = self.sessions.iter().filter(|(_, (_, it))| it.is_awaiting_clearance());
             self.wake_sessions(waiting.map(|(&id, _)| id).collect());
@@ -172,6 +246,9 @@ impl Batcher {
     pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
         if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
             let (header, runs) = (&batch.header, &batch.summary.runs);
+            if self.has_siblings && delivery.is_own_firm {
+                self.handovers.handle_delivery(runs);
+            }
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
         }
     }
@@ -216,6 +293,7 @@ impl Batcher {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
+        self.handovers.advance(now, state);
         let delivered_height = state.own_chain().delivered_height();
         while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
             self.admissions.pop_front_if(|admission| admission.height <= delivered_height)
@@ -226,9 +304,15 @@ impl Batcher {
             };
             if let Some((_, session)) = self.sessions.get_mut(&id) {
                 session.handle_certified(receipts.len());
-                let producer = session.clearance.as_ref().map(Clearance::producer);
                 let event = SessionEvent::Certified(receipts);
-                self.handovers.push_event(now, id, producer, event, state, outbox);
+                self.handovers.push_event(
+                    now,
+                    id,
+                    session.clearance.as_ref(),
+                    event,
+                    state,
+                    outbox,
+                );
             }
         }
     }
@@ -242,7 +326,9 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         self.check_sender.send_requests(now, state, outbox);
-        self.handovers.release_events(now, tally, outbox);
+        let has_lease =
+            |id| self.sessions[&id].1.clearance.as_ref().is_some_and(|it| it.has_lease(now));
+        self.handovers.release_events(now, has_lease, tally, state, outbox);
     }
 
     /// Makes a batch due with the next ack, so that both share their writes.
@@ -272,7 +358,8 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
-        self.renew_clearances(now);
+        self.check_sender.rivals.advance(now);
+        self.renew_clearances(now, state);
         // D4, G4: empty batches release the fingerprints that cause these outages.
         let may_send = matches!(
             outage,
@@ -292,7 +379,7 @@ impl Batcher {
             (now, now + pacer.batch_interval(), false);
         let split_bytes = self.choose_split_bytes(state);
         loop {
-            let mut draft = Draft::new(state, outage.clone());
+            let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
             draft.limit_body(outbox.space.get_publishable_bytes(state));
             draft.split_at(split_bytes);
             let unsynced_bytes =
@@ -380,14 +467,19 @@ impl Batcher {
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
         match session.fill_draft(now, draft, &mut receipts) {
             Some(Pause::Event(event)) => {
-                let producer = session.clearance.as_ref().map(Clearance::producer);
-                self.handovers.push_event(now, id, producer, event, draft.state(), outbox);
+                if let (SessionEvent::Compare(_), Some(clearance)) =
+                    (&event, &mut session.clearance)
+                {
+                    self.check_sender.request_lease(now, id, clearance, draft.state());
+                }
+                let clearance = session.clearance.as_ref();
+                self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
             }
             Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
             None => {}
         }
         if let Some(clearance) = &mut session.clearance {
-            self.check_sender.request_clearance(now, id, clearance);
+            self.check_sender.request_clearance(now, id, clearance, draft.state());
         }
         let size_bytes = old_bytes - session.queued_bytes();
         self.queued_bytes -= size_bytes;

@@ -1,12 +1,14 @@
 //! D6: makes sure that no sibling has certified a named producer's number before this node uses it.
 //!
 //! A *check* asks peers for the producer's highest number on the siblings' chains. Once it passes,
-//! it clears the messages that were queued at its start. It also grants a *lease*, under which a
-//! session continues its own messages without a round trip. `handover` makes the lease safe.
+//! it clears the messages that were queued at its start. Without a rival it also grants a *lease*,
+//! under which a session continues its own messages without a round trip. At most one node of a
+//! firm holds a producer's lease: a node gives it up before it reports a number to a sibling.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::rivals::Rivals;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::committee::Committee;
@@ -15,9 +17,9 @@ use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
-use crate::wire::number_check::{CheckRound, NumberCheck};
+use crate::wire::number_check::{CheckRound, NumberCheck, Rivalry};
 
-/// From the start of a check. It is also the longest delay of a receipt at a handover (D7).
+/// From the start of a check. It is also the longest delay of a receipt without a lease (D7).
 ///
 /// While a sibling is silent or slow, every renewal goes to all peers. So the lease is 1 s up to 192
 /// nodes, 2 s at 256 and 3 s at 1,000.
@@ -41,8 +43,20 @@ struct Scope {
 struct Check {
     scope: Scope,
     first_round_index: u64,
-    /// The highest number that each peer has reported.
-    claims: BTreeMap<NodeId, u64>,
+    claims: BTreeMap<NodeId, Claim>,
+    /// What this node itself knows.
+    rivalry: Rivalry,
+    /// The lowest number that this node has held for the siblings' chains since the start.
+    own_number: u64,
+    /// It has cleared its messages, and further claims may still grant the lease.
+    has_passed: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    /// The producer's highest number at the peer.
+    pub(super) number: u64,
+    pub(super) rivalry: Rivalry,
 }
 
 /// Which numbers one session may use.
@@ -54,7 +68,11 @@ pub(super) struct Clearance {
     end_number: u64,
     /// Whether this session has put the predecessor of `next_number` into a batch.
     is_continuing: bool,
+    /// The first queued message has waited so long that a rival is taken to be dead or faulty.
+    is_overdue: bool,
     cleared: Scope,
+    /// A check has confirmed the next free number for the queued messages below this number.
+    confirmed_end_number: u64,
     pending: Option<Check>,
 }
 
@@ -66,7 +84,9 @@ impl Clearance {
             next_number: first.first_number,
             end_number: first.first_number,
             is_continuing: false,
+            is_overdue: false,
             cleared: Scope::default(),
+            confirmed_end_number: 0,
             pending: None,
         })
     }
@@ -81,7 +101,31 @@ impl Clearance {
 
     /// The messages before `next_number` have left the queue, for a batch or else a comparison.
     pub(super) fn handle_dequeued(&mut self, next_number: u64, is_admitted: bool) {
-        (self.next_number, self.is_continuing) = (next_number, is_admitted);
+        (self.next_number, self.is_continuing, self.is_overdue) = (next_number, is_admitted, false);
+    }
+
+    pub(super) fn handle_refused(&mut self) {
+        self.end_number = self.next_number;
+    }
+
+    pub(super) fn has_lease(&self, now: Duration) -> bool {
+        now < self.cleared.lease_expires_at
+    }
+
+    /// Whether the session keeps its check against that of `sibling`. Of two nodes that check at
+    /// once, the lower one does.
+    pub(super) fn has_priority(&self, now: Duration, node: NodeId, sibling: NodeId) -> bool {
+        let is_checking = self.get_open_check().is_some() && !self.is_within(self.cleared, now);
+        self.next_number < self.end_number && (self.is_overdue || (is_checking && node < sibling))
+    }
+
+    /// A sibling checks the producer. `is_yielding` says that it is told the actual number.
+    pub(super) fn handle_rival(&mut self, is_yielding: bool) {
+        if is_yielding {
+            (self.cleared, self.pending, self.is_continuing) = (Scope::default(), None, false);
+        } else if let Some(check) = &mut self.pending {
+            check.rivalry = Rivalry::Active;
+        }
     }
 
     /// Returns whether the claim lets the pending check pass.
@@ -89,45 +133,91 @@ impl Clearance {
         &mut self,
         peer: NodeId,
         round: CheckRound,
-        number: u64,
+        claim: Claim,
         state: &DurableState,
     ) -> bool {
         if let Some(check) = self.pending.as_mut().filter(|it| round.index >= it.first_round_index)
         {
-            check.claims.insert(peer, number);
+            // Any number from after the start will do, and a busy sibling keeps raising it.
+            let number =
+                check.claims.get(&peer).map_or(claim.number, |it| it.number.min(claim.number));
+            check.claims.insert(peer, Claim { number, ..claim });
         }
-        self.try_pass_check(state)
+        let was_confirmed = self.is_confirmed();
+        self.try_pass_check(state) || self.is_confirmed() != was_confirmed
+    }
+
+    /// Whether this node's next number for the producer had no receipt when the first queued
+    /// message arrived. A sibling's later messages do not change that.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.next_number < self.confirmed_end_number
     }
 
     /// Whether the first queued message may enter a batch.
-    pub(super) fn is_cleared(&mut self, now: Duration, state: &DurableState) -> bool {
+    pub(super) fn is_cleared(
+        &mut self,
+        now: Duration,
+        is_overdue: bool,
+        state: &DurableState,
+    ) -> bool {
+        self.is_overdue = is_overdue;
         self.try_pass_check(state);
-        self.is_within(self.cleared, now)
-            && state.get_sibling_number(state.node(), self.producer) < self.next_number
+        let is_cleared = self.is_within(self.cleared, now)
+            && state.get_sibling_number(state.node(), self.producer)
+                <= self.get_reached_number(state);
+        self.is_overdue &= !is_cleared;
+        is_cleared
+    }
+
+    fn get_reached_number(&self, state: &DurableState) -> u64 {
+        state.get_reached_number(state.node(), state.node(), self.producer)
+    }
+
+    fn get_open_check(&self) -> Option<&Check> {
+        self.pending.as_ref().filter(|check| !check.has_passed)
     }
 
     fn is_within(&self, scope: Scope, now: Duration) -> bool {
         self.next_number < scope.end_number || (self.is_continuing && now < scope.lease_expires_at)
     }
 
-    /// A check passes once all siblings, or a quorum with this node, report lower numbers. A false
-    /// high claim is thus no more than silence (R3).
+    /// A check passes once all siblings, or a quorum with this node and without an active rival,
+    /// report no number that this node lacks. A false claim is thus no more than silence (R3).
     fn try_pass_check(&mut self, state: &DurableState) -> bool {
-        let Some(Check { scope, claims, .. }) = &self.pending else { return false };
-        let is_lower = |peer: &NodeId| claims.get(peer).is_some_and(|&it| it < self.next_number);
-        let peer_count = state.committee().quorum() - 1;
-        let has_passed = state.committee().list_siblings(state.node()).all(|it| is_lower(&it))
-            || (claims.len() >= peer_count
-                && claims.values().filter(|&&it| it < self.next_number).count() >= peer_count);
-        if has_passed {
-            (self.cleared, self.pending) = (*scope, None);
+        let Some(mut check) = self.pending.take() else { return false };
+        let (committee, reached_number) = (state.committee(), self.get_reached_number(state));
+        let is_lower = |claim: &Claim| claim.number <= reached_number;
+        check.own_number =
+            check.own_number.min(state.get_sibling_number(state.node(), self.producer));
+        let lower_count = check.claims.values().filter(|it| is_lower(it)).count();
+        let has_all_siblings = committee
+            .list_siblings(state.node())
+            .all(|it| check.claims.get(&it).is_some_and(is_lower));
+        if has_all_siblings
+            || (check.own_number <= reached_number && lower_count + 1 >= committee.quorum())
+        {
+            self.confirmed_end_number = check.scope.end_number;
         }
+        let has_quorum = |max_rivalry: Rivalry| {
+            let claims =
+                check.claims.values().filter(|it| is_lower(it) && it.rivalry <= max_rivalry);
+            let peer_count = committee.quorum() - 1;
+            check.rivalry <= max_rivalry
+                && check.claims.len() >= peer_count
+                && claims.count() >= peer_count
+        };
+        let is_exclusive = has_quorum(Rivalry::None) || has_all_siblings;
+        if is_exclusive {
+            self.cleared = check.scope;
+            return true;
+        }
+        let has_passed =
+            has_quorum(if self.is_overdue { Rivalry::Active } else { Rivalry::Recent });
+        if has_passed {
+            (self.cleared.end_number, check.has_passed) = (check.scope.end_number, true);
+        }
+        self.pending = Some(check);
         has_passed
-    }
-
-    fn start_check(&mut self, lease_expires_at: Duration, first_round_index: u64) {
-        let scope = Scope { end_number: self.end_number, lease_expires_at };
-        self.pending = Some(Check { scope, first_round_index, claims: BTreeMap::new() });
     }
 }
 
@@ -142,12 +232,13 @@ pub(super) struct CheckSender {
     silent_siblings: BTreeSet<NodeId>,
     lease_duration: Duration,
     renew_at: Option<Duration>,
+    pub(super) rivals: Rivals,
 }
 
 impl CheckSender {
-    pub(super) fn new(nonce: u128, committee: &Committee) -> Self {
-        let lease_duration = get_lease_duration(committee);
-        Self { lease_duration, round: CheckRound { nonce, index: 0 }, ..Self::default() }
+    pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
+        let (lease_duration, rivals) = (get_lease_duration(state.committee()), Rivals::new(state));
+        Self { lease_duration, rivals, round: CheckRound { nonce, index: 0 }, ..Self::default() }
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
@@ -166,12 +257,46 @@ impl CheckSender {
         now: Duration,
         id: SessionId,
         clearance: &mut Clearance,
+        state: &DurableState,
     ) {
-        let scope = clearance.pending.as_ref().map_or(clearance.cleared, |check| check.scope);
+        let scope = clearance.get_open_check().map_or(clearance.cleared, |check| check.scope);
         if clearance.next_number < clearance.end_number && !clearance.is_within(scope, now) {
-            clearance.start_check(now + self.lease_duration, self.round.index);
+            self.start_check(now, clearance, state);
             self.queue_request(id, clearance.producer, true);
         }
+    }
+
+    /// D7: a lease releases a comparison at once, even if a sibling is silent.
+    pub(super) fn request_lease(
+        &mut self,
+        now: Duration,
+        id: SessionId,
+        clearance: &mut Clearance,
+        state: &DurableState,
+    ) {
+        if !clearance.has_lease(now) {
+            self.start_check(now, clearance, state);
+            self.queue_request(id, clearance.producer, true);
+        }
+    }
+
+    fn start_check(&self, now: Duration, clearance: &mut Clearance, state: &DurableState) {
+        clearance.pending = Some(Check {
+            scope: Scope {
+                end_number: clearance.end_number,
+                lease_expires_at: now + self.lease_duration,
+            },
+            first_round_index: self.round.index,
+            claims: BTreeMap::new(),
+            rivalry: self.rivals.find_rivalry(
+                now,
+                state.node(),
+                clearance.producer,
+                state.committee(),
+            ),
+            own_number: state.get_sibling_number(state.node(), clearance.producer),
+            has_passed: false,
+        });
     }
 
     /// When that is due, repeats the pending checks, renews the leases and returns true.
@@ -179,15 +304,22 @@ impl CheckSender {
         &mut self,
         now: Duration,
         clearances: impl Iterator<Item = (SessionId, &'a mut Clearance)>,
+        state: &DurableState,
     ) -> bool {
         if self.renew_at.take_if(|time| now >= *time).is_none() {
             return false;
         }
         for (id, clearance) in clearances {
-            if clearance.pending.is_some() {
+            if let Some(check) = clearance.pending.as_mut().filter(|it| !it.has_passed) {
+                check.rivalry = self.rivals.find_rivalry(
+                    now,
+                    state.node(),
+                    clearance.producer,
+                    state.committee(),
+                );
                 self.queue_request(id, clearance.producer, true);
             } else if clearance.is_continuing {
-                clearance.start_check(now + self.lease_duration, self.round.index);
+                self.start_check(now, clearance, state);
                 self.queue_request(id, clearance.producer, !self.silent_siblings.is_empty());
             }
         }

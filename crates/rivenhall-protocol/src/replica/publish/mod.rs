@@ -4,5 +4,6 @@ pub(super) mod admission;
 pub(super) mod batcher;
 mod clearance;
 mod handover;
+mod rivals;
 pub(super) mod session;
 pub(super) mod wait_list;

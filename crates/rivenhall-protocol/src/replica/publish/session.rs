@@ -20,6 +20,10 @@ pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// that the outcome is a refusal and not unknown.
 const CLEARANCE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// D6: after this wait for its clearance, a new message no longer defers to a sibling's check, and
+/// a retry is compared without a confirmed next number.
+const CLEARANCE_OVERDUE_AFTER: Duration = Duration::from_secs(1);
+
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
 const TARGET_COMPARISON_MESSAGES: usize = 4096;
@@ -142,8 +146,16 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            let is_cleared =
-                self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
+            let is_overdue = self
+                .clearance_wait_start
+                .is_some_and(|start| now >= start + CLEARANCE_OVERDUE_AFTER);
+            let is_cleared = self
+                .clearance
+                .as_mut()
+                .is_none_or(|it| it.is_cleared(now, is_overdue, draft.state()));
+            let is_confirmed =
+                is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed);
+            self.clearance_wait_start.take_if(|_| is_cleared);
             let reason = match draft.decide(submission, is_cleared) {
                 Decision::Admit(admitted) => {
                     self.in_flight_count += admitted.len();
@@ -152,10 +164,22 @@ impl Session {
                     continue;
                 }
                 // Earlier messages get their receipts first.
-                Decision::Compare if self.in_flight_count == 0 => {
-                    return Some(Pause::Event(SessionEvent::Compare(self.start_comparison(draft))));
+                Decision::Compare if self.in_flight_count > 0 => return None,
+                Decision::Compare => {
+                    let has_quorum =
+                        !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
+                    if is_confirmed || is_overdue || !has_quorum {
+                        let comparison = self.start_comparison(draft, is_confirmed);
+                        return Some(Pause::Event(SessionEvent::Compare(comparison)));
+                    }
+                    self.mode = Mode::Waiting;
+                    return Some(Pause::Wait(Wait {
+                        watermark: get_own_watermark(submission, draft.state()),
+                        target: submission.first_number,
+                        deadline: *self.clearance_wait_start.get_or_insert(now)
+                            + CLEARANCE_OVERDUE_AFTER,
+                    }));
                 }
-                Decision::Compare => return None,
                 Decision::AwaitOriginal => {
                     let watermark = get_own_watermark(submission, draft.state());
                     let (target, deadline) = (submission.first_number, Duration::MAX);
@@ -179,7 +203,13 @@ impl Session {
                         self.mode = Mode::Waiting;
                         return Some(Pause::Wait(Wait { watermark, target, deadline }));
                     }
-                    reason
+                    match reason {
+                        // This refusal names the next free number.
+                        RefusalReason::SequenceGap if !is_cleared => {
+                            RefusalReason::NumberUnconfirmed
+                        }
+                        reason => reason,
+                    }
                 }
                 Decision::Refuse(reason) => reason,
             };
@@ -192,7 +222,7 @@ impl Session {
     }
 
     /// Takes the leading retries of delivered messages, across submissions.
-    fn start_comparison(&mut self, draft: &Draft) -> Comparison {
+    fn start_comparison(&mut self, draft: &Draft, is_confirmed: bool) -> Comparison {
         let (producer, first_number) = (self.queue[0].producer.clone(), self.queue[0].first_number);
         let mut fingerprints = Vec::new();
         self.mode = Mode::Comparing;
@@ -205,7 +235,11 @@ impl Session {
             self.finish_prefix(size_bytes);
         }
         Comparison {
-            next_number: draft.get_next_number(&producer),
+            next_number: if is_confirmed {
+                draft.get_next_number(&producer)
+            } else {
+                Comparison::UNCONFIRMED_NUMBER
+            },
             producer,
             first_number,
             fingerprints,
@@ -229,6 +263,7 @@ impl Session {
         reason: RefusalReason,
         draft: &Draft,
     ) -> Pause {
+        self.clearance.iter_mut().for_each(Clearance::handle_refused);
         let (in_flight_count, clearance) = (self.in_flight_count, self.clearance.take());
         *self = Self { mode: Mode::Refused, in_flight_count, ..Self::new(clearance) };
         let next_number = draft.get_next_number(&producer);

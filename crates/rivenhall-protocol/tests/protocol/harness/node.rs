@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rivenhall_protocol::Probe;
+
 use super::log::Log;
 use super::*;
 
@@ -34,7 +36,7 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
-    /// D6: whether the harness answers number checks, as peers that have acked nothing.
+    /// Whether the harness answers number checks (D6) and probes (C1), as peers that have acked nothing.
     pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
@@ -117,6 +119,15 @@ impl Node {
                 ) if self.has_scripted_checks => {
                     let response = NumberCheck::new_response(round, &producers, |_| 0);
                     return self.handle_frame(peer.0, &PeerMessage::NumberCheck(response));
+                }
+                Output::Send(
+                    peer,
+                    Outgoing::Message(PeerMessage::Probe(Probe::Request(round))),
+                ) if self.has_scripted_checks => {
+                    let delivered = vec![Height(0); self.fixture.committee.size()];
+                    let response = Probe::Response { round, delivered, unix_ms: None };
+                    self.replica.handle_message(self.now, peer, PeerMessage::Probe(response));
+                    continue;
                 }
                 Output::Send(peer, outgoing) => (Some(peer), outgoing),
                 Output::Broadcast(outgoing) => (None, outgoing),

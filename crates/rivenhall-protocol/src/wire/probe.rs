@@ -1,0 +1,30 @@
+//! The peer messages that tell a node how old its knowledge of a peer is (C1).
+
+use serde::{Deserialize, Serialize};
+
+use super::number_check::CheckRound;
+use crate::types::committee::Committee;
+use crate::types::error::{PeerFault, ensure};
+use crate::types::ids::Height;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Probe {
+    /// Its index is the requester's monotonic time in microseconds.
+    Request(CheckRound),
+    Response {
+        round: CheckRound,
+        /// Indexed by chain.
+        delivered: Vec<Height>,
+        /// D1: the responder's last reading of its wall clock.
+        unix_ms: Option<u64>,
+    },
+}
+
+impl Probe {
+    pub(crate) fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
+        if let Self::Response { delivered, .. } = &self {
+            ensure(delivered.len() == committee.size(), postcard::Error::DeserializeBadEncoding)?;
+        }
+        Ok(self)
+    }
+}
