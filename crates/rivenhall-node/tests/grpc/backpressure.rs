@@ -120,6 +120,21 @@ async fn stalled_subscribers_beyond_their_clients_share_are_reset() {
     assert_eq!(subscription.read_until(&[create_id(0, 6)]).await.len(), 6);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn receipt_does_not_wait_behind_the_stalled_subscriptions_of_its_client() {
+    const SUBSCRIPTION_COUNT: usize = 1000;
+    let (cluster, client) = start_quorum().await;
+    publish_all(&client, [create_large_request("bulk", 1)]).await.assert_certified(1..=1);
+    // About 60 a second get their turn, stall and are reset.
+    let mut resets = open_stalled_subscriptions(&cluster, SUBSCRIPTION_COUNT, 0).await;
+    run_with_timeout(resets.next()).await.unwrap();
+    let publish = Box::pin(publish_all(&client, [create_request("orders", 1..=1)]));
+    let mut resets = resets.take_until(publish);
+    let reset_count = resets.by_ref().count().await;
+    assert!(reset_count < SUBSCRIPTION_COUNT / 2, "{reset_count} resets preceded the receipt");
+    resets.take_result().unwrap().assert_certified(1..=1);
+}
+
 /// Opens Subscribe calls at node 0 that send only the length of their request, and never extend
 /// their windows. Yields each call's error.
 async fn open_stalled_subscriptions(
