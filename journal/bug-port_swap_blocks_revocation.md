@@ -7,6 +7,9 @@ its access.
 
 **Cause.** `reload.rs` compares a new address only with the same listener's socket, and a failed bind ends the reload.
 
-**Fix.** None yet; the bug is open. Not attempted: compare with all three sockets.
+**Fix.** A new address is compared with all three sockets. If it overlaps one, the reload applies everything else and logs that
+the listener needs a restart.
 
-**Test.** `tests/known_bugs/scripts/port_swap_blocks_revocation.py` is expected to fail.
+**Test.** `swapped_ports_block_no_revocation` failed with `AddrInUse`.
+
+**Cost.** None. A port that another process holds still fails the whole reload, with an error in the log.

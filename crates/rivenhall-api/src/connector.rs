@@ -310,7 +310,7 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileErr
     let chain = tls::load_certificate_chain(&profile.certificate)?;
     let mut config = tls::create_config_builder(ClientConfig::builder_with_provider)
         .with_root_certificates(root_store)
-        .with_client_auth_cert(chain, tls::load_private_key(&profile.key)?)
+        .with_client_auth_cert(chain.clone(), tls::load_matching_key(&profile.key, &chain)?)
         .map_err(|error| {
             let certificate = profile.certificate.display();
             let reason = format!("it is not a usable key for {certificate}: {error}");

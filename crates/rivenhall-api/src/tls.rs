@@ -10,6 +10,7 @@ use rivenhall_protocol::NodeId;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::sign::CertifiedKey;
 use rustls::{ConfigBuilder, ConfigSide, WantsVerifier};
 
 use crate::file::{FileError, read_text};
@@ -78,6 +79,17 @@ pub fn load_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, FileError
         let reason = format!("expected an unencrypted private key in PEM format: {error}");
         FileError::new_invalid(path, reason)
     })
+}
+
+/// Like [`load_private_key`], and prefers the key of `chain`. An interrupted renewal leaves several.
+pub fn load_matching_key(
+    path: &Path,
+    chain: &[CertificateDer<'static>],
+) -> Result<PrivateKeyDer<'static>, FileError> {
+    let (text, provider) = (read_text(path)?, create_crypto_provider());
+    let mut keys = PrivateKeyDer::pem_slice_iter(text.as_bytes()).map_while(Result::ok);
+    keys.find(|key| CertifiedKey::from_der(chain.to_vec(), key.clone_key(), &provider).is_ok())
+        .map_or_else(|| load_private_key(path), Ok)
 }
 
 /// Parses one or more PEM certificates.

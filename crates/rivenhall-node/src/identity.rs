@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hex::FromHex;
-use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_private_key};
+use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_matching_key};
 use rivenhall_api::{CommitteeFile, load_toml, read_text};
 use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
 
@@ -48,7 +48,7 @@ impl Identity {
         }
 
         let chain = load_certificate_chain(&config.tls.certificate)?;
-        let key = load_private_key(&config.tls.key)?;
+        let key = load_matching_key(&config.tls.key, &chain)?;
         let create_key_error = |error| {
             let reason = format!("expected the private key of tls.certificate: {error}");
             NodeError::from_credential("tls.key", &config.tls.key, reason)

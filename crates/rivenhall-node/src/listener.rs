@@ -41,6 +41,28 @@ impl Ports {
             http: Listener::bind("listen.http", addresses.http, limits)?,
         })
     }
+
+    /// Whether `listener` is not bound to `address`, and one of the three sockets overlaps it.
+    pub(crate) fn needs_restart(&self, listener: &Listener, address: SocketAddr) -> bool {
+        let mut bound_addresses =
+            [&self.peer, &self.grpc, &self.http].into_iter().filter_map(Listener::get_address);
+        listener.get_address() != Some(address)
+            && bound_addresses.any(|bound| {
+                let has_wildcard = bound.ip().is_unspecified() || address.ip().is_unspecified();
+                bound.port() == address.port() && (has_wildcard || bound.ip() == address.ip())
+            })
+    }
+
+    /// Returns a new socket for `listener`, unless it is bound to `address` or needs a restart.
+    pub(crate) fn bind_if_moved(
+        &self,
+        listener: &Listener,
+        address: SocketAddr,
+    ) -> Result<Option<TcpListener>> {
+        let is_moved =
+            listener.get_address() != Some(address) && !self.needs_restart(listener, address);
+        is_moved.then(|| bind_socket(listener.parameter, address)).transpose()
+    }
 }
 
 /// A listening socket that can be replaced or closed. Accepted connections are not affected.
@@ -78,20 +100,6 @@ impl Listener {
         self.get_socket()?.local_addr().ok()
     }
 
-    /// Whether `address` differs from that of the current socket, and overlaps it.
-    pub(crate) fn needs_restart(&self, address: SocketAddr) -> bool {
-        self.get_address().is_some_and(|current| {
-            let has_wildcard = current.ip().is_unspecified() || address.ip().is_unspecified();
-            current != address && current.port() == address.port() && has_wildcard
-        })
-    }
-
-    /// Returns a new socket, unless the current one is bound to `address` or overlaps it.
-    pub(crate) fn bind_if_moved(&self, address: SocketAddr) -> Result<Option<TcpListener>> {
-        let is_moved = self.get_address() != Some(address) && !self.needs_restart(address);
-        is_moved.then(|| bind_socket(self.parameter, address)).transpose()
-    }
-
     async fn accept(&self) -> std::io::Result<(TcpStream, SocketAddr)> {
         let mut replacements = self.socket.subscribe();
         loop {
@@ -116,10 +124,12 @@ fn bind_socket(parameter: &'static str, address: SocketAddr) -> Result<TcpListen
 
 /// Runs `handle_connection` in a task per connection. At `max_task_count` another task is
 /// aborted; refusing the newest would let idle connections lock everybody else out.
+/// `list_member_addresses` names an address once for each connection from it that has priority.
 pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: Listener,
     max_task_count: usize,
     supervisor: Supervisor,
+    list_member_addresses: impl Fn() -> Vec<IpAddr>,
     handle_connection: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
     let mut tasks = Vec::<(IpAddr, AbortOnDropHandle<()>)>::new();
@@ -131,7 +141,8 @@ pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
                 tasks.push((get_source(remote_address.ip()), task));
                 if tasks.len() > max_task_count {
                     let sources = Vec::from_iter(tasks.iter().map(|&(source, _)| source));
-                    let (_, task) = tasks.remove(select_evicted_index(&sources));
+                    let index = select_evicted_index(&sources, &list_member_addresses());
+                    let (_, task) = tasks.remove(index);
                     task.abort();
                     // Its descriptor is closed before the next one is opened.
                     let _ = task.await;
@@ -154,10 +165,14 @@ fn get_source(address: IpAddr) -> IpAddr {
     }
 }
 
-/// Selects the oldest connection of the source that has the most, so that a host which floods the
-/// port evicts only its own. `sources` is ordered from the oldest.
-fn select_evicted_index(sources: &[IpAddr]) -> usize {
-    let mut counts = HashMap::<IpAddr, usize>::new();
+/// Selects the oldest connection of the source that has the most beyond its entries in
+/// `member_addresses`. So a host that floods the port evicts only its own, and no number of hosts
+/// evicts a member's. `sources` is ordered from the oldest.
+fn select_evicted_index(sources: &[IpAddr], member_addresses: &[IpAddr]) -> usize {
+    let mut counts = HashMap::<IpAddr, isize>::new();
+    for &address in member_addresses {
+        *counts.entry(get_source(address)).or_default() -= 1;
+    }
     for &source in sources {
         *counts.entry(source).or_default() += 1;
     }
@@ -178,7 +193,7 @@ mod tests {
             (["2001:db8:0:1::1", "2001:db8::1", "2001:db8::2"], 1),
         ] {
             let sources = addresses.map(|address| get_source(address.parse().unwrap()));
-            assert_eq!(select_evicted_index(&sources), expected_index, "{addresses:?}");
+            assert_eq!(select_evicted_index(&sources, &[]), expected_index, "{addresses:?}");
         }
     }
 }

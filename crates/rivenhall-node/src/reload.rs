@@ -43,9 +43,9 @@ impl Reloader {
     pub(crate) async fn reload_config(&self, config: NodeConfig) -> Result<BTreeSet<String>> {
         let Identity { trust, regions, .. } = self.load_identity(config.clone()).await?;
         let Ports { peer, grpc, http } = &self.ports;
-        let peer_socket = peer.bind_if_moved(config.listen.peer)?;
-        let grpc_socket = grpc.bind_if_moved(config.listen.grpc)?;
-        let http_socket = http.bind_if_moved(config.listen.http)?;
+        let peer_socket = self.ports.bind_if_moved(peer, config.listen.peer)?;
+        let grpc_socket = self.ports.bind_if_moved(grpc, config.listen.grpc)?;
+        let http_socket = self.ports.bind_if_moved(http, config.listen.http)?;
         if let Some(socket) = &peer_socket {
             SocketOptions::new(&self.start_config.network, socket)?;
         }
@@ -53,7 +53,8 @@ impl Reloader {
         ignored_keys.retain(|key| !RELOADABLE_KEYS.contains(&key.split('.').next().unwrap_or(key)));
         let listen = config.listen;
         for (port, address) in [(peer, listen.peer), (grpc, listen.grpc), (http, listen.http)] {
-            ignored_keys.extend(port.needs_restart(address).then(|| port.parameter.to_owned()));
+            let needs_restart = self.ports.needs_restart(port, address);
+            ignored_keys.extend(needs_restart.then(|| port.parameter.to_owned()));
         }
         if regions != self.regions {
             ignored_keys.insert("committee.nodes.region".to_owned());

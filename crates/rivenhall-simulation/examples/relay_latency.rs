@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use rivenhall_protocol::{NodeId, Settings};
+use rivenhall_protocol::{Counter, NodeId, Settings};
 use rivenhall_simulation::liar::{Behavior, Coalition};
 use rivenhall_simulation::{
     CpuLimit, IngressLimit, LatencyRun, Measurement, Outage, TcpModel, Traffic, compute_p99,
@@ -56,6 +56,9 @@ struct Arguments {
     /// Limit CPU instead of bandwidth: 100 percent are this many cores
     #[arg(long)]
     cores: Option<f64>,
+    /// One byte counts as this many for the CPU and the limits, which saves memory
+    #[arg(long, requires = "cores", value_parser = clap::value_parser!(u32).range(1..=100))]
+    byte_scale: Option<u32>,
     /// Limit the disk instead of bandwidth
     #[arg(long, conflicts_with = "cores")]
     disk: bool,
@@ -88,16 +91,19 @@ struct Regions {
 fn main() {
     let regions = toml::from_str(include_str!("../../../data/regions.toml")).expect("valid TOML");
     let run = create_run(&Arguments::parse(), &regions);
-    let Measurement { completions, traffic, max_backlogs } = run.measure_load();
+    let measurement = run.measure_load();
+    let Measurement { completions, traffic, max_backlogs, .. } = &measurement;
     let node_count = run.round_trips.len();
     println!(
         "second  p99 ms  max ms  backlog  writes/node  fetches  certificates  copies/node  \
-         batch copies  ack copies across regions"
+         batch copies  ack copies  sources replaced  leases  followers  congested"
     );
-    for ((second, traffic), max_backlog) in (0..).zip(&traffic).zip(max_backlogs) {
+    for ((second, traffic), max_backlog) in (0..).zip(traffic).zip(max_backlogs) {
         let completions = completions.iter().filter(|it| it.published_at.as_secs() == second);
+        let count_events = |counter| measurement.count_events(counter, second as usize);
         println!(
-            "{second:>6} {:>7} {:>7} {max_backlog:>8} {:>12} {:>8} {:>13} {:>12.2} {:>13.1} {:>11.1}",
+            "{second:>6} {:>7} {:>7} {max_backlog:>8} {:>12} {:>8} {:>13} {:>12.2} {:>13.1} {:>11.1} \
+             {:>17} {:>7} {:>10} {:>10}",
             compute_p99(completions.clone()).as_millis(),
             completions.map(|it| it.latency).max().unwrap_or_default().as_millis(),
             traffic.write_count / node_count,
@@ -106,6 +112,10 @@ fn main() {
             traffic.sent_body_bytes as f64 / (traffic.signed_batch_bytes * (node_count - 1)) as f64,
             traffic.cross_region_batch_bytes as f64 / traffic.signed_batch_bytes as f64,
             traffic.cross_region_ack_count as f64 / traffic.signed_ack_count as f64,
+            count_events(Counter::SourceReplaced),
+            count_events(Counter::LeaseRenewed),
+            count_events(Counter::FollowingStarted),
+            count_events(Counter::Congested),
         );
     }
     let second_half = completions.iter().filter(|it| it.published_at >= run.duration / 2);
@@ -148,6 +158,7 @@ fn create_run(arguments: &Arguments, Regions { regions, round_trip_ms }: &Region
         payload_sizes: (1..=sender_count).map(|rank| arguments.hot_payload_bytes / rank).collect(),
         burst_period: FAULT_START..FAULT_START + Duration::from_secs(arguments.burst_seconds),
         burst_factor: arguments.burst_factor,
+        byte_scale: arguments.byte_scale,
         tcp_model: Some(TcpModel {
             packet_bytes: arguments.packet_bytes.into(),
             loss_probability: f64::from(arguments.loss_per_mille) / 1000.0,

@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, Limits, Message, NodeId, SessionId, Settings, SubmissionBuilder};
+use rivenhall_protocol::{
+    Counter, Counters, Cursor, Limits, Message, NodeId, SessionId, Settings, SubmissionBuilder,
+};
 use rivenhall_storage::StoreOptions;
 
 use crate::config::Config;
@@ -92,6 +94,17 @@ pub struct Measurement {
     pub traffic: Vec<Traffic>,
     /// After each second of the load, the most messages of node 0 that a node has not delivered.
     pub max_backlogs: Vec<u64>,
+    /// After each second of the load, the counters of each honest node.
+    pub counters: Vec<Vec<Counters>>,
+}
+
+impl Measurement {
+    /// The increase of `counter` at all honest nodes during one second of the load.
+    pub fn count_events(&self, counter: Counter, second: usize) -> u64 {
+        let sum_counts =
+            |it: usize| self.counters[it].iter().map(|it| it.get(counter)).sum::<u64>();
+        sum_counts(second) - second.checked_sub(1).map_or(0, sum_counts)
+    }
 }
 
 /// One message of an honest sender.
@@ -139,6 +152,7 @@ impl LatencyRun {
         let load_end = LOAD_START + self.duration;
         let mut publishers: Vec<_> = world.committee.node_ids().map(Publisher::new).collect();
         let (mut completions, mut traffic, mut max_backlogs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut counters = Vec::new();
         world.run_for(LOAD_START);
         while world.now < load_end || publishers.iter().any(|it| !it.publish_times.is_empty()) {
             assert!(world.now < load_end + DRAIN_TIMEOUT, "an honest chain is stalled");
@@ -155,9 +169,13 @@ impl LatencyRun {
             if world.now <= load_end && world.now.subsec_millis() == 0 {
                 traffic.push(std::mem::take(&mut world.network.traffic));
                 max_backlogs.push(publishers[0].count_incomplete(world, &[]));
+                let processes = world.list_honest_machines().filter_map(|it| it.process.as_ref());
+                counters.push(
+                    processes.map(|it| it.replica.status_view().counters().clone()).collect(),
+                );
             }
         }
-        Measurement { completions, traffic, max_backlogs }
+        Measurement { completions, traffic, max_backlogs, counters }
     }
 
     fn create_world(&self) -> World {

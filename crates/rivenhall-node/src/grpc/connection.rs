@@ -119,7 +119,8 @@ impl ConnectionServer {
     pub(super) async fn accept_clients(self: Arc<Self>, listener: Listener) {
         let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
         let max_count = listener.limits.client_handshake_count;
-        accept_connections(listener, max_count, self.supervisor.clone(), handle_socket).await;
+        accept_connections(listener, max_count, self.supervisor.clone(), Vec::new, handle_socket)
+            .await;
     }
 
     /// An admitted client continues in a new task, which does not count as a handshake.

@@ -55,7 +55,7 @@ pub(crate) async fn serve_http(listener: Listener, monitor: Arc<Monitor>, superv
     let router = router.with_state(monitor);
     let max_connection_count = listener.limits.http_count;
     // `axum::serve` has no connection limit, and its connections outlive a stopped node.
-    accept_connections(listener, max_connection_count, supervisor, |socket, _| {
+    accept_connections(listener, max_connection_count, supervisor, Vec::new, |socket, _| {
         let service = TowerToHyperService::new(router.clone());
         http1::Builder::new().serve_connection(TokioIo::new(socket), service).map(drop)
     })

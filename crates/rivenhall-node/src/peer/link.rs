@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::connection::run_connection;
 use super::error::ConnectionError;
 use super::handshake::{AuthenticatedStream, HANDSHAKE_TIMEOUT, accept_peer, dial_peer};
+use super::sources::MemberSources;
 use super::{PeerEvent, Transport};
 use crate::listener::{Listener, accept_connections};
 use crate::log_limiter::LogLimiter;
@@ -44,10 +45,23 @@ pub(super) fn start_links(transport: Arc<Transport>, listener: Listener) {
         }
     }
     let max_handshake_count = inbound_links.len() + listener.limits.handshake_count;
-    let acceptor = Arc::new(Acceptor { transport, inbound_links, log_limiter: Mutex::default() });
+    let sources = Arc::new(MemberSources::new(inbound_links.len()));
+    let resolution = sources.clone().resolve_periodically(transport.config.trust.clone());
+    supervisor.spawn_service("peer addresses", resolution);
+    let acceptor = Arc::new(Acceptor {
+        transport,
+        inbound_links,
+        sources: sources.clone(),
+        log_limiter: Mutex::default(),
+    });
     let handle_socket = move |socket, address| acceptor.clone().handle_socket(socket, address);
-    let accept_loop =
-        accept_connections(listener, max_handshake_count, supervisor.clone(), handle_socket);
+    let accept_loop = accept_connections(
+        listener,
+        max_handshake_count,
+        supervisor.clone(),
+        move || sources.list_addresses(),
+        handle_socket,
+    );
     supervisor.spawn_service("peer listener", accept_loop);
 }
 
@@ -55,6 +69,7 @@ struct Acceptor {
     transport: Arc<Transport>,
     /// Indexed by node, for the nodes below this one.
     inbound_links: Vec<mpsc::Sender<AuthenticatedStream>>,
+    sources: Arc<MemberSources>,
     log_limiter: Mutex<LogLimiter>,
 }
 
@@ -62,6 +77,7 @@ impl Acceptor {
     async fn handle_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         match accept_peer(&self.transport.config, socket).await {
             Ok((peer, stream)) => {
+                self.sources.record_handshake(peer, address.ip());
                 // This fails only while the node stops.
                 let _ = self.inbound_links[peer.index()].send(stream).await;
             }

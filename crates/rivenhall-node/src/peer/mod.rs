@@ -16,6 +16,7 @@ mod link;
 mod reader;
 mod send_queue;
 mod socket;
+mod sources;
 mod tls;
 mod verifier;
 mod writer;

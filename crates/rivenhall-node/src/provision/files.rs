@@ -2,10 +2,10 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+use rustix::fs::{Mode, OFlags, XattrFlags, fsetxattr, getxattr};
 use rustix::io::Errno;
 use serde::Serialize;
 
@@ -27,8 +27,12 @@ pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> 
         let text = format!("{}{}", credentials.certificate_pem, credentials.key_pem);
         return write_file(&paths.key, &text, PRIVATE_MODE);
     }
-    write_file(&paths.key, &credentials.key_pem, PRIVATE_MODE)?;
-    write_file(&paths.certificate, &credentials.certificate_pem, PUBLIC_MODE)
+    // Two files cannot be replaced atomically, so the key file has both keys in between.
+    let previous_keys = fs::read_to_string(&paths.key).unwrap_or_default();
+    let keys = format!("{}\n{}", previous_keys.trim_end(), credentials.key_pem);
+    write_file(&paths.key, &keys, PRIVATE_MODE)?;
+    write_file(&paths.certificate, &credentials.certificate_pem, PUBLIC_MODE)?;
+    write_file(&paths.key, &credentials.key_pem, PRIVATE_MODE)
 }
 
 pub(super) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<()> {
@@ -46,20 +50,49 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
             .tempfile_in(&directory)?;
         // The service's user must still be able to read a key that root has renewed.
-        if let Some(previous) = previous {
-            // The owner may not be a member of a group that has no rights of its own.
-            let has_group_rights = (previous.mode() >> 3 ^ previous.mode()) & 0o7 != 0;
-            fchown(&file, Some(previous.uid()), has_group_rights.then(|| previous.gid()))?;
-            file.as_file().set_permissions(previous.permissions())?;
-            copy_access_control_list(path, file.as_file())?;
-        }
-        file.write_all(text.as_bytes())?;
-        let content = file.as_file();
+        let is_replaceable =
+            previous.map_or(Ok(true), |it| copy_access(path, &it, file.as_file()))?;
+        let content = if is_replaceable {
+            file.write_all(text.as_bytes())?;
+            file.as_file()
+        } else {
+            &overwrite_file(path, text)?
+        };
         content.sync_data()?;
-        file.persist(path)?;
+        if is_replaceable {
+            file.persist(path)?;
+        }
         File::open(directory)?.sync_all()
     };
     write().map_err(|error| NodeError::from_io("write", path, error))
+}
+
+/// Returns false if this user may not give `destination` the owner or the group of `source`.
+fn copy_access(source: &Path, metadata: &fs::Metadata, destination: &File) -> io::Result<bool> {
+    // The owner may not be a member of a group that has no rights of its own.
+    let has_group_rights = (metadata.mode() >> 3 ^ metadata.mode()) & 0o7 != 0;
+    match fchown(destination, Some(metadata.uid()), has_group_rights.then(|| metadata.gid())) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
+        result => result?,
+    }
+    destination.set_permissions(metadata.permissions())?;
+    copy_access_control_list(source, destination)?;
+    Ok(true)
+}
+
+/// For a file whose owner or group this user cannot give to a new one. The content changes in one
+/// write of allocated bytes; PEM and TOML ignore the newlines that pad it before and after that.
+fn overwrite_file(path: &Path, text: &str) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let previous_length = file.metadata()?.len() as usize;
+    let padded_length = previous_length.max(text.len());
+    file.write_all_at(&vec![b'\n'; padded_length - previous_length], previous_length as u64)?;
+    let mut content = text.as_bytes().to_vec();
+    content.resize(padded_length, b'\n');
+    file.write_all_at(&content, 0)?;
+    file.set_len(text.len() as u64)?;
+    Ok(file)
 }
 
 /// Refuses a link with which another user would make this one overwrite a third party's file.
@@ -121,6 +154,30 @@ mod tests {
         write_file(&path, "new", PRIVATE_MODE).unwrap();
         rustix::fs::getxattr(&path, name, &mut list).unwrap();
         assert_eq!(list.as_slice(), expected);
+    }
+
+    #[test]
+    fn owner_replaces_a_file_of_a_group_that_it_is_not_in() {
+        // Only root can prepare such a file.
+        if !rustix::process::geteuid().is_root() {
+            return;
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.key");
+        write_file(&path, "old", PRIVATE_MODE).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        for path in [directory.path(), &path] {
+            std::os::unix::fs::chown(path, Some(4242), Some(4243)).unwrap();
+        }
+        let write_as_owner = move || {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(4242)).unwrap();
+            for text in ["longer", "new"] {
+                write_file(&path, text, PRIVATE_MODE).unwrap();
+                let access = fs::metadata(&path).map(|it| (it.gid(), it.mode() & 0o777)).unwrap();
+                assert_eq!((access, &*fs::read_to_string(&path).unwrap()), ((4243, 0o640), text));
+            }
+        };
+        std::thread::spawn(write_as_owner).join().unwrap();
     }
 
     #[test]

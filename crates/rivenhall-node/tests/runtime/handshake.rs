@@ -1,6 +1,7 @@
 //! Who may become a peer.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -130,6 +131,32 @@ async fn connections_of_one_host_abort_no_pending_handshake_of_another() {
     }
     wait_until_closed(&mut sockets[0]).await;
     member.finish_dial(&cluster, member_socket).await.unwrap();
+    cluster.stop_node(TESTED_NODE).await;
+}
+
+#[tokio::test]
+async fn connections_of_many_hosts_abort_no_pending_handshake_of_a_member() {
+    raise_open_file_limit();
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
+    let (address, member) = (get_tested_address(&cluster), MockPeer::new(&cluster, 0));
+    let connect_from = async |source: Ipv4Addr| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((source, 0).into()).unwrap();
+        socket.connect(address).await.unwrap()
+    };
+    // The first is the member's `peer_address`. The second is known from its previous connection.
+    let translated_source = Ipv4Addr::new(127, 0, 0, 2);
+    for source in [Ipv4Addr::LOCALHOST, translated_source] {
+        let member_socket = connect_from(source).await;
+        let mut sockets = Vec::new();
+        for index in 1..=270 {
+            sockets.push(connect_from(Ipv4Addr::from_bits(0x7f01_0000 + index)).await);
+        }
+        wait_until_closed(&mut sockets[0]).await;
+        member.finish_dial(&cluster, member_socket).await.unwrap();
+        member.finish_dial(&cluster, connect_from(translated_source).await).await.unwrap();
+    }
     cluster.stop_node(TESTED_NODE).await;
 }
 

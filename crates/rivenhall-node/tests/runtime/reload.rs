@@ -254,6 +254,45 @@ async fn address_that_needs_a_restart_blocks_no_revocation() {
 }
 
 #[tokio::test]
+async fn swapped_ports_block_no_revocation() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    cluster.open_firm(0).revoke_client(&"default".parse().unwrap()).unwrap();
+    let mut config = cluster.load_config(0);
+    std::mem::swap(&mut config.listen.grpc, &mut config.listen.http);
+    let ignored_keys = cluster.get_node(0).reload_config(config).await.unwrap();
+    assert_eq!(ignored_keys, ["listen.grpc".into(), "listen.http".into()].into());
+    let status = cluster.connect_client(0).await.get_status(GetStatusRequest::default()).await;
+    assert_contains(status.unwrap_err().message(), "revoked");
+}
+
+#[tokio::test]
+async fn interrupted_renewal_leaves_usable_credentials() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    let (config, expires_at) = (cluster.load_config(0), SystemTime::now() + LONG_VALIDITY);
+    // The renewal ends between its files, because the certificate's directory does not exist.
+    let mut unwritable = config.clone();
+    unwritable.tls.certificate = config.tls.certificate.with_file_name("missing/node.crt");
+    cluster.open_firm(0).renew_node(&unwritable, expires_at).unwrap_err();
+    cluster.reload_node(0).await.unwrap();
+
+    // This is the state after the certificate is written, and before the previous key is removed.
+    let profile_path = cluster.issue_client(0, "app", ClientEntry::default()).await;
+    let key_paths = [config.tls.key.clone(), profile_path.with_file_name("client.key")];
+    let previous_keys = key_paths.each_ref().map(|path| fs::read_to_string(path).unwrap());
+    cluster.open_firm(0).renew_node(&config, expires_at).unwrap();
+    cluster.open_firm(0).renew_client(&"app".parse().unwrap(), expires_at).unwrap();
+    for (path, previous_key) in key_paths.iter().zip(previous_keys) {
+        let key = fs::read_to_string(path).unwrap();
+        assert_eq!(key.matches("BEGIN").count(), 1);
+        fs::write(path, previous_key + &key).unwrap();
+    }
+    cluster.reload_node(0).await.unwrap();
+    connect_and_call(&Connector::load(profile_path).unwrap()).await.unwrap();
+}
+
+#[tokio::test]
 async fn node_with_an_expired_certificate_counts_as_unreachable() {
     let mut cluster = generate_four_firms();
     cluster.start_node(0).await;
