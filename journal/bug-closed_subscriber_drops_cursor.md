@@ -8,7 +8,11 @@ cancellation. That node delivered it before the order. An explicit `after` or `r
 **Cause.** The fix of [resumed_cursor_not_attached](bug-resumed_cursor_not_attached.md) forgets an unconfirmed cursor at
 `close`, and reads it at each send instead of when the message is queued.
 
-**Fix.** None yet; the bug is open. Not attempted: attach the cursor when a message is queued, and keep it until a node confirms
-it or finally refuses it.
+**Fix.** A starting cursor stays in the `after` of all later publishes of its client, which removes the tracking of open
+subscribers. A subscription or a receipt confirms it. Dropping it after a final `MISSING_MESSAGE` was rejected: with two lagging
+nodes, the application's next attempt would then overtake the order.
 
-**Test.** `tests/known_bugs/scripts/closed_subscriber_drops_cursor.py` is expected to fail.
+**Test.** `publish_follows_the_starting_cursor_of_an_open_or_closed_subscriber` replaces a test that asserted the bug.
+
+**Cost.** A client that has subscribed from a cursor of messages that do not exist gets `MISSING_MESSAGE` for every publish that
+attaches its observations.

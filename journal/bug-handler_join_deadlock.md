@@ -8,7 +8,9 @@ Neither returned.
 **Cause.** The fix of [flush_in_signal_handler](bug-flush_in_signal_handler.md) lets only the handler's own thread drop the
 interrupted future.
 
-**Fix.** None yet; the bug is open. Not attempted: let any thread drop it once a handler has run for longer than the interval
-between checks for signals.
+**Fix.** The interrupted future is kept in one slot per process instead of one per thread. Its thread holds the GIL unless a handler
+is running, so another thread finds it there only then, and drops it.
 
-**Test.** `tests/known_bugs/scripts/handler_join_deadlock.py` is expected to fail.
+**Test.** `test_signal_handler_can_flush_while_a_publish_waits[join_flushing_thread]`.
+
+**Cost.** Two uncontended locks per wait; not measured.

@@ -4,13 +4,12 @@
 //! can only drop an unfinished future, and the Rust client's cancel safety carries over
 //! (`journal/python-client.md`).
 
-use std::cell::Cell;
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
+use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -28,10 +27,9 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 type PollFunction = dyn FnMut(Python<'_>, &Waker) -> PyResult<Option<Py<PyAny>>> + Send;
 
-thread_local! {
-    /// The restartable future whose `wait` is running Python's signal handlers.
-    static INTERRUPTED_FUTURE: Cell<Option<Box<PollFunction>>> = const { Cell::new(None) };
-}
+/// The restartable future whose `wait` is running Python's signal handlers, and its thread. Only the
+/// holder of the GIL locks it, so another `wait` finds it occupied only while Python code runs there.
+static INTERRUPTED_FUTURE: Mutex<Option<(ThreadId, Box<PollFunction>)>> = Mutex::new(None);
 
 #[pyclass(module = "rivenhall._native")]
 pub(crate) struct Operation {
@@ -59,7 +57,7 @@ impl Operation {
     }
 
     /// For a cancel-safe future that holds a lock while it waits. A signal handler may wait for the
-    /// same lock on the same thread, so the future is then dropped, and afterwards created again.
+    /// same lock, or for a thread that does, so the future is then dropped, and afterwards created again.
     pub(crate) fn new_restartable<T, F>(
         runtime: Runtime,
         create_future: impl Fn() -> F + Send + Sync + 'static,
@@ -89,10 +87,12 @@ impl Operation {
         poll_future: Box<PollFunction>,
     ) -> PyResult<Box<PollFunction>> {
         let Some(restart) = &self.restart else { return py.check_signals().map(|()| poll_future) };
-        // Within a handler, this drops the future that the handler has interrupted.
-        INTERRUPTED_FUTURE.set(Some(poll_future));
-        let (result, poll_future) = (py.check_signals(), INTERRUPTED_FUTURE.take());
-        result.and_then(|()| poll_future.map_or_else(|| restart().take_future(), Ok))
+        let thread_id = thread::current().id();
+        let interrupted = INTERRUPTED_FUTURE.lock().replace((thread_id, poll_future));
+        drop(interrupted);
+        let result = py.check_signals();
+        let own = INTERRUPTED_FUTURE.lock().take_if(|(owner_id, _)| *owner_id == thread_id);
+        result.and_then(|()| own.map_or_else(|| restart().take_future(), |(_, future)| Ok(future)))
     }
 
     fn take_future(&mut self) -> PyResult<Box<PollFunction>> {

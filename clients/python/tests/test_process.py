@@ -111,19 +111,29 @@ signal.setitimer(signal.ITIMER_REAL, 0)
     assert list(map(int, output.split())) == list(range(2000))
 
 
-def test_signal_handler_can_flush_while_a_publish_waits(cluster: LocalCluster, name: str) -> None:
+@pytest.mark.parametrize("handler", ["flush_producer", "join_flushing_thread"])
+def test_signal_handler_can_flush_while_a_publish_waits(
+    cluster: LocalCluster, name: str, handler: str
+) -> None:
     program = """
+import threading
+
 def flush_producer(*_):
     client.create_producer(f"{name}-required").publish(name, b"")
     producer.flush()
     print(producer.counters.certified_count)
 
+def join_flushing_thread(*_):
+    thread = threading.Thread(target=flush_producer)
+    thread.start()
+    thread.join()
+
 producer = client.create_producer(name, window_bytes=1, timeout=600, dependency_timeout=600)
 producer.publish(name, b"", requires=[f"firm-0/{name}-required/1"])
-signal.signal(signal.SIGALRM, flush_producer)
+signal.signal(signal.SIGALRM, HANDLER)
 signal.alarm(1)
 print(producer.publish(name, b"").wait().producer_sequence)
-"""
+""".replace("HANDLER", handler)
     assert run_program(program, cluster.get_profile("firm-0"), name).split() == ["1", "2"]
 
 

@@ -1,6 +1,6 @@
 //! What one client has read or had certified: the default `after` of its publishes.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{Cursor, MessageId};
@@ -13,8 +13,8 @@ pub(crate) struct ObservedCursor(Arc<Mutex<Observations>>);
 struct Observations {
     /// Covers only certified messages, so every node delivers them (P1).
     confirmed: Cursor,
-    /// What the application read before each open subscription. These messages may not exist.
-    starting_cursors: Vec<Weak<Cursor>>,
+    /// What the application read before its subscriptions. These messages may not exist.
+    starting_cursor: Cursor,
 }
 
 impl ObservedCursor {
@@ -32,20 +32,14 @@ impl ObservedCursor {
         self.0.lock().confirmed.extend(ids);
     }
 
-    /// Publishes follow `cursor` until the result is dropped.
-    pub(crate) fn register_starting_cursor(&self, cursor: Cursor) -> Arc<Cursor> {
-        let (cursor, mut observations) = (Arc::new(cursor), self.0.lock());
-        observations.starting_cursors.retain(|it| it.strong_count() > 0);
-        observations.starting_cursors.push(Arc::downgrade(&cursor));
-        cursor
+    /// All later publishes follow `cursor`, whatever becomes of its subscription.
+    pub(crate) fn register_starting_cursor(&self, cursor: &Cursor) {
+        self.0.lock().starting_cursor.merge(cursor);
     }
 
-    /// The union of the starting cursors that no node has confirmed yet.
+    /// The entries of the starting cursors that no node has confirmed yet.
     pub(crate) fn get_unconfirmed(&self) -> Cursor {
-        let Observations { confirmed, starting_cursors } = &mut *self.0.lock();
-        starting_cursors.retain(|it| it.upgrade().is_some_and(|it| !confirmed.includes(&it)));
-        let mut union = Cursor::default();
-        starting_cursors.iter().filter_map(Weak::upgrade).for_each(|it| union.merge(&it));
-        union
+        let Observations { confirmed, starting_cursor } = &*self.0.lock();
+        starting_cursor.entries().filter(|&id| !confirmed.covers(id)).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use rivenhall_api::{GrpcClient, InputMonitor, NodeEndpoint, PROGRESS_REPORTS_KEY, proto};
-use rivenhall_protocol::{CertificateVerifier, NodeId, ProducerName, Receipt};
+use rivenhall_protocol::{CertificateVerifier, Cursor, NodeId, ProducerName, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -60,6 +60,13 @@ pub(super) struct Attempt<'a> {
     pub(super) progress: &'a mut Progress,
 }
 
+/// Starting cursors that no node had confirmed when they became the `after` of the messages from
+/// `first_sequence` on. A node adds such a message to its chain only once it has delivered them.
+struct SentCursor {
+    cursor: Cursor,
+    first_sequence: u64,
+}
+
 enum Event<'a> {
     Response(Result<proto::PublishResponse, Error>),
     Writable(mpsc::Permit<'a, proto::PublishRequest>),
@@ -78,7 +85,7 @@ impl Attempt<'_> {
         let PublishStream { connection, requests, mut responses } = stream;
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
-        let mut refusal = None;
+        let (mut refusal, mut unconfirmed) = (None, None);
         let (shared, node, input) = (self.shared, self.endpoint.node, self.input);
         // The failover timeout starts again while a request or a response is crossing the link.
         let mut last_transfer = input.take_sample();
@@ -123,7 +130,7 @@ impl Attempt<'_> {
             match event {
                 Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
                 Event::Response(response) => {
-                    self.handle_response(response?, &name, &mut refusal).await?;
+                    self.handle_response(response?, &name, &mut refusal, &mut unconfirmed).await?;
                     probe.set(create_probe(self.compute_failover_timeout()));
                     last_transfer = input.take_sample();
                 }
@@ -136,13 +143,13 @@ impl Attempt<'_> {
                     }
                     last_transfer = input.take_sample();
                 }
-                Event::Writable(permit) => permit.send(self.build_request()),
+                Event::Writable(permit) => permit.send(self.build_request(&mut unconfirmed)),
                 Event::WindowChanged | Event::Timeout => {}
             }
         }
     }
 
-    fn build_request(&self) -> proto::PublishRequest {
+    fn build_request(&self, unconfirmed: &mut Option<SentCursor>) -> proto::PublishRequest {
         let Shared { client, options, window, .. } = self.shared;
         let dependency_timeout = options.compute_dependency_timeout(self.node_count);
         let mut window = window.lock();
@@ -152,6 +159,10 @@ impl Attempt<'_> {
         } else {
             Default::default()
         };
+        if unconfirmed.is_none() && observed != Cursor::default() {
+            let first_sequence = window.first_sequence() + window.in_flight_count() as u64;
+            *unconfirmed = Some(SentCursor { cursor: observed.clone(), first_sequence });
+        }
         observed.merge(&client.get_observed_cursor());
         proto::PublishRequest {
             dependency_timeout_ms: dependency_timeout.as_millis().max(1) as u32,
@@ -185,6 +196,7 @@ impl Attempt<'_> {
         response: proto::PublishResponse,
         name: &ProducerName,
         stream_refusal: &mut Option<proto::Refusal>,
+        unconfirmed: &mut Option<SentCursor>,
     ) -> Result<(), Error> {
         use proto::publish_response::Result::{Certified, Refused};
         let node = self.endpoint.node;
@@ -195,7 +207,14 @@ impl Attempt<'_> {
                 if self.shared.options.request_certificates {
                     results = self.verify_certificates(name, results, receipts).await?;
                 }
-                self.shared.client.observed.extend(results.iter().map(|result| result.receipt.id));
+                let observed = &self.shared.client.observed;
+                observed.extend(results.iter().map(|result| result.receipt.id));
+                if let Some(sent) = unconfirmed.take_if(|sent| {
+                    (results.iter().map(|result| &result.receipt))
+                        .any(|it| !it.duplicate && it.producer_sequence >= sent.first_sequence)
+                }) {
+                    observed.extend(sent.cursor.entries());
+                }
                 self.shared.window.lock().handle_receipts(results);
                 *self.progress = Progress::new();
             }

@@ -7,7 +7,6 @@ mod stream;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::vec;
@@ -24,7 +23,8 @@ use crate::{Client, Error};
 
 #[derive(Clone, Debug)]
 pub struct SubscribeOptions {
-    /// The subscription starts after this cursor. The default is the beginning.
+    /// The subscription starts after this cursor, and the client's publishes follow it from then on.
+    /// The default is the beginning.
     pub cursor: Cursor,
     /// Returns only the messages of which this cursor covers a copy, which are the same on every
     /// node, and then [`Error::EndOfSubscription`].
@@ -79,8 +79,6 @@ pub struct Subscriber {
     batch_ends: VecDeque<BatchEnd>,
     cursor: Cursor,
     observed: ObservedCursor,
-    /// Orders the client's publishes after the starting cursor, until the subscriber is closed.
-    starting_cursor: Option<Arc<Cursor>>,
     node_id: Option<NodeId>,
     failover_count: u64,
     error: Option<Error>,
@@ -112,13 +110,13 @@ impl Subscriber {
         }
         let selector = client.create_selector(options.preferred_node)?;
         let cursor = options.cursor.clone();
+        client.observed.register_starting_cursor(&cursor);
         let (sender, updates) = mpsc::unbounded_channel();
         let stream = SubscriptionStream::new(client.clone(), selector, options, sender);
         Ok(Self {
             updates,
             messages: vec::IntoIter::default(),
             batch_ends: VecDeque::new(),
-            starting_cursor: Some(client.observed.register_starting_cursor(cursor.clone())),
             cursor,
             observed: client.observed.clone(),
             node_id: None,
@@ -169,7 +167,6 @@ impl Subscriber {
     /// Ends the subscription, like dropping it. Reads then fail, and [`Self::cursor`] stays valid.
     pub fn close(&mut self) {
         self.error = Some(Error::Closed);
-        self.starting_cursor.take();
         self.task.abort();
     }
 

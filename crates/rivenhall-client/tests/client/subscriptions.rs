@@ -122,15 +122,24 @@ async fn node_that_is_not_ready_or_behind_the_cursor_is_left() {
 }
 
 #[tokio::test]
-async fn publish_follows_the_starting_cursor_of_an_open_subscriber_before_a_node_confirms_it() {
+async fn publish_follows_the_starting_cursor_of_an_open_or_closed_subscriber() {
     let mut firm = ScriptedFirm::start().await;
-    let options = SubscribeOptions { cursor: parse_cursor("2:1"), ..Default::default() };
+    let cursor = parse_cursor("2:1");
+    let options = SubscribeOptions { cursor: cursor.clone(), ..Default::default() };
     let mut subscriber = firm.client.subscribe(options).unwrap();
-    for expected in ["2:1", ""] {
+    let mut unanswered_calls = Vec::new();
+    for is_closed in [false, true] {
         let producer = firm.client.create_producer(create_options(1)).unwrap();
-        let _pending = publish_orders(&producer, [1]).await;
+        let pending = publish_orders(&producer, [1]).await;
         let call = firm.nodes[0].accept_publish(1..=1).await;
-        assert_eq!(decode_cursor(&call.requests[0].after).unwrap(), parse_cursor(expected));
+        assert_eq!(decode_cursor(&call.requests[0].after).unwrap(), cursor);
+        assert!(!firm.client.get_observed_cursor().includes(&cursor));
+        if is_closed {
+            call.send_receipts(1..=1);
+            producer.flush().await;
+            assert!(firm.client.get_observed_cursor().includes(&cursor), "a receipt confirms it");
+        }
+        unanswered_calls.push((call, pending));
         subscriber.close();
     }
 }
