@@ -8,6 +8,7 @@ mod input;
 mod local_cluster;
 mod output;
 mod output_file;
+mod output_pipe;
 mod output_sync;
 mod standard_error;
 

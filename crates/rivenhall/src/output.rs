@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{self, BufWriter, Stdout, Write};
+use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,7 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 use crate::output_file::prepare_output_file;
+use crate::output_pipe::LineOutput;
 
 /// The capacity of a Linux pipe.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -23,7 +24,7 @@ pub(crate) struct OutputClosed;
 
 /// Writes one JSON value per line: in large writes under load, and at once when idle.
 pub(crate) struct JsonLineWriter {
-    stdout: BufWriter<Stdout>,
+    stdout: BufWriter<LineOutput>,
     /// Passed to `stdout` in one piece, so that every write ends with a line.
     line: Vec<u8>,
     _file_lock: Option<File>,
@@ -32,7 +33,8 @@ pub(crate) struct JsonLineWriter {
 impl JsonLineWriter {
     pub(crate) fn new() -> Result<Self> {
         let _file_lock = prepare_output_file().context("cannot append to standard output")?;
-        let stdout = BufWriter::with_capacity(BUFFER_BYTES, io::stdout());
+        let stdout =
+            BufWriter::with_capacity(BUFFER_BYTES, LineOutput::new().map_err(convert_write_error)?);
         Ok(Self { stdout, line: Vec::new(), _file_lock })
     }
 

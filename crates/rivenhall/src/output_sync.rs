@@ -14,7 +14,7 @@ use rustix::net::{AddressFamily, SocketType};
 use crate::output::OutputClosed;
 
 /// No event reports that a pipe or a socket has become empty.
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+pub(crate) const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What standard output is.
 #[derive(Clone, Copy)]
@@ -81,7 +81,7 @@ fn is_socket_drained(socket: &Stdout) -> Result<bool> {
     Ok(queued_bytes == 0)
 }
 
-fn has_error(output: &Stdout) -> Result<bool> {
+pub(crate) fn has_error(output: &Stdout) -> io::Result<bool> {
     let mut descriptors = [PollFd::new(output, PollFlags::ERR)];
     retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
     Ok(descriptors[0].revents().contains(PollFlags::ERR))

@@ -206,6 +206,51 @@ async fn lines_in_a_socket_are_committed_only_once_they_are_read() {
     }
 }
 
+/// Kills a subscriber that has filled `writer`, and runs another. Returns how many lines are invalid.
+async fn kill_and_resume_subscriber(
+    cluster: &Cluster,
+    (reader, writer): (OwnedFd, OwnedFd),
+    payloads: &[String],
+) -> usize {
+    cluster.publish("firm-1", "--lines", &payloads.join("\n")).await.expect_success();
+    wait_for_lags(cluster, &[payloads.len() as u64; 2]).await;
+    let arguments = format!("{SUBSCRIBE} --count {}", payloads.len());
+    let mut subscriber = spawn_with_output(cluster, &arguments, writer.try_clone().unwrap());
+    wait_until(async || rustix::io::ioctl_fionread(&reader).unwrap() > 0).await;
+    subscriber.kill().await.unwrap();
+    let mut subscriber = spawn_with_output(cluster, &arguments, writer);
+    let output = tokio::task::spawn_blocking(|| std::io::read_to_string(File::from(reader)));
+    assert!(run_with_timeout(subscriber.wait()).await.unwrap().success());
+    let output = output.await.unwrap().unwrap();
+    let lines = Vec::from_iter(output.lines().filter_map(|line| serde_json::from_str(line).ok()));
+    assert!(
+        get_column(&lines, "payload")
+            .ends_with(&Vec::from_iter(payloads.iter().map(|it| Value::from(&**it))))
+    );
+    output.lines().count() - lines.len()
+}
+
+#[tokio::test]
+async fn killed_consumer_costs_its_successor_on_the_same_output_no_line() {
+    let cluster = start_with_consumer().await;
+    let create_pipe = || std::io::pipe().map(|(reader, writer)| (reader.into(), writer.into()));
+    for (size_bytes, count) in [(1_000, 200), (10_000, 20), (100_000, 2)] {
+        let payloads =
+            Vec::from_iter((0..count).map(|it| format!("{it}{}", "x".repeat(size_bytes))));
+        assert_eq!(
+            kill_and_resume_subscriber(&cluster, create_pipe().unwrap(), &payloads).await,
+            0
+        );
+    }
+    // The line has 6 MB, which exceeds the buffer of a socket and the default `fs.pipe-max-size`.
+    let (reader, writer) = UnixStream::pair().unwrap();
+    for output in [(reader.into(), writer.into()), create_pipe().unwrap()] {
+        assert!(
+            kill_and_resume_subscriber(&cluster, output, &["\u{1}".repeat(1_000_000)]).await <= 1
+        );
+    }
+}
+
 #[tokio::test]
 async fn consumer_refuses_to_print_to_a_network_socket() {
     let cluster = start_with_consumer().await;
