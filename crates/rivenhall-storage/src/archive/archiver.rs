@@ -10,7 +10,6 @@ use rivenhall_protocol::{BatchId, Cursor, Height, LogIndex};
 use super::layout::Layout;
 use super::layout_file::LayoutFile;
 use super::objects::{decode_body, seal_body};
-use super::opening::Expectation;
 use super::rebuild::MAX_ADJACENT_CHUNKS;
 use super::repair::Repairer;
 use super::scrub::Scrubber;
@@ -60,12 +59,11 @@ impl Archiver {
     ) -> Result<Self> {
         let store = &reader.store;
         let saved = LayoutFile::recover_file(store)?;
-        let expectation = Expectation::new(store, &context, saved.as_ref());
-        let archive = Arc::new(Archive::new(backend, store, &context, expectation, &options));
+        let archive = Arc::new(Archive::new(backend, store, &context, saved.as_ref(), &options));
         let saved_heights = (saved.as_ref())
             .filter(|it| it.url == context.url && !it.is_mismatched && !context.is_adopting)
-            .map(|saved| saved.layout.compute_end_heights(&store.committee))
-            .map(|heights| compute_intersection(&heights, &context.archived));
+            .and_then(|saved| saved.layout.find_continuation(&reader.get_floor_cursor()))
+            .map(|last| compute_intersection(&last.end.to_heights(), &context.archived));
         // A node that restarts during an outage can still delete these, after its first step.
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
@@ -103,7 +101,8 @@ impl Archiver {
             return self.repair_damage(now).map(|_| false);
         }
         let result = self.run_tasks(now);
-        self.archive.status.lock().error = result.as_ref().err().map(ToString::to_string);
+        self.archive.status.lock().error = (result.as_ref().err().map(ToString::to_string))
+            .or_else(|| self.repairer.describe_lost_index(&self.archive));
         if let Err(error) = &result {
             self.position = None;
             self.archive.is_patching_log.store(false, Ordering::Relaxed);
@@ -177,14 +176,14 @@ impl Archiver {
         };
         let get_version =
             |LayoutFile { url, layout, is_provisional, is_mismatched }: &LayoutFile| {
-                let Layout { identity, generations, last_number, lost_numbers } = &**layout;
+                let Layout { identity, generations, last_number } = &**layout;
                 let remaining =
                     identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
                 encode_body(&(
                     url,
                     (is_provisional, is_mismatched),
                     identity.id,
-                    (remaining, lost_numbers.len()),
+                    remaining,
                     last_number,
                     generations.len(),
                     generations.last(),
@@ -285,6 +284,8 @@ impl Archiver {
             archive.verify_last_index()?;
             // The upload of the last chunk may have been interrupted.
             archive.mirror_index(generation.last_number)?;
+        }
+        if let Some(generation) = layout.find_continuation(&self.reader.get_floor_cursor()) {
             let progress = self.compute_progress(generation.end.last_index)?;
             if progress.has_same_heights(&generation.end) {
                 return Ok(progress);

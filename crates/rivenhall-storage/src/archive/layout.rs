@@ -4,8 +4,6 @@
 //! and a subscription changes from one to the next, and finally to the log, at a causally closed
 //! position.
 
-use std::collections::BTreeSet;
-
 use rivenhall_protocol::position::raise_heights;
 use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -25,10 +23,9 @@ pub(super) struct Generation {
 }
 
 impl Generation {
-    pub(super) fn has_same_bounds(&self, other: &Self) -> bool {
-        (self.first_number, self.last_number) == (other.first_number, other.last_number)
-            && self.base.has_same_heights(&other.base)
-            && self.end.has_same_heights(&other.end)
+    /// An adoption moves the start of a generation past its lost chunks, but only in the layout.
+    pub(super) fn has_same_end(&self, other: &Self) -> bool {
+        self.last_number == other.last_number && self.end.has_same_heights(&other.end)
     }
 }
 
@@ -39,14 +36,19 @@ pub(super) struct Layout {
     pub(super) generations: Vec<Generation>,
     /// Above the last generation's if a failed upload has used that number.
     pub(super) last_number: u64,
-    /// The chunks that had no index when the operator adopted the archive.
-    pub(super) lost_numbers: BTreeSet<u64>,
 }
 
 impl Layout {
     /// Returns `None` if no chunk has `number`.
     pub(super) fn find_generation(&self, number: u64) -> Option<&Generation> {
         self.generations.iter().find(|it| (it.first_number..=it.last_number).contains(&number))
+    }
+
+    /// The last generation, unless the log has deliveries that precede it and that no chunk has.
+    pub(super) fn find_continuation(&self, floor: &Cursor) -> Option<&Generation> {
+        self.generations.last().filter(|last| {
+            self.list_spans(last.end.to_cursor()).any(|(_, start, _)| floor.includes(&start))
+        })
     }
 
     /// Newest first, those with the first delivery of `chain` that satisfies `is_reached`.

@@ -38,6 +38,7 @@ pub use self::backend::ArchiveBackend;
 pub(crate) use self::chunk::Chunk;
 use self::chunk::ChunkHeader;
 use self::layout::{Generation, Layout};
+use self::layout_file::LayoutFile;
 #[cfg(feature = "simulation")]
 pub use self::memory::MemoryArchive;
 use self::objects::Objects;
@@ -115,6 +116,8 @@ pub(crate) struct Archive {
     /// The ID that the archive gets if it has none.
     new_id: Digest,
     expectation: Expectation,
+    /// See [`opening::compute_legacy_limit`].
+    legacy_limit: u64,
     /// `None` until the object store has met `expectation`.
     layout: Mutex<Option<Arc<Layout>>>,
     /// Rises whenever a chunk number may have got another index. That invalidates the caches, and a
@@ -144,18 +147,20 @@ impl Archive {
         backend: Arc<dyn ArchiveBackend>,
         store: &Store,
         context: &ArchiveContext,
-        expectation: Expectation,
+        saved: Option<&LayoutFile>,
         options: &ArchiveOptions,
     ) -> Self {
         /// The key and the bookkeeping of a cache entry.
         const ENTRY_BYTES: usize = 128;
         let last_index = store.catalog.read().progress.last_index;
         let origin = encode_body(&("archive", &context.url, last_index));
+        let expectation = Expectation::new(store, context, saved);
         Self {
             objects: Objects::new(backend, &store.committee, store.identity.node()),
             committee: store.committee.clone(),
             secret: context.secret,
             new_id: Digest(blake3::keyed_hash(&store.identity.salt, &origin).into()),
+            legacy_limit: opening::compute_legacy_limit(&expectation, context, saved),
             expectation,
             layout: Mutex::default(),
             revision: AtomicU64::default(),

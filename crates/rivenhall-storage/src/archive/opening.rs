@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rivenhall_protocol::{Digest, Height, covers_heights};
 
 use super::indexes::ArchiveIdentity;
-use super::layout::Layout;
+use super::layout::{Generation, Layout};
 use super::layout_file::LayoutFile;
 use super::{Archive, ArchiveContext};
 use crate::error::{Result, StorageError};
@@ -53,6 +53,22 @@ impl Expectation {
             )),
             _ => Self::Unknown,
         }
+    }
+}
+
+/// Up to which number the newest index of an archive may lack a MAC. Anybody who can write to the
+/// archive can remove MACs, so that takes the word of the data directory or of the operator.
+pub(super) fn compute_legacy_limit(
+    expectation: &Expectation,
+    context: &ArchiveContext,
+    saved: Option<&LayoutFile>,
+) -> u64 {
+    let known = saved.filter(|it| it.url == context.url && !it.layout.generations.is_empty());
+    match expectation {
+        Expectation::Layout(layout) => layout.identity.unauthenticated_count,
+        Expectation::Heights(_) => u64::MAX,
+        Expectation::Unknown => 0,
+        Expectation::Adoption => known.map_or(u64::MAX, |it| it.layout.identity.legacy_count),
     }
 }
 
@@ -105,7 +121,7 @@ impl Archive {
         let Some(generation) = layout.generations.last() else { return Ok(None) };
         let number = generation.last_number;
         match self.read_index(number, Some(&layout.identity))? {
-            Some(index) if index.header.generation.has_same_bounds(generation) => Ok(None),
+            Some(index) if index.header.generation.has_same_end(generation) => Ok(None),
             None if self.objects.read_id()? == Some(layout.identity.id) => Ok(Some(number)),
             _ => Err(self.describe_mismatch(number)),
         }
@@ -118,9 +134,39 @@ impl Archive {
             layout.identity.id = self.objects.read_id()?.unwrap_or(self.new_id);
         }
         if may_skip_lost {
-            layout.lost_numbers = self.objects.list_missing_numbers(layout.last_number)?;
+            layout.generations = self.split_at_lost_chunks(&layout)?;
         }
         Ok(layout)
+    }
+
+    /// The generations of `layout`, with a gap in place of the chunks that have no index.
+    fn split_at_lost_chunks(&self, layout: &Layout) -> Result<Vec<Generation>> {
+        let lost_numbers = self.objects.list_missing_numbers(layout.last_number)?;
+        let read_header = |number| {
+            let index = self.read_index(number, Some(&layout.identity)).transpose()?;
+            Some(index.map(|index| index.header))
+        };
+        let mut parts = Vec::new();
+        for generation in &layout.generations {
+            let Generation { first_number, last_number, .. } = *generation;
+            let mut start_number = first_number;
+            for &end_number in
+                lost_numbers.range(first_number..last_number).chain([&(last_number + 1)])
+            {
+                let numbers = std::mem::replace(&mut start_number, end_number + 1)..end_number;
+                let Some(last) = numbers.clone().rev().find_map(read_header).transpose()? else {
+                    continue;
+                };
+                let mut part = last.generation;
+                if numbers.start > first_number {
+                    let first = numbers.clone().find_map(read_header);
+                    let first = first.ok_or_else(|| self.describe_mismatch(numbers.start))??;
+                    (part.first_number, part.base) = (first.generation.last_number, first.start);
+                }
+                parts.push(part);
+            }
+        }
+        Ok(parts)
     }
 
     /// Adds the chunks after those of `known`, which an interrupted upload or another disk wrote.
@@ -131,6 +177,13 @@ impl Archive {
         let (mut generations, mut number) = (Vec::new(), last_number);
         while number > layout.last_number {
             if let Some(index) = self.read_index(number, identity.as_ref())? {
+                if identity.is_none() && index.identity.is_none() && number > self.legacy_limit {
+                    let [key, _] = self.objects.get_index_keys(number);
+                    let reason = format!(
+                        "{key} has no MAC, so it is altered unless the node has never used this archive with this release"
+                    );
+                    return Err(StorageError::WrongArchive { reason });
+                }
                 let identity = identity.get_or_insert(index.identity.unwrap_or(ArchiveIdentity {
                     id: Digest::default(),
                     legacy_count: number,

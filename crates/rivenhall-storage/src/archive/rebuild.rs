@@ -90,6 +90,10 @@ impl IndexRebuild {
         }
     }
 
+    pub(super) fn is_impossible(&self) -> bool {
+        self.redelivery.is_none()
+    }
+
     pub(super) fn has_readable_index(&self, archive: &Archive) -> Result<bool> {
         let header = self.numbers.clone().find_map(|it| reload_header(archive, it).transpose());
         Ok(header.transpose()?.is_some())

@@ -20,6 +20,8 @@ pub(super) struct Repairer {
     rebuilds: Vec<IndexRebuild>,
     /// The damaged batches that the archive could not supply since [`Self::recheck_damage`].
     unreadable: BTreeSet<BatchId>,
+    /// A chunk without an index, for which no rebuild could be planned.
+    unknown_number: Option<u64>,
 }
 
 impl Repairer {
@@ -29,11 +31,14 @@ impl Repairer {
         let lost_number = archive.lost_number.lock().take();
         if let Some(number) = lost_number
             && !self.rebuilds.iter().any(|rebuild| rebuild.numbers.contains(&number))
-            && let Some(rebuild) = IndexRebuild::plan_rebuild(archive, number)?
         {
-            archive.objects.verify_id()?;
-            self.rebuilds.insert(0, rebuild);
-            self.rebuilds.truncate(MAX_REBUILDS);
+            if let Some(rebuild) = IndexRebuild::plan_rebuild(archive, number)? {
+                archive.objects.verify_id()?;
+                self.rebuilds.insert(0, rebuild);
+                self.rebuilds.truncate(MAX_REBUILDS);
+            } else if is_index_lost(archive, number)? {
+                self.unknown_number = Some(number);
+            }
         }
         for index in (0..self.rebuilds.len()).rev() {
             if self.rebuilds[index].run_step(archive, reader)? {
@@ -46,12 +51,27 @@ impl Repairer {
     /// What was unreadable may have returned, and then needs no repair.
     pub(super) fn recheck_damage(&mut self, archive: &Archive) -> Result<()> {
         self.unreadable.clear();
+        if let Some(number) = self.unknown_number
+            && !is_index_lost(archive, number)?
+        {
+            self.unknown_number = None;
+        }
         for index in (0..self.rebuilds.len()).rev() {
             if self.rebuilds[index].has_readable_index(archive)? {
                 self.rebuilds.remove(index);
             }
         }
         Ok(())
+    }
+
+    /// For the status: a lost index that only the operator can replace or give up.
+    pub(super) fn describe_lost_index(&self, archive: &Archive) -> Option<String> {
+        let failed = self.rebuilds.iter().find(|rebuild| rebuild.is_impossible());
+        let number = self.unknown_number.or(failed.map(|rebuild| *rebuild.numbers.start()))?;
+        let [key, _] = archive.objects.get_index_keys(number);
+        Some(format!(
+            "{key} is lost and cannot be rebuilt; restore it, or restart with --adopt-archive to continue without it"
+        ))
     }
 
     pub(super) fn is_rebuilding(&self, number: u64) -> bool {
@@ -96,6 +116,11 @@ impl Repairer {
         }
         Ok(())
     }
+}
+
+fn is_index_lost(archive: &Archive, number: u64) -> Result<bool> {
+    Ok(archive.get_layout()?.find_generation(number).is_some()
+        && archive.read_chunk(number)?.is_none())
 }
 
 fn create_patch(reader: &StoreReader, id: BatchId) -> Option<Patch> {

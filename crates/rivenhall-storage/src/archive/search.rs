@@ -68,7 +68,6 @@ impl Archive {
                             return Ok(true);
                         }
                     }
-                    None if layout.lost_numbers.contains(&number) => {}
                     None => {
                         // In an outage, the search would otherwise ask for every index.
                         self.objects.read_id()?.ok_or_else(|| self.describe_damage(number))?;

@@ -7,8 +7,9 @@ use rivenhall_protocol::{
 };
 
 use super::{Archive, Chunk};
-use crate::error::{Result, StorageError};
+use crate::error::{Result, ignore_deleted};
 use crate::reader::{StoreReader, StoredBatch};
+use crate::summary::ChainProgress;
 
 impl Archive {
     /// Loads the batch of `delivery`, and fails if `chunk` lists it before one of its dependencies. A
@@ -55,14 +56,12 @@ fn links_equal_messages(
     let copies = list_fingerprints(batch, run.first_sequence);
     while originals.len() < count.min(copies.len()) {
         let sequence = Sequence(run.original.sequence.0 + originals.len() as u64);
-        let delivery =
-            match reader.locate_delivery(run.original.sender, |it| it.sequence >= sequence) {
-                Err(StorageError::Deleted) => return Ok(true),
-                // After a disk loss, the log may not have reached the original yet.
-                Ok(None) => return Ok(true),
-                Ok(Some(delivery)) => delivery,
-                Err(error) => return Err(error),
-            };
+        let (chain, is_reached) =
+            (run.original.sender, |it: ChainProgress| it.sequence >= sequence);
+        // After a disk loss, the log may not have reached the original yet.
+        let delivery = (reader.locate_delivery(chain, is_reached).transpose())
+            .unwrap_or_else(|| reader.locate_archived(chain, is_reached));
+        let Some(delivery) = ignore_deleted(delivery)? else { return Ok(true) };
         let fingerprints = list_fingerprints(&*delivery.load_batch()?, sequence);
         if fingerprints.is_empty() {
             return Ok(false);

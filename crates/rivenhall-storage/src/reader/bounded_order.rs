@@ -83,7 +83,9 @@ impl Subscription {
         reader.visit_links(end, &mut add_runs)?;
         let floor = reader.get_floor_cursor();
         if !self.cursor.includes(&floor) {
-            ignore_deleted(reader.get_archive()?.plan_replay(end, floor, add_runs))?;
+            ignore_deleted(
+                reader.get_archive().and_then(|it| it.plan_replay(end, floor, add_runs)),
+            )?;
         }
         self.late_copies = Some(LateCopies { delivered, runs });
         Ok(())

@@ -62,7 +62,7 @@ impl StoreReader {
         }
     }
 
-    fn locate_archived(
+    pub(crate) fn locate_archived(
         &self,
         chain: NodeId,
         is_reached: impl Fn(ChainProgress) -> bool,

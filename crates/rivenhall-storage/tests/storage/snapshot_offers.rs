@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, Hashed, Height, Holder, Member, NodeId, Progress, Settings, SnapshotOffer,
-    Warning,
+    CommitId, Committee, Cursor, Hashed, Height, Holder, Member, NodeId, Progress, Settings,
+    SnapshotOffer, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
-use crate::cluster::{COMMITTEE, Cluster, create_key};
+use crate::cluster::{COMMITTEE, Cluster, create_key, create_payload};
 use crate::fixture::{SMALL_OPTIONS, create_id, read_visible_ids};
 use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
@@ -352,6 +352,27 @@ fn g5_log_before_a_snapshot_is_served_up_to_the_gap() {
     for sequence in [10, 11] {
         assert!(matches!(reader.subscribe(create_cursor(sequence)), Err(StorageError::Deleted)));
     }
+}
+
+#[test]
+fn g5_bounded_read_before_a_gap_passes_a_siblings_message_beyond_its_end() {
+    let mut cluster =
+        Cluster::with_options(|node| if node == ABSENT { SMALL_OPTIONS } else { OPTIONS });
+    publish_batches(&mut cluster, 1..=2);
+    cluster.publish(NodeId(1), "sibling", 1..=1, create_payload);
+    cluster.run_until_delivered();
+    publish_batches(&mut cluster, 3..=10);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 11..=40);
+    restart_with_rejoin(&mut cluster, ABSENT);
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    let (reader, end) =
+        (&cluster.nodes[ABSENT.index()].reader, [create_id(0, 5)].into_iter().collect());
+    let mut bounded = reader.subscribe_until(Cursor::default(), Some(&end)).unwrap().unwrap();
+    let expected = Vec::from_iter((1..=5).map(|sequence| create_id(0, sequence)));
+    assert_eq!(read_visible_ids(&mut bounded).unwrap(), expected);
 }
 
 #[test]

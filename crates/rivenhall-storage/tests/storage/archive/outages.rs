@@ -397,6 +397,56 @@ fn copied_archive_needs_no_adoption_but_an_empty_one_does() {
 }
 
 #[test]
+fn adoption_leaves_a_gap_for_a_lost_index_until_the_next_one_finds_it() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(20);
+    let objects = remove_objects(&archive, "/chunks/000/000/003.");
+    let settings =
+        || ArchiveSettings { is_adopting: true, ..ArchiveSettings::new(archive.clone()) };
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(1);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.archive_rounds(1);
+    let mut cursor = cluster.reader().get_earliest_cursor();
+    assert!(cursor < cluster.reader().get_floor_cursor());
+    let mut subscription = cluster.reader().subscribe(cursor.clone()).unwrap().unwrap();
+    cursor.extend(read_visible_ids(&mut subscription).unwrap());
+    assert_eq!(cursor, cluster.published);
+    let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
+    assert!(!subscription.read_next(usize::MAX).unwrap().is_empty());
+    assert!(matches!(subscription.read_next(usize::MAX), Err(StorageError::Deleted)));
+
+    archive.put_objects(&objects).unwrap();
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn many_lost_indexes_are_reported_and_an_adoption_uploads_them_from_the_log() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_ready();
+    while cluster.get_archive_status(0).chunk_count < 25 {
+        cluster.publish_rounds(1);
+        cluster.run_until_archived();
+    }
+    for number in 1..=20 {
+        remove_objects(&archive, &format!("/chunks/000/000/{number:03}."));
+    }
+    cluster.run_until(|it| it.get_archive_status(0).error.is_some_and(|it| it.contains("is lost")));
+
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(ArchiveSettings {
+        is_adopting: true,
+        ..ArchiveSettings::new(archive)
+    });
+    cluster.archive_rounds(1);
+    cluster.run_until_archived();
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn newest_indexes_that_are_lost_at_a_start_are_rebuilt() {
     let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 6);
     cluster.run_until_archived();

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use rivenhall_protocol::{Cursor, Delivery, DuplicateRun, LogIndex, NodeId, Record, Sequence};
-use rivenhall_storage::{ArchiveBackend, MemoryArchive, MemoryFileSystem, update_checksums};
+use rivenhall_storage::{
+    ArchiveBackend, MemoryArchive, MemoryFileSystem, StorageError, update_checksums,
+};
 
 use super::outages::{create_retry, read_objects, remove_objects, start_faulty_archive};
 use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer};
-use crate::cluster::{Cluster, create_payload};
+use crate::cluster::{ArchiveSettings, Cluster, create_payload};
 use crate::fixture::{NODE, SMALL_OPTIONS, audit_messages, create_id};
 
 /// The size of an envelope's prefix.
@@ -126,5 +128,37 @@ fn legacy_archive_gets_macs_and_then_accepts_no_index_without_one() {
         cluster.reopen_node(NODE, Some(&archive));
         cluster.publish_rounds(1);
         assert!(audit_messages(cluster.reader()).unwrap_err().is_damage());
+    }
+}
+
+#[test]
+fn archive_without_macs_needs_the_word_of_the_disk_or_the_operator() {
+    for (is_disk_lost, is_adopting) in [(true, false), (false, true), (true, true)] {
+        let (mut cluster, archive) = create_cluster();
+        cluster.archive_rounds(20);
+        cluster.run_until_archived();
+        archive.remove_authentication();
+        let indexes = read_objects(&archive, "/chunks/");
+        if is_disk_lost {
+            cluster.nodes[0].file_system = MemoryFileSystem::new();
+        }
+        // A restart must not make the disk look like that of an earlier release.
+        for _ in 0..2 {
+            let settings = ArchiveSettings { is_adopting, ..ArchiveSettings::new(archive.clone()) };
+            cluster.restart_with_archive(settings);
+            cluster.publish_rounds(1);
+            cluster.run_idle_steps();
+            if is_disk_lost && is_adopting {
+                cluster.assert_history_is_complete();
+            } else {
+                // An empty disk gets this short history from the peers' shards.
+                match audit_messages(cluster.reader()) {
+                    Ok(_) => assert_eq!(cluster.reader().get_floor_cursor(), Cursor::default()),
+                    Err(error) => assert!(matches!(error, StorageError::WrongArchive { .. })),
+                }
+                assert!(cluster.get_archive_status(0).error.unwrap().contains("has no MAC"));
+                assert_eq!(read_objects(&archive, "/chunks/"), indexes);
+            }
+        }
     }
 }
