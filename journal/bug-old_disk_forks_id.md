@@ -28,3 +28,17 @@ would close it. `--restored` does today.
 ## Cost
 
 Every fourth failed fetch asks for one more batch.
+
+## The bounded wait
+
+It was built after all, because a witness that is running can lose the race against the first `q-1` responses: it may be distant, or
+wait 400 ms before it dials again. A node now waits 2 s more for the other peers, times the period factor of a large committee,
+unless it recovers anyway. `s2_node_waits_for_a_slow_witness_of_its_old_disk` shows an equivocation without the wait.
+
+Cost: while a peer is down, every start refuses publishes and signs no ack for 2 s longer.
+
+The rest cannot be closed among peers. Take two runs in which one peer never responds. In the first, the disk is intact and that
+peer has crashed, which is one fault, so the node must sign in the end. In the second, the disk is old, that peer is the only honest
+witness, and the other `f` witnesses deny it. The node's disk and every frame that it receives are equal in both runs, so it
+signs in the second too. The tester's script is that second run, and still fails.
+With `--two-disks` it still forks too, and both honest nodes now hold evidence.

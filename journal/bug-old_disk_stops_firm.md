@@ -1,4 +1,4 @@
-# `old_disk_stops_firm`: one equivocation stops its firm's honest nodes (open)
+# `old_disk_stops_firm`: one equivocation stops its firm's honest nodes (fixed unless no branch has a majority)
 
 Found by a model tester of the known limits.
 
@@ -14,7 +14,7 @@ batch.
 
 ## Fix
 
-None was built. Three designs were examined on paper:
+At first none was built. Three designs were examined on paper:
 
 - Ignoring forked or abandoned chains in the horizon is unsafe. A certificate of that chain can still appear, and its copies would
   be shown twice. The horizon must also be a function of delivered headers alone, or peers no longer attest equal snapshots.
@@ -30,3 +30,30 @@ The tester's script shows it.
 ## Cost
 
 None.
+
+## Second attempt: a closing batch
+
+The second design was rejected too early. An opening need not cover every branch, only `q` reports: the argument for S5 holds even
+if the sender lies, so a branch that `q` reports omit has no certificate and never gets one. The forked node is one of the `f`
+faults anyway, so its own ack may be among them. An undetected old disk leaves the forgotten branch at `f` peers or fewer, since
+`q-1` responders lacked it.
+
+So a node that starts with a forked chain recovers, and signs an opening with the highest expiry time (rule S6). Only such a batch
+can follow it. `Horizon` ignores a chain whose delivered header is one, and so remains a function of headers. No format changes,
+other than a set of nodes at the end of a checkpoint. The running node does not do this by itself, because it may have a live clone.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| May the chain publish again? | No | Evidence per incarnation. A recovery would have to know which incarnation each reporter's evidence covers, and a proven liar could continue. |
+| Who may report and vote? | A peer that has not recovered since it learned of the fork | Every peer. A recovery adopts no tip of a forked chain, so its report could omit a vote. |
+| What if the node stores the minority's branch? | It drops that and fetches each other peer's in turn, with backoff | Leaving it to the fetcher, which sees no gap |
+
+The `s6_` tests failed without the change of B7, and pass. The sibling stopped at 40 of 100 messages. The tester's script
+passes on real processes, once the forked node has been restarted.
+
+**What remains.** With seven nodes or more, two live copies can split the peers so that no branch has `q-1` of them. Either branch
+may then have a certificate that a second liar hides, so neither can be dropped. The same holds at any size for three branches, or
+if too many peers have recovered since the fork. `forked_chain_without_a_majority_stops_firm` shows it, and is expected to fail. The
+third design above would cover these cases. A liar that signs no closing batch stops its firm, as a silent node does.
+
+**Cost.** A forked node with siblings recovers at its next start. Peers store and ack its superseded batches, within the window.

@@ -24,3 +24,10 @@ which failed on the last release, passes on real processes.
 ## Cost
 
 If a skipped chain ends in an empty batch, a true warning waits for that chain's next message.
+
+## Firms of three or more
+
+The assumption only makes a node send an empty batch, and a recovery ends with an opening that depends on the skipped batches
+anyway. So a recovering node no longer makes it, which needs no new field. `d4_snapshot_blames_no_sibling_in_a_firm_of_three` shows this.
+After `--rejoin` the assumption remains, and the warning ignores it while the chain ends in that empty batch
+(`d4_rejoin_blames_no_sibling_in_a_firm_of_three`).

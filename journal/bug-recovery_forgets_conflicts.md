@@ -1,4 +1,4 @@
-# `recovery_forgets_conflicts`: a snapshot resets the count of conflicts (open)
+# `recovery_forgets_conflicts`: a snapshot resets the count of conflicts
 
 Found by a model tester of the operator's tools.
 
@@ -12,14 +12,21 @@ Only deliveries add to `conflict_count`, and a snapshot does not carry it.
 
 ## Fix
 
-None was built. The chain that is charged depends on the order of delivery, so only a count per firm can be attested. Peers would
+The count is not part of a snapshot. The chain that is charged depends on the order of delivery, so only a count per firm can be attested. Peers would
 have to derive it for any position, from outlines that do not record conflicts. That changes the formats of the base and of
 outline files.
 
+Instead, a peer that has counted a conflict adds its counts and delivered heights to each response of S2. A firm's total rises with
+those heights, so it is a lower bound for a node that has reached them. The node raises its own total to what `f+1` such peers state,
+with a record in its log.
+
+A conflict between the response and the snapshot's position, or between the response and its adoption, is counted only after the next
+connection. The adopted ones are all charged to one chain of the firm.
+
 ## Test
 
-The tester's script shows it.
+`d3_node_adopts_the_conflicts_that_it_has_skipped`.
 
 ## Cost
 
-None.
+One new peer message and one new record, both only after a conflict.

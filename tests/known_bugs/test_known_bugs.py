@@ -30,7 +30,6 @@ DEFAULT_NAMES = [
     "second_content_after_disk_loss",
     "causal_order_after_disk_loss",
     "old_disk_forks_id",
-    "old_disk_stops_firm",
 ]
 
 

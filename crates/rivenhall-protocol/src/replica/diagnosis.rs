@@ -102,14 +102,14 @@ fn list_possible_sources(
     state: &DurableState,
 ) -> Vec<NodeId> {
     let chain = state.get_chain(sender);
-    if chain.evidence.is_none() {
+    if chain.evidence.is_none() || chain.delivered_header().is_some_and(|it| it.is_closing()) {
         return Vec::new();
     }
     let is_ruled_out = |peer: NodeId| {
         let ack = tally.get_newest_ack(peer).filter(|_| peers[peer].is_connected);
         state.get_evidence(peer).is_some()
             || ack.is_some_and(|ack| {
-                ack.statement.knowledge.is_forked(sender)
+                !ack.statement.knowledge.is_vote(sender, ack.tips[sender.index()])
                     && ack.statement.version().0 >= state.get_incarnation(peer)
                     && ack.progress.delivered[sender.index()] <= chain.delivered_height()
             })

@@ -76,7 +76,7 @@ pub(crate) struct Chain {
     /// Each producer's highest number among the acked batches in `pending`.
     acked_numbers: BTreeMap<ProducerKey, u64>,
     pub(super) producers: Producers,
-    /// No delivered batch above this height has a message, unless it is skipped and of another firm.
+    /// No delivered batch above this height has a message, unless it is skipped.
     pub(super) last_message_height: Height,
     pub(crate) evidence: Option<Evidence>,
     pub(crate) conflict_count: u64,
@@ -264,10 +264,10 @@ impl Chain {
         self.producers.producer_count() + self.acked_numbers.len()
     }
 
-    /// The stored child of the acked tip, unless B4 or B7 has stopped acks on this chain.
+    /// The stored child of the acked tip, unless B4 has stopped acks on this chain.
     pub(super) fn get_next_unacked(&self) -> Option<&PendingBatch> {
         let batch = self.get_pending(self.acked.height.next())?;
-        (self.evidence.is_none() && batch.header.parent == self.acked.digest).then_some(batch)
+        (batch.header.parent == self.acked.digest).then_some(batch)
     }
 
     /// The child of the delivered tip and its proof, if it is both stored and certified.
@@ -367,7 +367,7 @@ impl Chain {
     }
 
     /// G5: has the effect of delivering every batch up to the header of `skip`.
-    pub(super) fn apply_skip(&mut self, skip: &Skip, is_own_firm: bool) {
+    pub(super) fn apply_skip(&mut self, skip: &Skip, needs_empty_batch: bool) {
         let tip = skip.header.tip();
         let skipped_count = tip.height.count_above(self.delivered_height());
         if let Some(batch) = self.get_pending(tip.height).filter(|it| it.header.tip() == tip) {
@@ -389,7 +389,8 @@ impl Chain {
         self.delivered = Some(skip.header.clone());
         self.producers.clone_from(&skip.producers);
         // D4: a snapshot does not say where the last message is, so a sibling assumes the latest.
-        if skip.header.message_count > 0 || (is_own_firm && skip.header.last_sequence().0 > 0) {
+        if skip.header.message_count > 0 || (needs_empty_batch && skip.header.last_sequence().0 > 0)
+        {
             self.last_message_height = tip.height;
         }
     }

@@ -84,15 +84,18 @@ impl DurableState {
             release,
             recovery,
         ));
-        if !release.resumed_consumers.is_empty() {
+        if !(release.resumed_consumers.is_empty() && recovery.witnessed_forks.is_empty()) {
             bytes.extend(codec::encode(&release.resumed_consumers));
+        }
+        if !recovery.witnessed_forks.is_empty() {
+            bytes.extend(codec::encode(&recovery.witnessed_forks));
         }
         bytes
     }
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
-        let (fields, trailer) = postcard::take_from_bytes(bytes)?;
+        let (fields, mut trailer) = postcard::take_from_bytes(bytes)?;
         let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery) =
             fields;
         committee.check_member(node)?;
@@ -108,7 +111,10 @@ impl DurableState {
             new_searches: Vec::new(),
         };
         if !trailer.is_empty() {
-            state.release.resumed_consumers = codec::decode(trailer)?;
+            (state.release.resumed_consumers, trailer) = postcard::take_from_bytes(trailer)?;
+        }
+        if !trailer.is_empty() {
+            state.recovery.witnessed_forks = codec::decode(trailer)?;
         }
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
@@ -167,13 +173,13 @@ impl DurableState {
             Record::Skip(skip) => {
                 let is_own_firm =
                     self.committee.get_firm_of(self.node).contains(&skip.header.sender);
-                self.chains[skip.header.sender.index()].apply_skip(skip, is_own_firm);
+                // D4: the opening that ends a recovery depends on the skipped batches anyway.
+                let needs_empty_batch = is_own_firm && !self.is_recovering();
+                self.chains[skip.header.sender.index()].apply_skip(skip, needs_empty_batch);
                 self.apply_horizons(skip.header.sender);
                 self.release.handle_skip(&self.chains);
             }
-            Record::Evidence(evidence) => {
-                self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
-            }
+            Record::Evidence(evidence) => self.apply_evidence(evidence),
             Record::Abandonment { node, is_abandoned } => {
                 self.chains[node.index()].is_sender_abandoned = *is_abandoned;
             }

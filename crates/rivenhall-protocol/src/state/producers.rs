@@ -30,7 +30,7 @@ pub(crate) struct Producers {
 /// What the delivered headers of a firm rule out for all its later batches.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Horizon {
-    /// Every other chain of the firm depends on this height, so no copy can be concurrent with it.
+    /// Every other chain of the firm depends on this height or is closed, so no copy can follow.
     pub(crate) height: Height,
     /// No chain of the firm may use a producer that was created earlier.
     pub(crate) expiry_unix_ms: u64,
@@ -47,6 +47,10 @@ impl Horizon {
             let Some(header) = get_header(node) else {
                 return Self { height: Height(0), expiry_unix_ms: 0 };
             };
+            // S6: every message of that chain is delivered.
+            if node != chain && header.is_closing() {
+                continue;
+            }
             let height =
                 if node == chain { header.height } else { header.dependencies[chain.index()] };
             horizon.height = horizon.height.min(height);

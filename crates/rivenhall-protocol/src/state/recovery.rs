@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Chain, DurableState};
 use crate::crypto::signed::Signed;
 use crate::types::ack::AckStatement;
-use crate::types::header::Tip;
+use crate::types::header::{Evidence, Tip};
 use crate::types::ids::{Height, Incarnation, NodeId};
 use crate::types::incarnation::{Knowledge, SignedAnnouncement};
 
@@ -24,6 +24,8 @@ pub enum RecoveryRecord {
     /// S4: the chains on which this node has not covered the superseded tips of a quorum.
     /// Only the first release ended a recovery with any; a later recovery clears them.
     Unreported(BTreeSet<NodeId>),
+    /// D3: `count` conflicts of the firm of `chain` are among the batches that this node has skipped.
+    Conflicts { chain: NodeId, count: u64 },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +39,10 @@ pub(super) struct RecoveryState {
     adopted_tips: Vec<Tip>,
     unreported_chains: BTreeSet<NodeId>,
     is_own_chain_closed: bool,
+    /// S6: the forks that this node has learned of since its last recovery, so that its tips there
+    /// include all its votes. A checkpoint ends with them, if there are any.
+    #[serde(skip)]
+    pub(super) witnessed_forks: BTreeSet<NodeId>,
 }
 
 impl RecoveryState {
@@ -52,8 +58,52 @@ impl DurableState {
     /// G4: the lost records may have ended any abandonment.
     pub(super) fn apply_disk_loss(&mut self) {
         self.recovery.is_recovering = true;
+        self.recovery.witnessed_forks.clear();
         self.chains.iter_mut().for_each(|chain| chain.is_sender_abandoned = false);
         self.release.clear_abandonments();
+    }
+
+    pub(super) fn apply_evidence(&mut self, evidence: &Evidence) {
+        self.chains[evidence.sender().index()].evidence = Some(evidence.clone());
+        if !self.is_recovering() && self.has_recovered() {
+            self.recovery.witnessed_forks.insert(evidence.sender());
+        }
+    }
+
+    fn has_recovered(&self) -> bool {
+        !self.recovery.adopted_tips.is_empty()
+    }
+
+    /// S6: whether the chain of `sender` is forked, and so keeps its siblings' fingerprints.
+    pub(crate) fn needs_closing(&self, sender: NodeId) -> bool {
+        let chain = self.get_chain(sender);
+        chain.evidence.is_some()
+            && self.committee.get_firm_of(sender).len() > 1
+            && !chain.delivered_header().is_some_and(|header| header.is_closing())
+    }
+
+    /// S6: whether this node's tip of a forked chain may be a report, or a vote for a closing batch.
+    /// A recovery adopts no tip of a chain that it knows to be forked (S4).
+    pub(super) fn can_help_closing(&self, sender: NodeId) -> bool {
+        let has_every_vote = if sender == self.node {
+            self.is_own_chain_closed()
+        } else {
+            !self.has_recovered() || self.recovery.witnessed_forks.contains(&sender)
+        };
+        has_every_vote && !self.is_recovering() && self.committee.get_firm_of(sender).len() > 1
+    }
+
+    /// B7, S6: whether this node's acks list the chain as forked.
+    fn is_listed_as_forked(&self, sender: NodeId) -> bool {
+        let (chain, tip) = (self.get_chain(sender), self.get_chain(sender).acked_tip());
+        let is_tip_closing = || {
+            let pending = chain.get_pending(tip.height).map(|batch| &*batch.header);
+            pending
+                .or(chain.delivered_header())
+                .is_some_and(|it| it.tip() == tip && it.is_closing())
+        };
+        chain.evidence.is_some()
+            && !(self.can_help_closing(sender) && (self.is_superseded(sender) || is_tip_closing()))
     }
 
     pub(super) fn apply_recovery(&mut self, record: &RecoveryRecord) {
@@ -75,6 +125,9 @@ impl DurableState {
                 self.recovery.adopted_tips = self.acked_tips().collect();
             }
             RecoveryRecord::Unreported(chains) => self.recovery.unreported_chains = chains.clone(),
+            RecoveryRecord::Conflicts { chain, count } => {
+                self.chains[chain.index()].conflict_count += count;
+            }
         }
     }
 
@@ -83,8 +136,8 @@ impl DurableState {
         self.recovery.is_recovering
     }
 
-    /// B7: whether a recovery has found this node's chain forked. The node then signs no batch, and
-    /// delivers that chain like any other.
+    /// B7: whether a recovery has found this node's chain forked. The node then signs only a
+    /// closing batch (S6), and delivers that chain like any other.
     pub(crate) fn is_own_chain_closed(&self) -> bool {
         self.recovery.is_own_chain_closed
     }
@@ -113,7 +166,7 @@ impl DurableState {
     }
 
     pub(crate) fn get_knowledge(&self) -> Knowledge {
-        let is_unforked = |&chain: &NodeId| self.get_chain(chain).evidence.is_none();
+        let is_unforked = |&chain: &NodeId| !self.is_listed_as_forked(chain);
         Knowledge {
             unreported_chains: self
                 .unreported_chains()
@@ -122,7 +175,11 @@ impl DurableState {
                 .filter(is_unforked)
                 .collect(),
             incarnations: self.announcements().map(|it| (it.node, it.incarnation)).collect(),
-            forked_chains: self.evidence().map(|evidence| evidence.sender()).collect(),
+            forked_chains: self
+                .evidence()
+                .map(Evidence::sender)
+                .filter(|it| !is_unforked(it))
+                .collect(),
         }
     }
 

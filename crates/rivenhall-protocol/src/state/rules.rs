@@ -35,6 +35,13 @@ impl DurableState {
     fn can_ack_next(&mut self, sender: NodeId, counters: &mut Counters) -> bool {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
+        // B7, S6: a forked chain gets no vote, other than for a closing batch.
+        let is_report = batch.header.incarnation < self.get_incarnation(sender);
+        if chain.evidence.is_some()
+            && !(self.can_help_closing(sender) && (is_report || batch.header.is_closing()))
+        {
+            return false;
+        }
         let height = batch.header.height;
         // S5: an opening covers the tips that it reports, and is exempt from the window.
         let is_covering = batch.reported_tips.iter().all(|&tip| chain.covers(tip));

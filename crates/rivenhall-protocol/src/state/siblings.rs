@@ -205,7 +205,11 @@ impl DurableState {
     /// D4: the nodes that keep digests needed although their batches are within `position`.
     pub(crate) fn list_digest_holders(&self, position: &[Height]) -> BTreeSet<NodeId> {
         let is_held = |&(chain, &height): &(NodeId, &Height)| {
-            self.get_horizon(chain).height < height.min(self.get_chain(chain).last_message_height)
+            let last_height = self.get_chain(chain).last_message_height;
+            // G5: a skip has only assumed a message there.
+            let is_assumed = (self.get_chain(chain).delivered_header())
+                .is_some_and(|it| it.height == last_height && it.message_count == 0);
+            !is_assumed && self.get_horizon(chain).height < height.min(last_height)
         };
         let chains = self.committee.node_ids().zip(position).filter(is_held);
         chains.filter_map(|(chain, _)| self.find_holder(chain, LimitKind::NeededDigests)).collect()
@@ -261,6 +265,7 @@ impl DurableState {
         let get_progress = |&node: &NodeId| {
             let header = self.get_chain(node).delivered_header()?;
             Some(match kind {
+                _ if header.is_closing() && node != sender => u64::MAX,
                 LimitKind::Producers => header.producer_expiry_unix_ms,
                 _ if node == sender => header.height.0,
                 _ => header.dependencies[sender.index()].0,

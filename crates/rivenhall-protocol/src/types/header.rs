@@ -49,6 +49,9 @@ impl Signable for HeaderFields {
 }
 
 impl HeaderFields {
+    /// S6: the expiry time of a closing batch, after which its chain can use no producer.
+    pub const CLOSING_EXPIRY_UNIX_MS: u64 = u64::MAX;
+
     /// The header of an empty batch that extends `parent`, or starts the chain of `sender`.
     pub fn new_child(
         committee: &Committee,
@@ -78,6 +81,11 @@ impl HeaderFields {
     /// S5: whether the body is an [`Opening`](crate::Opening).
     pub fn is_opening(&self) -> bool {
         self.message_count == 0 && self.body_bytes > 0
+    }
+
+    /// S6: whether no message can follow this batch in its chain.
+    pub fn is_closing(&self) -> bool {
+        self.is_opening() && self.producer_expiry_unix_ms == Self::CLOSING_EXPIRY_UNIX_MS
     }
 
     /// The chain's highest sequence up to this batch, which may be empty.
@@ -120,6 +128,8 @@ impl HeaderFields {
         check(self.incarnation >= parent_tip.incarnation, "incarnation below the parent's")?;
         let is_new_incarnation = self.incarnation > parent_tip.incarnation;
         check(is_new_incarnation == self.is_opening(), "an incarnation needs exactly one opening")?;
+        let is_closed = parent.is_some_and(|parent| parent.is_closing());
+        check(!is_closed || self.is_closing(), "only a closing batch can follow another")?;
         check(
             self.producer_expiry_unix_ms >= get_producer_expiry(parent),
             "producer_expiry_unix_ms is below the parent's",

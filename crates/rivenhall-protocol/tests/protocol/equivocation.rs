@@ -168,3 +168,135 @@ fn b7_fork_between_two_delivered_branches_yields_evidence() {
         assert!(cluster.nodes[..2].iter().all(|it| it.get_member(3).has_equivocated), "{length}");
     }
 }
+
+/// Nodes 0 and 1 are one firm. Node 0 has signed one first batch for each of `payloads`, which is
+/// indexed by the peer that has acked it. The evidence has arrived before any quorum.
+fn create_forked_cluster(fixture: &Fixture, payloads: [&str; 4]) -> Cluster {
+    let create_batch = |payload| fixture.create_chain(0, 1, payload).remove(0);
+    let evidence = Evidence::new(&create_batch("a").header, &create_batch("b").header).unwrap();
+    let mut cluster = Cluster::new(fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, payloads[0]);
+    for (node, payload) in cluster.nodes.iter_mut().zip(payloads) {
+        if node.id != NodeId(0) {
+            node.receive_batches([&create_batch(payload)]);
+        }
+        node.receive_frame(node.id.0 ^ 1, &PeerMessage::Evidence(evidence.clone()));
+    }
+    cluster
+}
+
+fn create_sibling_fixture() -> Fixture {
+    Fixture::with_limits(4, 2, Limits { max_needed_digests: 32, ..Limits::default() })
+}
+
+/// Node 1 sends 100 messages.
+fn publish_on_sibling(cluster: &mut Cluster) {
+    for round in 0..5 {
+        let numbers = round * 20 + 1..=round * 20 + 20;
+        let messages = Vec::from_iter(numbers.map(|it| create_message("other", it, "a")));
+        cluster.nodes[1].submit_messages(2, &messages, Cursor::default());
+        cluster.run_for(3 * SECOND);
+    }
+}
+
+fn restart_node(node: &mut Node) {
+    node.restore_disk(node.log.records.len(), false);
+}
+
+#[test]
+fn s6_restart_of_a_forked_node_closes_its_chain_and_releases_its_sibling() {
+    let fixture = create_sibling_fixture();
+    for payloads in [["a", "a", "a", "b"], ["a", "b", "a", "b"], ["c", "b", "a", "a"]] {
+        let mut cluster = create_forked_cluster(&fixture, payloads);
+        cluster.nodes.iter_mut().for_each(|node| node.sent.clear());
+        restart_node(&mut cluster.nodes[0]);
+        cluster.run_for(30 * SECOND);
+        publish_on_sibling(&mut cluster);
+        assert_eq!(cluster.list_sequences(1), [100; 4], "{payloads:?}");
+        assert_eq!(cluster.list_sequences(0), [1; 4]);
+        for node in &cluster.nodes {
+            assert!(node.get_member(0).has_equivocated);
+            assert_eq!(node.replica.status_view().get_status().warnings, []);
+        }
+    }
+}
+
+/// Node 1 has sent a copy of the message that only the closing batch certifies.
+#[test]
+fn s6_message_below_a_closing_batch_is_linked_to_its_copy() {
+    let mut cluster = create_forked_cluster(&create_sibling_fixture(), ["a", "a", "a", "b"]);
+    cluster.nodes.iter_mut().for_each(|node| node.sent.clear());
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(10 * SECOND);
+    assert_eq!((cluster.list_sequences(0), cluster.list_sequences(1)), (vec![0; 4], vec![1; 4]));
+    restart_node(&mut cluster.nodes[0]);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.list_sequences(0), [1; 4]);
+    assert!(cluster.nodes.iter().all(|node| node.log.list_shown_fingerprints().len() == 1));
+}
+
+#[test]
+fn s6_forked_chain_gets_a_vote_only_for_a_closing_batch() {
+    let fixture = create_sibling_fixture();
+    let branches = ["a", "b"].map(|payload| fixture.create_chain(0, 1, payload).remove(0));
+    let opening = fixture.open_incarnation(1, &branches[0]);
+    let mut fields = HeaderFields::clone(&opening.header);
+    fields.producer_expiry_unix_ms = HeaderFields::CLOSING_EXPIRY_UNIX_MS;
+    let header = SignedHeader::new(fields, &fixture.committee, &create_key(0));
+    let closing = Batch { header, body: opening.body.clone() };
+    for (batch, is_vote_expected) in [(&opening, false), (&closing, true)] {
+        let mut node = Node::new(&fixture, 2);
+        node.receive_batches(branches.iter().chain([batch]));
+        let ack = *node.list_sent_acks().last().unwrap();
+        assert_eq!(ack.statement.knowledge.is_vote(NodeId(0), ack.tips[0]), is_vote_expected);
+    }
+
+    // No evidence is needed to reject this child.
+    let child = fixture.draft_child(&closing).add_message(create_message("p", 2, "a")).sign();
+    let mut node = Node::new(&fixture, 2);
+    node.receive_batches([&branches[0], &closing, &child]);
+    assert_eq!(node.get_acked_tip(0), closing.header.tip());
+}
+
+/// Node 2 recovers either before or after the fork. Only in the first case does it know its votes.
+#[test]
+fn s6_node_reports_a_forked_chain_only_if_it_has_not_recovered_since_the_fork() {
+    let fixture = Fixture::with_firms(7, 2);
+    let branches = ["a", "b"].map(|payload| fixture.create_chain(0, 1, payload).remove(0));
+    for (is_recovery_first, is_recovery_last) in [(true, false), (false, true), (true, true)] {
+        let mut cluster = Cluster::new(&fixture);
+        let recover_node = |cluster: &mut Cluster, is_enabled: bool| {
+            if is_enabled {
+                let record_count = cluster.nodes[2].log.records.len();
+                cluster.nodes[2].restore_disk(record_count, true);
+                cluster.run_for(5 * SECOND);
+            }
+        };
+        recover_node(&mut cluster, is_recovery_first);
+        cluster.nodes[2].receive_batches(&branches);
+        cluster.run_for(SECOND);
+        recover_node(&mut cluster, is_recovery_last);
+        for mut node in cluster.nodes.remove(2).list_restart_variants() {
+            node.receive_frame(0, &fixture.sign_announcement(0, 1));
+            let knowledge = &node.list_sent_acks().last().unwrap().statement.knowledge;
+            assert_eq!(knowledge.is_reported(NodeId(0)), !is_recovery_last);
+        }
+    }
+}
+
+/// An open bug: `journal/bug-old_disk_stops_firm.md`. Three of six peers have acked each branch.
+#[test]
+#[should_panic(expected = "the sibling stops")]
+fn forked_chain_without_a_majority_stops_firm() {
+    let fixture =
+        Fixture::with_limits(7, 2, Limits { max_needed_digests: 32, ..Limits::default() });
+    let branches = ["a", "b"].map(|payload| fixture.create_chain(0, 1, payload).remove(0));
+    let mut cluster = Cluster::new(&fixture);
+    for (index, node) in cluster.nodes.iter_mut().enumerate().skip(1) {
+        node.receive_batches([&branches[index % 2], &branches[1 - index % 2]]);
+    }
+    restart_node(&mut cluster.nodes[0]);
+    cluster.run_for(30 * SECOND);
+    publish_on_sibling(&mut cluster);
+    assert_eq!(cluster.list_sequences(1), [100; 7], "the sibling stops");
+}

@@ -47,6 +47,7 @@ fn s2_node_signs_nothing_until_enough_peers_answer_its_nonce() {
     for (peer, nonce) in [(1, nonce), (1, nonce), (2, stale_nonce)] {
         node.receive_frame(peer, &RecoveryMessage::Response { nonce, statements: <_>::default() });
     }
+    node.run_for(10 * SECOND);
     node.submit_numbers(1, 1..=1, "a");
     let reason =
         RefusalReason::Recovering(Phase::Checking { response_count: 1, required_count: 2 });
@@ -55,7 +56,26 @@ fn s2_node_signs_nothing_until_enough_peers_answer_its_nonce() {
     assert!(node.list_sent_acks().is_empty());
 
     node.receive_frame(2, &RecoveryMessage::Response { nonce, statements: <_>::default() });
+    node.run_for(2 * SECOND);
     assert_eq!((node.replica.phase(), node.get_acked_tip(1).height), (Phase::Active, Height(1)));
+}
+
+/// Only node 3 has the batch that the old disk lacks, and its link is slow.
+#[test]
+fn s2_node_waits_for_a_slow_witness_of_its_old_disk() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster
+        .run_with_links(100 * MILLISECOND, |source, destination| (source, destination) == (0, 3));
+    cluster.nodes[0].restore_disk(0, false);
+    let get_delay = |source: usize, destination: usize, _: &PeerMessage| {
+        Some(if source.max(destination) == 3 { 700 * MILLISECOND } else { MILLISECOND })
+    };
+    cluster.run_with_network(100 * MILLISECOND, get_delay);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "b");
+    cluster.run_with_network(20 * SECOND, get_delay);
+    assert!(cluster.nodes.iter().all(|node| !node.get_member(0).has_equivocated));
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
 }
 
 #[test]
@@ -400,4 +420,106 @@ fn s2_old_disk_is_detected_although_it_first_learns_of_an_unfinished_recovery() 
         node.receive_frame(1, &statement.decode_frame(&fixture).unwrap());
         assert!(node.replica.durable_state().is_recovering());
     }
+}
+
+/// Two nodes start on empty volumes three times. The power then fails throughout their resumption.
+#[test]
+fn s2_resuming_node_signs_one_opening_across_power_losses() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    let logs = [0, 1].map(|index| cluster.nodes[index].log.clone());
+    for _ in 0..3 {
+        cluster.nodes[..2].iter_mut().for_each(|node| node.restore_disk(0, true));
+        cluster.run_for(3 * SECOND);
+    }
+    for (node, log) in cluster.nodes.iter_mut().zip(logs) {
+        node.log = log;
+    }
+    for duration_ms in (1..20).chain([100, 600, 3000]) {
+        for node in &mut cluster.nodes[..2] {
+            node.restore_disk(node.log.records.len(), false);
+        }
+        cluster.run_for(duration_ms * MILLISECOND);
+    }
+    for node in &cluster.nodes[..2] {
+        let is_own_opening = |record: &&Record| matches!(record, Record::Batch(it) if it.header().is_opening() && it.header().sender == node.id);
+        assert_eq!(node.log.records.iter().filter(is_own_opening).count(), 1);
+        assert_eq!(node.replica.phase(), Phase::Active);
+    }
+}
+
+#[test]
+fn g4_restored_consumer_without_a_commit_holds_what_was_released_during_its_abandonment() {
+    let (fixture, name) = (Fixture::new(), ConsumerName::default());
+    let settings = Settings { consumers: [name.clone()].into(), ..Settings::default() };
+    let mut node = Node::with_settings(&fixture, 0, settings);
+    node.replica.set_abandoned(CommitId(0), &Holder::Consumer(name), true).unwrap();
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    assert_eq!(node.replica.durable_state().released_heights()[1], Height(2));
+    node.restore_disk(node.log.records.len(), true);
+    for mut node in node.list_restart_variants() {
+        node.run_for(2 * SECOND);
+        assert_eq!(node.maintenance_request.unwrap().lagging_cursor, Some(Cursor::default()));
+    }
+}
+
+/// Nodes 0 and 1 are one firm. Only what `f + 1` peers have counted within the node's heights counts.
+#[test]
+fn d3_node_adopts_the_conflicts_that_it_has_skipped() {
+    let fixture = Fixture::with_firms(4, 2);
+    let create_counts = |entries: [(u64, u64); 2]| {
+        let entries = entries.into_iter().chain([(0, 0); 2]);
+        let counts = entries.map(|(height, count)| (Height(height), count));
+        RecoveryMessage::Conflicts(counts.collect())
+    };
+    let count_conflicts =
+        |node: &Node| node.get_member(0).conflict_count + node.get_member(1).conflict_count;
+    let mut node = Node::new(&fixture, 3);
+    node.receive_frame(0, &create_counts([(0, u64::MAX), (0, 1)]));
+    node.receive_frame(1, &create_counts([(1, 2), (0, 3)]));
+    assert_eq!(count_conflicts(&node), 0);
+    node.receive_certified_batches(&fixture.create_chain(0, 1, "a"));
+    node.receive_frame(2, &create_counts([(1, 5), (0, 0)]));
+    for mut node in node.list_restart_variants() {
+        assert_eq!(count_conflicts(&node), 5);
+        node.receive_frame(2, &RecoveryMessage::Request { nonce: 0 });
+        let is_counts = |message: &PeerMessage| {
+            matches!(message, PeerMessage::Recovery(RecoveryMessage::Conflicts(_)))
+        };
+        assert!(node.sent.iter().any(|(_, message)| is_counts(message)));
+    }
+}
+
+/// The digest is attested at once, and the body is still in transit after 15 s.
+#[test]
+fn g5_requests_for_a_slow_chunk_back_off() {
+    let fixture = Fixture::new();
+    let last = fixture.create_chain(1, 5, "a").remove(4);
+    let floor = [0, 5, 0, 0].map(Height).to_vec();
+    let offer = SnapshotOffer {
+        deleted: floor.clone(),
+        is_missing_shards: false,
+        released: floor.clone(),
+        release_proof: None,
+        stable: floor.clone(),
+        released_by_all: floor.clone(),
+        floor: floor.clone(),
+    };
+    let chunk = ChunkId { position: floor, part: SnapshotPart::Headers };
+    let attestation = Attestation { body: None, ..Attestation::new(chunk, "a".into(), Vec::new()) };
+    let mut node = Node::new(&fixture, 0);
+    for _ in 0..30 {
+        for peer in 1..4 {
+            node.handle_frame(peer, &fixture.sign_ack(peer, 1, &[&last], &[&last]));
+            let offer = SnapshotMessage::Offer(offer.clone());
+            for message in [offer, SnapshotMessage::Attestation(attestation.clone())] {
+                node.handle_frame(peer, &PeerMessage::Snapshot(message.into()));
+            }
+        }
+        node.run_for(500 * MILLISECOND);
+    }
+    let requests = node.filter_sent(|_, message| {
+        let PeerMessage::Snapshot(message) = message else { return None };
+        matches!(**message, SnapshotMessage::Request { is_body_needed: true, .. }).then_some(())
+    });
+    assert!((2..=5).contains(&requests.len()), "{} requests for the body", requests.len());
 }

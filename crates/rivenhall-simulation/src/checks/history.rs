@@ -28,6 +28,8 @@ pub(crate) struct History {
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
     pub(crate) has_disk_loss: bool,
     pub(crate) is_consumer_abandoned: bool,
+    /// The faulty nodes that an honest node has ever abandoned.
+    pub(crate) abandoned_liars: BTreeSet<NodeId>,
     /// The honest node that the operators have abandoned, even if they have reinstated it since.
     pub(crate) abandoned_node: Option<NodeId>,
     /// Whether that node has been given `--rejoin`, and whether it has used it.
@@ -64,6 +66,7 @@ impl History {
             certifying_votes: BTreeMap::new(),
             has_disk_loss: false,
             is_consumer_abandoned: false,
+            abandoned_liars: BTreeSet::new(),
             abandoned_node: None,
             has_requested_rejoin: false,
             has_skipped_unreleased: false,

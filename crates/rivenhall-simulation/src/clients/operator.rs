@@ -42,8 +42,9 @@ fn inspect_nodes(world: &mut World) {
         let Status { retention: status, warnings, .. } =
             world.get_process(id).replica.status_view().get_status();
         for warning in warnings {
+            // `journal/bug-liar_holds_snapshot.md`. A liar that nobody has abandoned may block nothing.
             if let Warning::SnapshotHeld(node) = warning
-                && world.config.is_faulty(node)
+                && world.history.abandoned_liars.contains(&node)
             {
                 set_abandoned(world, id, Holder::Node(node), true);
             }
@@ -76,6 +77,13 @@ fn inspect_nodes(world: &mut World) {
 pub(super) fn set_abandoned(world: &mut World, id: ProcessId, holder: Holder, is_abandoned: bool) {
     world.schedule_task(id, MILLISECOND, move |world| {
         trace!(world, "machine {} sets {holder} abandoned: {is_abandoned}", id.machine);
+        if let Holder::Node(node) = holder
+            && is_abandoned
+            && world.config.is_faulty(node)
+            && !world.machines[id.machine].is_faulty
+        {
+            world.history.abandoned_liars.insert(node);
+        }
         // A faulty node refuses to abandon itself.
         world.pass_input(id, |replica, _| {
             drop(replica.set_abandoned(CommitId(0), &holder, is_abandoned))

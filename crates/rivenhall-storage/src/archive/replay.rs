@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Cursor, Delivery};
+use rivenhall_protocol::{Cursor, Delivery, Height};
 
 use super::layout::{Generation, Layout};
 use super::{Archive, Chunk};
@@ -22,6 +22,21 @@ pub(crate) struct Replay {
 }
 
 impl Archive {
+    /// By chain, the lowest height from which the archive continues to `floor` without a gap. It never
+    /// blocks, and takes an archive that has not answered yet for complete.
+    pub(crate) fn extend_floor_heights(&self, mut floor: Vec<Height>) -> Vec<Height> {
+        let Some(layout) = self.layout.lock().clone() else { return vec![Height(0); floor.len()] };
+        for (chain, height) in self.committee.node_ids().zip(&mut floor) {
+            while let Some(generation) = layout.generations.iter().find(|it| {
+                it.base.get_chain(chain).height < *height
+                    && *height <= it.end.get_chain(chain).height
+            }) {
+                *height = generation.base.get_chain(chain).height;
+            }
+        }
+        floor
+    }
+
     /// Plans the start of a subscription from `cursor` to `floor`, where the log takes over, or else
     /// to the next gap. `visit` gets each archived delivery that may link a covered message to an
     /// uncovered one (D3).

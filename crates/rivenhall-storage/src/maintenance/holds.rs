@@ -55,15 +55,17 @@ impl Maintainer {
         compute_intersection(&heights, &consumed.to_position(&self.store.committee))
     }
 
-    /// The batches that this node has skipped, or deleted without keeping a shard. An archive is
-    /// assumed to have everything.
+    /// The batches that this node has skipped, or deleted without keeping a shard, and that its
+    /// archive lacks too.
     pub(super) fn compute_deleted_heights(&self, request: &MaintenanceRequest) -> Vec<Height> {
-        if request.archived.is_some() {
-            return vec![Height(0); self.stable.len()];
-        }
         let (catalog, committee) = (self.store.catalog.read(), &self.store.committee);
         let skipped = committee.node_ids().map(|chain| catalog.progress.get_skipped(chain).height);
         let deleted = compute_intersection(&catalog.retired.to_position(committee), &self.stable);
-        compute_union(&deleted, &Vec::from_iter(skipped))
+        let deleted = compute_union(&deleted, &Vec::from_iter(skipped));
+        drop(catalog);
+        match self.store.archive.get().filter(|_| request.archived.is_some()) {
+            Some(archive) => archive.extend_floor_heights(deleted),
+            None => deleted,
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! G4: what a holder holds once its abandonment has ended.
 
 use rivenhall_protocol::{CommitId, ConsumerName, DurableState, Holder, NodeId};
+use rivenhall_storage::MemoryArchive;
 
 use crate::cluster::Cluster;
 use crate::fixture::create_id;
 use crate::snapshot_offers::{ABSENT, REPLAY_OPTIONS, abandon_absent_node};
-use crate::snapshots::{publish_batches, read_retained, run_for};
+use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
 #[test]
 fn g4_reinstated_node_holds_what_its_peers_still_have() {
@@ -60,4 +61,21 @@ fn g4_new_consumer_holds_nothing_that_is_released() {
     replica.commit_cursor(CommitId(0), name, [create_id(0, 2)].into_iter().collect()).unwrap();
     run_for(&mut cluster, 45);
     assert!(read_retained(&cluster, NodeId(0)).len() < 10);
+}
+
+#[test]
+fn g4_reinstatement_reports_what_was_deleted_before_the_archive_was_added() {
+    for is_archive_late in [false, true] {
+        let (mut cluster, archive) = (Cluster::new(OPTIONS), MemoryArchive::default());
+        cluster.reopen_node(NodeId(0), (!is_archive_late).then_some(&archive));
+        cluster.run_until_ready();
+        cluster.isolate_node(ABSENT);
+        abandon_absent_node(&mut cluster);
+        publish_batches(&mut cluster, 1..=30);
+        cluster.reopen_node(NodeId(0), Some(&archive));
+        run_for(&mut cluster, 10);
+        assert!(cluster.nodes[0].reader.get_floor_cursor().covers(create_id(0, 1)));
+        let status = cluster.nodes[0].replica.status_view();
+        assert_eq!(status.has_deleted_unreleased(ABSENT), is_archive_late);
+    }
 }

@@ -386,6 +386,35 @@ fn d4_snapshot_of_an_idle_firm_blames_none_of_its_nodes() {
     }
 }
 
+/// Node 2 has once sent a message. Its chain ends in an empty batch, which node 0 need not answer.
+#[test]
+fn d4_snapshot_blames_no_sibling_in_a_firm_of_three() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.publish(NodeId(2), "other", 1..=1, create_payload);
+    cluster.run_until_delivered();
+    publish_batches(&mut cluster, 1..=30);
+    cluster.falsify_offer = |_, offer| offer.floor.clone_from(&offer.released);
+    replace_disk(&mut cluster, RECOVERING);
+    assert_eq!(list_warnings(&cluster, RECOVERING), []);
+}
+
+/// Node 1 has once sent a message, and its chain ends in an empty batch.
+#[test]
+fn d4_rejoin_blames_no_sibling_in_a_firm_of_three() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    cluster.publish(NodeId(1), "other", 1..=1, create_payload);
+    cluster.run_until_delivered();
+    publish_batches(&mut cluster, 1..=30);
+    cluster.falsify_offer = |_, offer| offer.floor.clone_from(&offer.stable);
+    cluster.reconnect_node();
+    restart_with_rejoin(&mut cluster, ABSENT);
+    cluster.run_until_delivered();
+    run_for(&mut cluster, 10);
+    assert_eq!(list_warnings(&cluster, ABSENT), []);
+}
+
 /// Returns whether `RECOVERING` catches up after a disk loss during which every peer restarts.
 fn recover_from_restarted_peers(falsify_offer: fn(NodeId, &mut SnapshotOffer)) -> bool {
     let mut cluster = Cluster::new(OPTIONS);

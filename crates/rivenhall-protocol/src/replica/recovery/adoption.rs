@@ -236,7 +236,8 @@ fn open_incarnation(
     outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
 }
 
-/// The child of this node's last stored batch, which is its acked tip and covers `acks`.
+/// The child of this node's last stored batch, which is its acked tip and covers `acks`. It closes a
+/// forked chain (S6).
 pub(super) fn sign_opening(
     announcement: SignedAnnouncement,
     acks: &[Arc<VerifiedAck>],
@@ -247,8 +248,11 @@ pub(super) fn sign_opening(
     let acks = acks.iter().map(|ack| ack.prove_tip(node)).collect();
     let opening = Opening { announcement, parent_incarnation: parent.incarnation, acks };
     let (committee, dependencies) = (state.committee(), state.delivered_heights().collect());
-    let fields =
+    let mut fields =
         HeaderFields::new_child(committee, node, state.own_chain().stored_header(), dependencies);
+    if state.own_chain().evidence.is_some() {
+        fields.producer_expiry_unix_ms = HeaderFields::CLOSING_EXPIRY_UNIX_MS;
+    }
     let batch = opening.sign(fields, committee, key).verify_content(committee);
     Arc::new(batch.expect("covered acks form a valid opening"))
 }

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::exchange::send_message;
+use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::ack::VerifiedAck;
 use crate::types::counters::Counter;
 use crate::types::header::{Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
+use crate::types::incarnation::SignedAnnouncement;
 use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
 #[derive(Clone, Debug)]
@@ -131,6 +133,32 @@ impl Report {
 /// S3: whether the signer had recorded this node's incarnation.
 pub(super) fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
     ack.statement.knowledge.get_incarnation(state.node()) == state.get_incarnation(state.node())
+}
+
+/// S5: the newest acks, this node's included, that an opening of its incarnation may carry.
+pub(super) fn list_replies<'a>(
+    tally: &'a Tally,
+    state: &'a DurableState,
+) -> impl Iterator<Item = &'a Arc<VerifiedAck>> {
+    let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
+    acks.filter(|ack| {
+        is_reply(ack, state)
+            && state.is_current(&ack.statement)
+            && ack.statement.knowledge.is_reported(state.node())
+    })
+}
+
+/// This node's announcement, and `q` of those acks whose tips its acked branch covers.
+pub(super) fn find_covered_quorum(
+    tally: &Tally,
+    state: &DurableState,
+) -> Option<(SignedAnnouncement, Vec<Arc<VerifiedAck>>)> {
+    let (node, quorum) = (state.node(), state.committee().quorum());
+    let acks =
+        list_replies(tally, state).filter(|it| state.own_chain().covers(it.tips[node.index()]));
+    let acks = Vec::from_iter(acks.take(quorum).cloned());
+    let announcement = state.announcements().find(|it| it.node == node)?;
+    (acks.len() == quorum).then(|| (announcement.clone(), acks))
 }
 
 /// This node's answer, if its acked branch still includes every vote that the queried ack did.

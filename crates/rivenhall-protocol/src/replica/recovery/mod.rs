@@ -3,6 +3,8 @@
 
 mod adoption;
 mod announcers;
+mod closure;
+mod conflicts;
 mod coverage;
 mod exchange;
 mod resumption;
@@ -14,6 +16,8 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
+use self::closure::Closure;
+use self::conflicts::ConflictClaims;
 use self::exchange::Exchange;
 use self::settlement::Settlement;
 use super::broadcast::intake::{self, Intake};
@@ -36,6 +40,9 @@ use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
 /// S4, S5: longer than a fetch takes, so that mostly obstructed chains are queried.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// S2: how long a node waits for the other peers after `q - 1` responses. One of them may be the
+/// only witness of an old disk. It is above a dial delay and a handshake between distant regions.
+const ALL_RESPONSES_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 enum Mode {
@@ -50,9 +57,13 @@ enum Mode {
 pub(super) struct Recovery {
     nonce: u128,
     mode: Mode,
+    /// Set while the check has `q - 1` responses and lacks others.
+    check_deadline: Option<Duration>,
     exchange: Exchange,
     announcers: Announcers,
     settlement: Settlement,
+    closure: Closure,
+    conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
@@ -62,9 +73,12 @@ impl Recovery {
         Self {
             nonce,
             mode: Mode::Checking(BTreeSet::new()),
+            check_deadline: None,
             exchange: Exchange::default(),
             announcers: Announcers::default(),
             settlement: Settlement::default(),
+            closure: Closure::default(),
+            conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
     }
@@ -85,7 +99,8 @@ impl Recovery {
         let quorum = state.committee().quorum();
         match &self.mode {
             Mode::Checking(responders) => {
-                Phase::Checking { response_count: responders.len(), required_count: quorum - 1 }
+                let node_count = self.check_deadline.map_or(quorum, |_| state.committee().size());
+                Phase::Checking { response_count: responders.len(), required_count: node_count - 1 }
             }
             Mode::Recovering(adoption) => Phase::Recovering {
                 covered_count: adoption.covered_count(),
@@ -102,8 +117,14 @@ impl Recovery {
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
         match &self.mode {
+            Mode::Checking(_) => {
+                self.exchange.get_timeout().into_iter().chain(self.check_deadline).min()
+            }
             Mode::Recovering(adoption) => Some(adoption.timeout()),
-            _ => self.exchange.get_timeout().into_iter().chain(self.settlement.timeout()).min(),
+            _ => [self.exchange.get_timeout(), self.settlement.timeout(), self.closure.timeout()]
+                .into_iter()
+                .flatten()
+                .min(),
         }
     }
 
@@ -165,6 +186,10 @@ impl Recovery {
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
+                conflicts::send_counts(peer, state, outbox);
+            }
+            RecoveryMessage::Conflicts(counts) => {
+                self.conflict_claims.insert_counts(peer, &counts, state);
             }
             RecoveryMessage::Response { nonce, statements } => {
                 self.handle_statements(now, peer, &statements, state, outbox);
@@ -252,10 +277,25 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        let Self { nonce, mode, exchange, announcers, settlement, .. } = self;
+        self.conflict_claims.adopt_counts(state, outbox);
+        // S6: one of the two headers is a statement that the log lacks.
+        if matches!(self.mode, Mode::Checking(_))
+            && state.needs_closing(state.node())
+            && !state.is_own_chain_closed()
+        {
+            self.handle_lost_statement(state, outbox);
+        }
+        let Self { nonce, mode, check_deadline, exchange, announcers, settlement, closure, .. } =
+            self;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
-            if responders.len() + 1 < state.committee().quorum() {
+            let committee = state.committee();
+            if responders.len() + 1 >= committee.quorum() {
+                check_deadline
+                    .get_or_insert(now + ALL_RESPONSES_TIMEOUT * committee.period_factor());
+            }
+            let is_wait_useful = responders.len() + 1 < committee.size() && !state.is_recovering();
+            if check_deadline.is_none_or(|deadline| is_wait_useful && now < deadline) {
                 let silent_peers = peers.connected_ids().filter(|peer| !responders.contains(peer));
                 silent_peers.for_each(|peer| exchange.schedule_request(peer));
             } else if state.is_recovering() {
@@ -279,6 +319,7 @@ impl Recovery {
                 resumption::resume_chain(key, tally, state, outbox);
             }
             settlement.advance(now, state, outbox);
+            closure.advance(now, key, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
     }

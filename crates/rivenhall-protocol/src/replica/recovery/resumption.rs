@@ -3,16 +3,13 @@
 //!
 //! A recovery signs no ack or batch before q peers have recorded its second round, which S2 reveals.
 
-use std::sync::Arc;
-
 use super::adoption::sign_opening;
-use super::coverage::is_reply;
+use super::coverage::find_covered_quorum;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::state::record::Record;
-use crate::types::ack::VerifiedAck;
 use crate::types::ids::Incarnation;
 use crate::types::output::{Outgoing, Output};
 
@@ -36,18 +33,8 @@ pub(super) fn resume_chain(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    let (node, committee) = (state.node(), state.committee());
-    let is_report = |ack: &&Arc<VerifiedAck>| {
-        is_reply(ack, state)
-            && state.is_current(&ack.statement)
-            && ack.statement.knowledge.is_reported(node)
-            && state.own_chain().covers(ack.tips[node.index()])
-    };
-    let acks = committee.node_ids().filter_map(|signer| tally.get_newest_ack(signer));
-    let acks = Vec::from_iter(acks.filter(is_report).cloned());
-    let announcement = state.announcements().find(|it| it.node == node).cloned();
-    if let Some((announcement, quorum)) = announcement.zip(acks.get(..committee.quorum())) {
-        let batch = sign_opening(announcement, quorum, key, state);
+    if let Some((announcement, acks)) = find_covered_quorum(tally, state) {
+        let batch = sign_opening(announcement, &acks, key, state);
         let index = outbox.append_record(state, Record::Batch(batch));
         outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
     }

@@ -264,6 +264,7 @@ impl Snapshots {
             outbox.push_output(Output::Query(Query::FindCopies(Box::new(search))));
         }
         if let Some(transfer) = &mut self.transfer {
+            transfer.handle_tick();
             transfer.send_requests(committee, view.peers, outbox);
         }
         if self.transfer.is_some() || !is_within(&self.target, &delivered) {

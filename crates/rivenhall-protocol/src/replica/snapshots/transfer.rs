@@ -1,7 +1,7 @@
 //! Fetches the chunks of one position in turn: each one's digest from every peer, and then its body
 //! from one of the `f + 1` that agree.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::send_message;
 use crate::crypto::Digest;
@@ -19,13 +19,22 @@ use crate::types::snapshot::Snapshot;
 use crate::wire::codec;
 use crate::wire::snapshot_message::{Attestation, ChunkId, SnapshotMessage, SnapshotPart};
 
+/// Bounds what one liar's silence costs a transfer: 16 s at the shortest tick.
+const MAX_TIMEOUT_TICKS: u32 = 32;
+
 #[derive(Clone, Debug)]
 pub(super) struct Transfer {
     chunk: ChunkId,
     /// Each peer's attestation of `chunk`.
     digests: BTreeMap<NodeId, Digest>,
-    /// The peers that were asked for the body of `chunk` and have not sent it.
-    sources: BTreeSet<NodeId>,
+    /// The peers that were asked for the body of `chunk` and have not sent it, with the tick of the
+    /// first request.
+    sources: BTreeMap<NodeId, u32>,
+    tick_count: u32,
+    /// The tick of the last request for a body.
+    requested_tick: u32,
+    /// How long a body may take. A repeated request would share a slow link with the first.
+    timeout_ticks: u32,
     /// By peer, the requests for a body that brought no valid one.
     failure_counts: BTreeMap<NodeId, u32>,
     /// `None` before the headers, and throughout a transfer of outlines alone.
@@ -40,7 +49,10 @@ impl Transfer {
         Self {
             chunk: ChunkId { position, part },
             digests: BTreeMap::new(),
-            sources: BTreeSet::new(),
+            sources: BTreeMap::new(),
+            tick_count: 0,
+            requested_tick: 0,
+            timeout_ticks: 1,
             failure_counts: BTreeMap::new(),
             snapshot: None,
             producer_bytes: Vec::new(),
@@ -61,7 +73,11 @@ impl Transfer {
         self.snapshot
     }
 
-    /// Asks for what is missing of the current chunk. A repeated call tries another source.
+    pub(super) fn handle_tick(&mut self) {
+        self.tick_count += 1;
+    }
+
+    /// Asks for what is missing of the current chunk. After a timeout it tries another source.
     pub(super) fn send_requests(
         &mut self,
         committee: &Committee,
@@ -80,12 +96,19 @@ impl Transfer {
                 send_message(peer, create_request(false), outbox);
             }
         }
+        if !self.sources.is_empty() {
+            if self.tick_count < self.requested_tick + self.timeout_ticks {
+                return;
+            }
+            self.timeout_ticks = MAX_TIMEOUT_TICKS.min(2 * self.timeout_ticks);
+        }
         let attesters = self.digests.iter().filter(|(_, digest)| Some(**digest) == attested);
         let get_cost =
             |peer: &NodeId| (self.failure_counts.get(peer).copied(), peers[*peer].round_trip);
         if let Some(source) = attesters.map(|(peer, _)| *peer).min_by_key(get_cost) {
             *self.failure_counts.entry(source).or_default() += 1;
-            self.sources.insert(source);
+            self.sources.entry(source).or_insert(self.tick_count);
+            self.requested_tick = self.tick_count;
             send_message(source, create_request(true), outbox);
         }
     }
@@ -105,12 +128,16 @@ impl Transfer {
         let committee = state.committee();
         let attested = self.find_attested_digest(committee);
         self.digests.entry(peer).or_insert(attestation.digest);
+        let tick_count = self.sources.get(&peer).map_or(0, |tick| self.tick_count - tick);
         let has_arrived = attestation.body.as_ref().is_some_and(|body| {
             attested == Some(attestation.digest)
-                && self.sources.remove(&peer)
+                && self.sources.remove(&peer).is_some()
                 && self.accept_body(attestation, body, state, outbox).is_ok()
         });
         if has_arrived {
+            // The next chunk may be much larger, so the timeout falls by half at most.
+            let min_ticks = self.timeout_ticks.div_ceil(2);
+            self.timeout_ticks = (2 * tick_count + 1).clamp(min_ticks, MAX_TIMEOUT_TICKS);
             self.failure_counts.remove(&peer);
             self.digests.clear();
             self.sources.clear();
