@@ -13,3 +13,5 @@ Found by a model tester of the protocol.
   content when two nodes have sent the predecessor. It was not run against the old code with that stricter check.
 - **Cost.** Reasoned, not measured: a new peer message. For 2 s after a failover from a silent sibling, or a restart beside one, each
   message needs a check and its receipt waits up to 1 s. A node keeps up to 16,384 producer keys per peer.
+
+[Reservations](bug-sibling_cut_two_contents.md) have since replaced the rivals, and that cost.

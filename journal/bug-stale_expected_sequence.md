@@ -9,6 +9,6 @@ Found by a model tester of recorded histories.
   Without it, equal content still gets its receipt, and other content gets a temporary refusal.
 - **Test.** `d6_lagging_node_names_no_next_number_that_has_a_receipt` failed before.
 - **Cost.** Reasoned: one round trip for a named producer's retry in a firm with several nodes.
-- **Not changed.** `GetProducer` and `producer show` report each node's own view, which can lag.
+- **Elsewhere.** `GetProducer` and `producer show` had [the same mistake](bug-stale_next_sequence.md).
 - **Failed attempt.** The first version compared with the sibling's *current* number, which a busy sibling keeps raising, so a conflict
   got `RECOVERING`. Only the numbers from the start of the check matter: `d6_comparison_names_a_next_number_while_a_sibling_keeps_publishing`.

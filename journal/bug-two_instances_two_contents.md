@@ -11,9 +11,9 @@ Found by a model tester of the known limits.
   `d6_sibling_that_keeps_checking_and_never_answers_blocks_no_message` covers progress.
 - **Cost.** Reasoned: a connected sibling that checks and never responds delays each check, and each receipt, by about 1 s.
 
-## What remains
+That first rule deferred to a rival for only 1 s. [Reservations](bug-sibling_cut_two_contents.md) have replaced it, and
+[unsent_batch_two_contents](bug-unsent_batch_two_contents.md) is what remains.
 
-A node defers to a rival for only 1 s, and not at all once the rival is disconnected. So two contents remain possible if a sibling is
-crashed, cut off or that slow while it holds an uncertified batch, or if it lies. Such a batch is signed and durable, and its
-sender must resend it (B1). Nobody can tell a sibling that holds one from a dead one, so excluding it needs either an unbounded wait or
-a way for peers to void one message of a chain. Neither was built.
+With the fix, `racing_nodes_yield_each_instruction_once_at_every_subscriber` once took 160 s. It repeats a race until 60 messages are
+certified twice, which is what the fix prevents. It now races an unnamed producer, and
+`racing_retries_of_a_named_producer_succeed_without_a_refusal` covers a named one. Two other tests that need two copies changed alike.

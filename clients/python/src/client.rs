@@ -182,8 +182,12 @@ impl Client {
         let firm = firm.unwrap_or(client.firm()).to_owned();
         Ok(Operation::spawn(self.runtime, async move {
             Ok(convert_responses(client.get_producer(&firm, &name).await, |response| {
-                let proto::GetProducerResponse { delivered_sequence, acked_sequence } = response;
-                Ok(ProducerStatus { delivered_sequence, acked_sequence })
+                let proto::GetProducerResponse {
+                    delivered_sequence,
+                    acked_sequence,
+                    next_sequence,
+                } = response;
+                Ok(ProducerStatus { delivered_sequence, acked_sequence, next_sequence })
             }))
         }))
     }
@@ -255,12 +259,14 @@ pub(crate) struct ProducerStatus {
     delivered_sequence: u64,
     /// Includes the messages that wait for a certificate.
     acked_sequence: u64,
+    /// The next free number. `None` if the node cannot confirm that it has caught up with a quorum.
+    next_sequence: Option<u64>,
 }
 
 #[pymethods]
 impl ProducerStatus {
     fn __repr__(&self) -> String {
-        let Self { delivered_sequence, acked_sequence } = self;
+        let Self { delivered_sequence, acked_sequence, .. } = self;
         format!("<ProducerStatus: {delivered_sequence} delivered, {acked_sequence} acked>")
     }
 }

@@ -40,6 +40,7 @@ def test_get_producer_answers_for_each_node(private_cluster: LocalCluster) -> No
         status, error = client.get_producer("payments", firm=firm).values()
         assert isinstance(status, rivenhall.ProducerStatus)
         assert (status.delivered_sequence, status.acked_sequence) == (expected, expected)
+        assert status.next_sequence == expected + 1
         assert isinstance(error, rivenhall.UnavailableError)
 
 

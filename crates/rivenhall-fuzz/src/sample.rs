@@ -137,6 +137,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             buffered: HeightMask::default(),
         }])),
         PeerMessage::NumberCheck(NumberCheck::Request {
+            kind: rivenhall_protocol::CheckKind::Reserve,
             round,
             producers: vec![(SessionId(1), producer.to_key())],
         }),

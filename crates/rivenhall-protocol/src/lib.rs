@@ -71,7 +71,7 @@ pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;
 pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
-pub use wire::number_check::{CheckRound, NumberCheck, Rivalry};
+pub use wire::number_check::{CheckKind, CheckRound, NumberCheck};
 pub use wire::parity::{BlockDecoder, BlockLayout};
 pub use wire::probe::Probe;
 pub use wire::recovery_message::{AncestorQuery, RecoveryMessage, Statements};

@@ -38,6 +38,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "D5: refusal, requirement not delivered",
     "D6: publish of a number that has a receipt",
     "D6: refusal, number unconfirmed",
+    "D7: old stream sends a number that has a receipt",
     "G1: read below the floor",
     "G1: records carried",
     "G1: segment deleted",

@@ -12,7 +12,7 @@ use rivenhall_protocol::Committee;
 use crate::archive::{Archive, create_archives};
 use crate::backlog::build_backlog;
 use crate::checks::{self, History};
-use crate::clients::{self, Producer, Subscriber};
+use crate::clients::{self, Producer, Subscriber, Takeover};
 use crate::config::Config;
 use crate::coverage::Coverage;
 use crate::faults::{self, FaultMix};
@@ -81,6 +81,7 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) fault_mix: FaultMix,
     pub(crate) producers: Vec<Producer>,
+    pub(crate) takeovers: Vec<Takeover>,
     pub(crate) subscribers: Vec<Subscriber>,
     pub(crate) history: History,
     pub(crate) coverage: Coverage,
@@ -103,6 +104,7 @@ impl World {
             network: Network::new(&config, &mut random),
             fault_mix: FaultMix::default(),
             producers: Vec::new(),
+            takeovers: Vec::new(),
             subscribers: Vec::new(),
             history: History::new(committee.clone()),
             coverage: Coverage::default(),

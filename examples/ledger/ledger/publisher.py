@@ -51,20 +51,26 @@ def _publish_outbox(connection: Connection, client: Client, producer_name: str) 
 
 def _check_numbers(connection: Connection, client: Client, producer_name: str) -> None:
     """Refuses a database that has lost commits. Any restore or failover ends the connection."""
-    # Waits until a node is current.
-    client.get_current_cursor()
     responses = client.get_producer(producer_name).values()
-    sequences = [it.acked_sequence for it in responses if isinstance(it, ProducerStatus)]
-    if not sequences:
-        raise UnavailableError("; ".join(map(str, responses)))
+    statuses = [it for it in responses if isinstance(it, ProducerStatus)]
+    errors = [str(it) for it in responses if not isinstance(it, ProducerStatus)]
+    if all(it.next_sequence is None for it in statuses):
+        raise UnavailableError("; ".join(["no node has confirmed the next free number", *errors]))
+    sequences = [it.acked_sequence for it in statuses]
     # Read after the nodes' responses, because a second publisher may be sending.
-    query = "SELECT sent_sequence FROM outbox_publishers WHERE producer = %s"
-    [(sent_sequence,)] = connection.execute(query, [producer_name])
+    query = """SELECT sent_sequence, incarnation = get_incarnation()
+               FROM outbox_publishers WHERE producer = %s"""
+    [(sent_sequence, is_incarnation_checked)] = connection.execute(query, [producer_name])
     if max(sequences) > sent_sequence:
         raise LedgerError(
             f"producer {producer_name} has used {max(sequences)} numbers, but this database has "
             f"sent only {sent_sequence}; run `ledger restore`"
         )
+    # A stopped node may be the only one with a message that the database has lost, and sends it
+    # when it returns.
+    if errors and not is_incarnation_checked:
+        reason = "the database may have lost commits, so every node of the profile must respond"
+        raise UnavailableError("; ".join([reason, *errors]))
     _mark_sent(connection, producer_name, sent_sequence)
 
 

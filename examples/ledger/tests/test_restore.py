@@ -8,10 +8,10 @@ from unittest import mock
 
 import pytest
 from deployment import HANG_TIMEOUT_SECONDS, Firm, publish_messages
-from ledger import restore
+from ledger import publisher, restore
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.database import LedgerError
-from rivenhall import Client
+from rivenhall import Client, UnavailableError
 from rivenhall.testing import LocalCluster
 
 LIMIT_KEYS = ["firm-0/risk/1"]
@@ -60,6 +60,24 @@ def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path:
     # Equal to an order that the backup lacks, and allowed only by a limit that it lacks.
     firm.run_services(7, "order fx firm-1 100")
     assert firm.run_command("positions") == "firm-0 -203\nfirm-1 203"
+
+
+def test_publisher_needs_every_node_only_if_the_database_may_have_lost_commits(
+    cluster: LocalCluster, firm: Firm
+) -> None:
+    def check_numbers() -> None:
+        with firm.connect_database() as connection:
+            publisher._check_numbers(connection, Client.connect(firm.profile), "risk")
+
+    firm.run_services(1, "limit fx 500")
+    cluster.kill_node(1)
+    check_numbers()
+    firm.server.kill_server()
+    firm.server.start_server()
+    with pytest.raises(UnavailableError, match="every node of the profile"):
+        check_numbers()
+    cluster.start_node(1)
+    firm.run_services(2, "limit fx 600")
 
 
 def test_applied_key_is_not_given_to_another_instruction(restored_firm: Firm) -> None:

@@ -1,6 +1,7 @@
 //! What the handlers of all calls share, and the unary calls.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
@@ -14,6 +15,10 @@ use super::{TARGET_RESPONSE_BYTES, consumers, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::monitor::Monitor;
 use crate::supervisor::Supervisor;
+
+/// Below the 3 s that the clients wait for each node's `GetProducer`.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub(super) struct NodeService {
@@ -38,6 +43,20 @@ impl NodeService {
             Phase::Active => Ok(()),
             phase => Err(Status::unavailable(phase.to_string())),
         }
+    }
+
+    /// C1: waits until the node has delivered what a quorum had at the time of this call. Returns
+    /// false after [`VERIFICATION_TIMEOUT`].
+    async fn wait_until_verified(&self) -> Result<bool, EngineStopped> {
+        let start_time = Instant::now();
+        while start_time.elapsed() < VERIFICATION_TIMEOUT {
+            tokio::time::sleep(VERIFICATION_POLL_INTERVAL).await;
+            let elapsed = start_time.elapsed();
+            if self.engine.get_freshness().await?.1.is_some_and(|lag| lag < elapsed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
@@ -93,10 +112,12 @@ impl BroadcastService for NodeService {
         })?;
         let producer = producer.parse().map_err(reject_input)?;
         self.check_active_phase().await?;
+        let is_confirmed = self.wait_until_verified().await?;
         let progress = self.engine.get_producer_progress(node, producer).await?;
         Ok(Response::new(proto::GetProducerResponse {
             delivered_sequence: progress.delivered_number,
             acked_sequence: progress.acked_number,
+            next_sequence: is_confirmed.then_some(progress.acked_number + 1),
         }))
     }
 

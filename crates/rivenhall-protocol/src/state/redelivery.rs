@@ -79,7 +79,7 @@ impl Redelivery {
         Ok(chains.iter().all(VecDeque::is_empty).then_some(deliveries))
     }
 
-    /// D5. A named producer skips no number, so one that no batch here holds was reached earlier.
+    /// D5. A producer skips no number, so one that no batch here holds was reached earlier.
     fn is_reached(&self, required: &RequiredNumber, position: &[Height]) -> bool {
         let firm = self.committee.get_firm_of(required.node);
         let runs = self.runs.get(&required.producer).into_iter().flatten();

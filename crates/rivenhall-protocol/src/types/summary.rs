@@ -9,7 +9,7 @@ use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Header;
 use crate::types::ids::{NodeId, Sequence};
 use crate::types::message::Message;
-use crate::types::names::{ProducerKey, is_named_producer};
+use crate::types::names::ProducerKey;
 
 /// Adjacent messages of one producer with consecutive numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +107,7 @@ impl<'a> SummaryBuilder<'a> {
             producer.created_unix_ms() >= self.header.producer_expiry_unix_ms,
             "a producer has expired",
         )?;
-        if is_named_producer(name) && first_number - 1 > previous_number {
+        if first_number - 1 > previous_number {
             let (node, number) = (self.header.sender, first_number - 1);
             self.summary.requirements.push(RequiredNumber { node, producer, number });
         }

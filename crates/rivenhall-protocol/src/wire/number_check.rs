@@ -14,32 +14,28 @@ pub struct CheckRound {
     pub index: u64,
 }
 
-/// Whether a sibling of the requester has checked the same producer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rivalry {
-    None,
-    /// It may hold a lease.
-    Recent,
-    /// It is also connected, and may be about to send.
-    Active,
+pub enum CheckKind {
+    /// Asks only for the numbers.
+    Query,
+    /// Also asks for the exclusive right to send the producers' next numbers.
+    Reserve,
+    /// The same for messages that already wait. It asks for a turn, and for a longer reservation.
+    Retry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NumberCheck {
     /// Asks for each producer's highest number on the chains of the requester's siblings.
-    Request {
-        round: CheckRound,
-        producers: Vec<(SessionId, ProducerKey)>,
-    },
-    Response {
-        round: CheckRound,
-        numbers: Vec<(SessionId, u64)>,
-    },
-    /// The part of a response whose producers have a rival.
-    Contested {
+    Request { round: CheckRound, kind: CheckKind, producers: Vec<(SessionId, ProducerKey)> },
+    /// Grants what the request has asked for.
+    Response { round: CheckRound, numbers: Vec<(SessionId, u64)> },
+    /// The part of a response that grants nothing.
+    Denied {
         round: CheckRound,
         numbers: Vec<(SessionId, u64)>,
-        rivalry: Rivalry,
+        /// The responder is a sibling, and does not itself send these producers' numbers.
+        has_yielded: bool,
     },
 }
 
@@ -59,7 +55,7 @@ impl NumberCheck {
     pub(crate) fn validate(self) -> Result<Self, PeerFault> {
         let entry_count = match &self {
             Self::Request { producers, .. } => producers.len(),
-            Self::Response { numbers, .. } | Self::Contested { numbers, .. } => numbers.len(),
+            Self::Response { numbers, .. } | Self::Denied { numbers, .. } => numbers.len(),
         };
         ensure(entry_count <= Self::MAX_ENTRIES, postcard::Error::DeserializeBadEncoding)?;
         Ok(self)

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rivenhall_protocol::CheckKind;
+
 use crate::harness::*;
 
 /// Longer than any exchange without a timeout, and shorter than a lease's renewal interval.
@@ -32,6 +34,37 @@ fn assert_unconfirmed(node: &mut Node, session: u64, number: u64) {
     let reason = RefusalReason::NumberUnconfirmed;
     let refusal = Refusal { first_number: number, next_number: number, reason };
     assert_eq!(node.take_events(session), [SessionEvent::Refused(refusal)]);
+}
+
+fn create_request(kind: CheckKind) -> NumberCheck {
+    let producers = vec![(SessionId(1), "p".parse::<ProducerName>().unwrap().to_key())];
+    NumberCheck::Request { round: CheckRound::default(), kind, producers }
+}
+
+/// Submits number 1 on a new session after each refusal, as a client does.
+struct RetryingClient {
+    node_index: usize,
+    session: u64,
+    outcome: Option<SessionEvent>,
+}
+
+impl RetryingClient {
+    fn new(node_index: usize) -> Self {
+        Self { node_index, session: 0, outcome: None }
+    }
+
+    fn advance(&mut self, cluster: &mut Cluster) {
+        let node = &mut cluster.nodes[self.node_index];
+        match node.take_events(self.session).pop() {
+            None if self.session > 0 => {}
+            None | Some(SessionEvent::Refused(_)) => {
+                node.replica.close_session(SessionId(self.session));
+                self.session += 1;
+                node.submit_numbers(self.session, 1..=1, &self.node_index.to_string());
+            }
+            outcome => self.outcome = outcome,
+        }
+    }
 }
 
 /// The other nodes notice that node 0 is cut off, and it does not.
@@ -103,7 +136,7 @@ fn d6_false_and_stale_responses_neither_pass_nor_block_a_check() {
 fn d6_node_that_may_have_lost_acks_answers_no_check() {
     let mut node = create_cluster().nodes.swap_remove(2);
     node.restore_disk(0, true);
-    let request = NumberCheck::Request { round: CheckRound::default(), producers: Vec::new() };
+    let request = create_request(CheckKind::Reserve);
     node.receive_frame(0, &PeerMessage::NumberCheck(request));
     assert!(!node.sent.iter().any(|(_, message)| matches!(message, PeerMessage::NumberCheck(_))));
 }
@@ -147,22 +180,41 @@ fn d6_open_session_waits_for_no_check_even_when_its_sibling_fails() {
 
 #[test]
 fn d7_receipt_waits_for_the_lease_of_a_sibling_that_is_cut_off() {
-    let mut cluster = create_leased_cluster();
-    disconnect_first_node(&mut cluster);
-    cluster.nodes[1].submit_numbers(1, 2..=2, "a");
-    run_without(&mut cluster, 0, STEP);
-    assert_eq!(cluster.list_sequences(1)[1..], [1; 6]);
-    // A retry would get the original receipt.
-    cluster.nodes[1].submit_numbers(2, 2..=2, "a");
-    run_without(&mut cluster, 0, SECOND - 2 * STEP);
-    assert_eq!([1, 2].map(|session| cluster.nodes[1].take_events(session).len()), [0, 0]);
-    run_without(&mut cluster, 0, 3 * STEP);
-    assert!(has_receipt(&mut cluster.nodes[1], 1));
-    assert!(matches!(cluster.nodes[1].take_events(2)[..], [SessionEvent::Compare(_)]));
+    for is_silent in [true, false] {
+        let mut cluster = create_leased_cluster();
+        if !is_silent {
+            disconnect_first_node(&mut cluster);
+        }
+        cluster.nodes[1].submit_numbers(1, 2..=2, "a");
+        run_without(&mut cluster, 0, SECOND);
+        assert_eq!(cluster.list_sequences(1), [0; 7], "number 2 was sent during the lease");
+        assert!(cluster.nodes[1].take_events(1).is_empty());
+        run_without(&mut cluster, 0, SECOND - STEP);
+        assert!(has_receipt(&mut cluster.nodes[1], 1));
 
-    cluster.nodes[0].submit_numbers(1, 2..=2, "other");
-    run_with_lag(&mut cluster, 1, 3 * SECOND);
-    assert_unconfirmed(&mut cluster.nodes[0], 1, 2);
+        cluster.nodes[0].submit_numbers(1, 2..=2, "other");
+        run_with_lag(&mut cluster, 1, 3 * SECOND);
+        assert_unconfirmed(&mut cluster.nodes[0], 1, 2);
+    }
+}
+
+#[test]
+fn d7_receipt_for_a_liars_message_waits_for_the_lease_of_a_sibling_that_is_cut_off() {
+    let fixture = Fixture::with_firms(7, 3);
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(STEP);
+    // Node 2 sends without a reservation, because it gets false responses.
+    cluster.nodes[2].has_scripted_checks = true;
+    cluster.nodes[2].submit_numbers(1, 2..=2, "a");
+    run_without(&mut cluster, 0, STEP);
+    assert_eq!(cluster.list_sequences(2)[1..], [1; 6]);
+    // A retry would get the original receipt.
+    cluster.nodes[1].submit_numbers(1, 2..=2, "a");
+    run_without(&mut cluster, 0, SECOND - 2 * STEP);
+    assert!(cluster.nodes[1].take_events(1).is_empty());
+    run_without(&mut cluster, 0, 3 * STEP);
+    assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Compare(_)]));
 }
 
 #[test]
@@ -178,10 +230,20 @@ fn d7_ack_of_the_sibling_ends_its_lease_and_releases_the_receipt() {
     assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Compare(_)]));
 }
 
-/// Session 1 of node 0 holds a lease, and has sent the predecessor of `number`.
-fn assert_lease_ends_before_receipt(mut cluster: Cluster, session: u64, number: u64) {
-    let deadline = cluster.nodes[1].now + 3 * SECOND;
-    while !has_receipt(&mut cluster.nodes[1], session) {
+/// Session 1 of node 0 holds a lease, and has sent the predecessor of `number`. Node 1 gets
+/// `first_number..=number`, and gets them again after a temporary refusal.
+fn assert_lease_ends_before_receipt(mut cluster: Cluster, first_number: u64, number: u64) {
+    let (deadline, mut session) = (cluster.nodes[1].now + 3 * SECOND, 2);
+    cluster.nodes[1].submit_numbers(session, first_number..=number, "a");
+    loop {
+        match cluster.nodes[1].take_events(session)[..] {
+            [SessionEvent::Certified(_)] => break,
+            [SessionEvent::Refused(_)] => {
+                session += 1;
+                cluster.nodes[1].submit_numbers(session, first_number..=number, "a");
+            }
+            _ => {}
+        }
         assert!(cluster.nodes[1].now < deadline, "number {number} has no receipt");
         run_without(&mut cluster, 0, STEP);
     }
@@ -195,10 +257,12 @@ fn d7_receipt_of_a_later_number_on_another_session_waits_for_the_lease() {
     let mut cluster = create_leased_cluster();
     disconnect_first_node(&mut cluster);
     cluster.nodes[..2].iter_mut().for_each(|node| node.submit_numbers(1, 2..=2, "a"));
-    run_without(&mut cluster, 0, STEP);
+    while cluster.list_sequences(1)[1] == 0 {
+        assert!(cluster.nodes[1].now < 3 * SECOND, "number 2 is not delivered");
+        run_without(&mut cluster, 0, STEP);
+    }
     cluster.nodes[1].replica.close_session(SessionId(1));
-    cluster.nodes[1].submit_numbers(2, 3..=3, "a");
-    assert_lease_ends_before_receipt(cluster, 2, 3);
+    assert_lease_ends_before_receipt(cluster, 3, 3);
 }
 
 #[test]
@@ -217,7 +281,6 @@ fn d7_receipt_waits_for_a_lease_whose_first_message_is_still_in_flight() {
             cluster.nodes[1].restart_replica(Restart::Replay);
         }
         disconnect_first_node(&mut cluster);
-        cluster.nodes[1].submit_numbers(1, 1..=2, "a");
         assert_lease_ends_before_receipt(cluster, 1, 2);
     }
 }
@@ -242,19 +305,101 @@ fn d6_only_one_of_several_racing_siblings_sends_a_number() {
 }
 
 #[test]
-fn d6_sibling_that_keeps_checking_and_never_answers_blocks_no_message() {
-    let mut cluster = create_cluster();
-    let producers = vec![(SessionId(1), "p".parse::<ProducerName>().unwrap().to_key())];
-    let request = NumberCheck::Request { round: CheckRound::default(), producers };
-    for step in 0..60 {
-        for index in [0, 2, 3, 4, 5, 6] {
-            cluster.nodes[index].handle_frame(1, &PeerMessage::NumberCheck(request.clone()));
+fn d6_siblings_without_a_usable_link_send_only_one_content() {
+    for link_delay in [None, Some(700 * MILLISECOND), Some(3 * SECOND)] {
+        for offset_count in [0, 1, 10, 25] {
+            for (first, second, clock_error_ms) in [(0, 1, 0), (1, 0, 0), (1, 0, 4_000)] {
+                let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+                let now = cluster.nodes[3].now;
+                cluster.nodes[3].replica.handle_wall_clock(now, clock_error_ms);
+                let mut clients = [first, second].map(RetryingClient::new);
+                for step in 0.. {
+                    assert!(step < 6_000, "a client has no outcome");
+                    let client_count = if step < offset_count { 1 } else { 2 };
+                    clients[..client_count].iter_mut().for_each(|it| it.advance(&mut cluster));
+                    if clients.iter().all(|client| client.outcome.is_some()) {
+                        break;
+                    }
+                    // Each of the other two nodes is closer to one sibling.
+                    cluster.run_with_network(STEP, |source, destination, _| {
+                        match (source.max(destination), (source + destination) % 2) {
+                            (1, _) => link_delay,
+                            (_, 0) => Some(10 * MILLISECOND),
+                            _ => Some(90 * MILLISECOND),
+                        }
+                    });
+                }
+                cluster.run_for(3 * SECOND);
+                let counts = [0, 1].map(|chain| cluster.list_sequences(chain)[2]);
+                assert_eq!(counts[0] + counts[1], 1, "{link_delay:?}, offset {offset_count}");
+            }
         }
-        if step == 1 {
-            cluster.nodes[0].submit_numbers(1, 1..=1, "a");
-        }
-        run_without(&mut cluster, 1, STEP);
     }
+}
+
+#[test]
+fn d6_node_that_has_yielded_sends_nothing_during_the_lease_of_its_sibling() {
+    for has_restarted in [false, true] {
+        let mut cluster = create_leased_cluster();
+        // The renewals go only to node 1, so the other nodes' grants expire.
+        cluster.run_for(3 * SECOND);
+        if has_restarted {
+            cluster.nodes[1].restart_replica(Restart::Replay);
+        }
+        cluster.nodes[1].submit_numbers(1, 2..=2, "other");
+        run_without(&mut cluster, 0, 5 * STEP);
+        cluster.nodes[0].submit_numbers(1, 2..=2, "a");
+        cluster.run_with_links(3 * SECOND, |source, destination| source.max(destination) > 1);
+        assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)[6]), [2, 0]);
+    }
+}
+
+#[test]
+fn d6_clearance_expires_while_its_message_waits_for_a_requirement() {
+    let fixture = Fixture::with_firms(7, 2);
+    let mut cluster = Cluster::new(&fixture);
+    let (firm, producer) = ("firm-3".to_owned(), "q".parse().unwrap());
+    let requires = vec![Requirement { firm, producer, producer_sequence: 1 }].into();
+    let message = Message { requires, ..create_message("p", 1, "other") };
+    cluster.nodes[0].submit_messages(1, &[message], Cursor::default());
+    cluster.run_for(STEP);
+    let funding = [fixture.draft_first(6).add_message(create_message("q", 1, "a")).sign()];
+    run_without(&mut cluster, 0, 2 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    run_without(&mut cluster, 0, 2 * SECOND);
+    assert!(has_receipt(&mut cluster.nodes[1], 1));
+
+    cluster.nodes[0].receive_certified_batches(&funding);
+    assert_eq!(cluster.list_sequences(6)[0], 1);
+    assert_eq!(cluster.nodes[0].get_member(0).stored_height, Height(0));
+}
+
+#[test]
+fn d6_sibling_that_keeps_checking_and_never_answers_blocks_no_message() {
+    for (honest, liar) in [(0, 1), (1, 0)] {
+        for start_step in [1, 40, 80, 120] {
+            let mut cluster = create_cluster();
+            let mut client = RetryingClient::new(honest);
+            let request = PeerMessage::NumberCheck(create_request(CheckKind::Retry));
+            for step in 0..start_step + 200 {
+                for index in (0..7).filter(|&index| index != liar) {
+                    cluster.nodes[index].handle_frame(liar as u16, &request);
+                }
+                if step >= start_step {
+                    client.advance(&mut cluster);
+                }
+                run_without(&mut cluster, liar, STEP);
+            }
+            assert!(matches!(client.outcome, Some(SessionEvent::Certified(_))), "{start_step}");
+        }
+    }
+}
+
+#[test]
+fn d6_check_passes_although_a_round_trip_exceeds_the_lease() {
+    let mut cluster = create_cluster();
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_network(4 * SECOND, |_, _, _| Some(750 * MILLISECOND));
     assert!(has_receipt(&mut cluster.nodes[0], 1));
 }
 
@@ -314,4 +459,41 @@ fn d6_comparison_names_a_next_number_while_a_sibling_keeps_publishing() {
             "{events:?}"
         );
     }
+}
+
+#[test]
+fn d6_sibling_that_yields_loses_its_lease() {
+    let mut cluster = create_leased_cluster();
+    cluster.nodes[0].handle_frame(1, &PeerMessage::NumberCheck(create_request(CheckKind::Reserve)));
+    cluster.nodes[0].submit_numbers(1, 2..=2, "a");
+    assert_eq!(cluster.nodes[0].get_member(0).stored_height, Height(1));
+}
+
+#[test]
+fn d6_reservation_is_used_before_it_is_yielded() {
+    let mut node = create_cluster().nodes.swap_remove(1);
+    node.submit_numbers(1, 1..=1, "a");
+    let numbers = vec![(SessionId(1), 0)];
+    let response = NumberCheck::Response { round: CheckRound::default(), numbers };
+    // Both arrive before the next step.
+    for check in [response, create_request(CheckKind::Reserve)] {
+        node.replica.handle_message(node.now, NodeId(0), PeerMessage::NumberCheck(check));
+    }
+    node.run_for(STEP);
+    assert_eq!(node.get_member(1).stored_height, Height(1));
+}
+
+#[test]
+fn d6_only_unexpired_grants_give_a_reservation() {
+    let mut node = Cluster::new(&Fixture::with_firms(4, 2)).nodes.swap_remove(0);
+    node.submit_numbers(1, 1..=1, "a");
+    let grant_round = |node: &mut Node, peer, index| {
+        let (round, numbers) = (CheckRound { nonce: 0, index }, vec![(SessionId(1), 0)]);
+        let response = NumberCheck::Response { round, numbers };
+        node.receive_frame(peer, &PeerMessage::NumberCheck(response));
+        node.get_member(0).stored_height
+    };
+    node.run_for(SECOND + STEP);
+    assert_eq!([2, 3].map(|peer| grant_round(&mut node, peer, 0)), [Height(0); 2]);
+    assert_eq!([2, 3].map(|peer| grant_round(&mut node, peer, 1)), [Height(0), Height(1)]);
 }

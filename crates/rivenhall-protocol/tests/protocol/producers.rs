@@ -214,6 +214,19 @@ fn d4_idle_nodes_of_the_firm_answer_a_non_empty_batch_with_one_empty_batch() {
 }
 
 #[test]
+fn d5_unnamed_producer_skips_no_number() {
+    let (fixture, mut node) = create_observer();
+    let name = ProducerName::new_unnamed(1, [0; 16]);
+    let [first, second] = [(3, 1), (4, 2)].map(|(sender, number)| {
+        fixture.draft_first(sender).add_message(create_message(name.as_str(), number, "a")).sign()
+    });
+    node.receive_batches([&second]);
+    assert!(!is_acked(&node, &second));
+    node.receive_certified_batches(&[first]);
+    assert!(is_acked(&node, &second));
+}
+
+#[test]
 fn d5_requirement_is_met_first_even_if_the_sender_omits_the_dependency() {
     for (sender, message) in
         [(6, create_cancellation("firm-1/p/2")), (4, create_message("p", 3, "successor"))]

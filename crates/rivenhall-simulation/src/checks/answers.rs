@@ -1,7 +1,7 @@
 //! What an honest node may answer to a client (B5, D1).
 
 use rand::RngExt;
-use rivenhall_protocol::{Digest, MessageId, NodeId, ProducerName, Receipt};
+use rivenhall_protocol::{Digest, MessageId, ProducerName, Receipt};
 use rivenhall_storage::StorageError;
 
 use super::check_read;
@@ -40,8 +40,7 @@ pub(crate) fn check_conflict(
     );
 }
 
-/// The node has delivered `number`, and has deleted a message of its firm. Or a faulty node of that
-/// firm has sent a higher number, and no delivered message has this one.
+/// The node has delivered `number`, and has deleted a message of its firm.
 pub(crate) fn check_too_old(world: &World, machine: usize, producer: &ProducerName, number: u64) {
     let Machine { is_faulty: false, node, log, process: Some(process), .. } =
         &world.machines[machine]
@@ -50,17 +49,9 @@ pub(crate) fn check_too_old(world: &World, machine: usize, producer: &ProducerNa
     };
     let (firm, earliest) = (world.committee.firm_name(*node), process.reader.get_earliest_cursor());
     let chains = world.committee.get_firm_nodes(firm);
-    let is_skipped = || {
-        let list_batches =
-            |&chain: &NodeId| world.history.list_delivered(chain, log.delivered[chain.index()]);
-        let mut messages = chains.iter().flat_map(list_batches).flat_map(|batch| batch.messages());
-        chains.iter().any(|&chain| world.config.is_faulty(chain))
-            && !messages
-                .any(|it| (it.producer, it.producer_sequence) == (producer.as_str(), number))
-    };
     assert!(
         world.history.get_highest_number(&log.delivered, firm, producer.as_str()) >= number
-            && (earliest.entries().any(|id| chains.contains(&id.sender)) || is_skipped()),
+            && earliest.entries().any(|id| chains.contains(&id.sender)),
         "D1: node {node} could have compared number {number} of {producer}"
     );
 }

@@ -4,12 +4,13 @@ mod operator;
 mod producer;
 mod rejoin;
 mod subscriber;
+mod takeover;
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rivenhall_protocol::{NodeId, ProducerName};
+use rivenhall_protocol::{Limits, NodeId, ProducerName};
 
 pub(crate) use self::operator::CONSUMER_INDEX;
 pub(crate) use self::producer::{
@@ -17,6 +18,7 @@ pub(crate) use self::producer::{
 };
 pub(crate) use self::rejoin::abandon_honest_node;
 pub(crate) use self::subscriber::Subscriber;
+pub(crate) use self::takeover::Takeover;
 use crate::random::Draw;
 use crate::world::World;
 
@@ -53,6 +55,13 @@ pub(crate) fn start_clients(world: &mut World) {
             let name = create_unnamed_producer(world);
             start_honest_producer(world, name, 1);
         });
+    }
+    // A named producer never expires, and the small limit of producers has no space for it.
+    if world.config.limits.max_producers == Limits::default().max_producers {
+        for _ in 0..world.random.draw_one([0, 1, 3]) {
+            let delay = world.random.random_range(Duration::ZERO..world.config.fault_duration);
+            world.schedule(delay, |world| _ = takeover::start_takeover(world));
+        }
     }
     for node in world.config.faulty_nodes.clone() {
         start_faulty_producer(world, node);

@@ -297,7 +297,9 @@ pub(crate) fn handle_session_event(
 ) {
     let is_current = |attempt: Attempt| (attempt.process, attempt.session) == (process, session);
     let mut producers = world.producers.iter();
-    let Some(index) = producers.position(|it| it.attempt.is_some_and(is_current)) else { return };
+    let Some(index) = producers.position(|it| it.attempt.is_some_and(is_current)) else {
+        return super::takeover::handle_session_event(world, (process, session), event);
+    };
     match event {
         SessionEvent::Certified(receipts) => {
             receipts.iter().for_each(|it| handle_receipt(world, index, process.machine, it));

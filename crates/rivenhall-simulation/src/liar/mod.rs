@@ -175,9 +175,10 @@ impl Liar {
                 let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
                 context.send_frame(peer, PeerMessage::Recovery(response).encode());
             }
-            PeerMessage::NumberCheck(NumberCheck::Response { round, mut numbers })
-                if context.should_lie(Behavior::FalseReplies) =>
-            {
+            PeerMessage::NumberCheck(
+                NumberCheck::Response { round, mut numbers }
+                | NumberCheck::Denied { round, mut numbers, .. },
+            ) if context.should_lie(Behavior::FalseReplies) => {
                 let false_number = if context.rng.random() { 0 } else { u64::MAX };
                 numbers.iter_mut().for_each(|(_, number)| *number = false_number);
                 let response = NumberCheck::Response { round, numbers };

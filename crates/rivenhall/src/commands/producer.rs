@@ -16,7 +16,8 @@ pub(crate) enum Command {
     /// Show a producer's highest delivered number on every node of the profile
     ///
     /// Pending messages are stored and acked, and wait for their certificate. A producer that has
-    /// published nothing is at number 0.
+    /// published nothing is at number 0. A node names the next free number only if it can confirm
+    /// within 2 s that it has caught up with a quorum.
     Show {
         #[command(flatten)]
         profile: ProfileArgument,
@@ -35,13 +36,13 @@ struct ProducerRow<'a> {
     node: NodeId,
     delivered_sequence: u64,
     pending_message_count: u64,
-    next_sequence: u64,
+    next_sequence: Option<u64>,
 }
 
 impl ProducerRow<'_> {
     fn format_row(&self) -> String {
         let Self { firm, producer, node, delivered_sequence, pending_message_count, .. } = self;
-        let next = self.next_sequence;
+        let next = self.next_sequence.map_or("unconfirmed".to_owned(), |it| it.to_string());
         format!("{firm}/{producer}\t{node}\t{delivered_sequence}\t{pending_message_count}\t{next}")
     }
 }
@@ -56,7 +57,7 @@ pub(super) async fn run(Command::Show { profile, producer, json }: Command) -> R
         node,
         delivered_sequence: status.delivered_sequence,
         pending_message_count: status.acked_sequence.saturating_sub(status.delivered_sequence),
-        next_sequence: status.acked_sequence + 1,
+        next_sequence: status.next_sequence,
     });
     if json {
         return rows.try_for_each(|row| print_line(serde_json::to_string(&row)?));

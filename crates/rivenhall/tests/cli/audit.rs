@@ -1,5 +1,8 @@
 //! `digest`, `subscribe --until`, `cursor check` and `producer show`.
 
+use std::time::UNIX_EPOCH;
+
+use rivenhall_protocol::ProducerName;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -70,14 +73,17 @@ async fn race_retry(cluster: &Cluster, producer: &str) -> [String; 2] {
 async fn message_with_two_copies_counts_once_whichever_copy_the_cursor_covers() {
     let cluster = Cluster::start().await;
     let (mut round, mut ids) = (0, <[String; 2]>::default());
+    // The producer is unnamed, because D6 lets only one node at a time send a named one's numbers.
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let create_name = |round: u128| ProducerName::new_unnamed(unix_ms, round.to_le_bytes());
     wait_until(async || {
         round += 1;
-        ids = race_retry(&cluster, &format!("round-{round}")).await;
+        ids = race_retry(&cluster, create_name(round).as_str()).await;
         ids[0] != ids[1]
     })
     .await;
     let is_raced =
-        |it: &&Value| it["producer"] == format!("round-{round}") && it["payload"] == "raced";
+        |it: &&Value| it["producer"] == create_name(round).as_str() && it["payload"] == "raced";
     let [none, first, second, both] = [&[][..], &[&*ids[0]], &[&*ids[1]], &[&*ids[0], &*ids[1]]]
         .map(|ids| cluster.create_cursor_token(ids));
     for (start, end, expected_count) in [

@@ -142,7 +142,7 @@ async fn status_names_the_connected_node_whose_ack_is_missing() {
     let status = workspace.run("status --profile node-0/client.toml").await;
     status.expect_output(&["Quorum: yes, slack -1", "Blocked: batch 1 of node 0", waiting_for]);
     let producer = workspace.run("producer show --profile node-0/client.toml payments").await;
-    producer.expect_output(&["firm-0/payments 0 0 1 2"]);
+    producer.expect_output(&["firm-0/payments 0 0 1 unconfirmed"]);
     node.wait_for_log_line("condition=Blocked").await;
 
     let _restarted = workspace.spawn_node(2);

@@ -24,7 +24,7 @@ use crate::types::output::{ClientId, Outgoing, Receipt, RefusalReason, SessionEv
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
-use crate::wire::number_check::{CheckRound, NumberCheck, Rivalry};
+use crate::wire::number_check::{CheckKind, NumberCheck};
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
 /// batch. They are then released before their segment is deleted.
@@ -49,6 +49,15 @@ struct Turn {
     client: ClientId,
     /// The virtual time at which the turn would end, in bytes.
     finish_time: u64,
+}
+
+/// D6: what a node responds to a request for one producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Answer {
+    Denied,
+    /// It counts only together with the answers of all other siblings.
+    Yielded,
+    Granted,
 }
 
 /// One session's messages in one undelivered batch.
@@ -145,7 +154,11 @@ impl Batcher {
     }
 
     pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
-        self.check_sender.rivals.handle_disconnected(peer);
+        self.check_sender.reservations.handle_disconnected(peer);
+    }
+
+    pub(crate) fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
+        self.check_sender.reservations.handle_wall_clock(now, unix_ms);
     }
 
     /// D6
@@ -157,72 +170,104 @@ impl Batcher {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        match check {
-            NumberCheck::Request { round, producers } => {
+        let (round, numbers, has_yielded, is_granted) = match check {
+            NumberCheck::Request { round, kind, producers } => {
                 let mut parts = BTreeMap::<_, Vec<_>>::new();
                 for (id, producer) in producers {
-                    let claim = self.answer_check(now, peer, producer, state);
-                    parts.entry(claim.rivalry).or_default().push((id, claim.number));
+                    let answer = self.answer_request(now, peer, producer, kind, state);
+                    let number = state.get_sibling_number(peer, producer);
+                    parts.entry(answer).or_default().push((id, number));
                 }
-                for (rivalry, numbers) in parts {
-                    let response = match rivalry {
-                        Rivalry::None => NumberCheck::Response { round, numbers },
-                        _ => NumberCheck::Contested { round, numbers, rivalry },
+                for (answer, numbers) in parts {
+                    let has_yielded = answer == Answer::Yielded;
+                    let response = match answer {
+                        Answer::Granted => NumberCheck::Response { round, numbers },
+                        _ => NumberCheck::Denied { round, numbers, has_yielded },
                     };
                     outbox.send_immediately(peer, PeerMessage::NumberCheck(response));
                 }
+                return;
             }
-            NumberCheck::Response { round, numbers } => {
-                self.handle_check_response(peer, round, numbers, Rivalry::None, state);
+            NumberCheck::Response { round, numbers } => (round, numbers, true, true),
+            NumberCheck::Denied { round, numbers, has_yielded } => {
+                (round, numbers, has_yielded, false)
             }
-            NumberCheck::Contested { round, numbers, rivalry } => {
-                self.handle_check_response(peer, round, numbers, rivalry, state);
-            }
+        };
+        if let Some(round) = self.check_sender.accept_response(peer, round) {
+            let claims = (numbers.into_iter())
+                .map(|(id, number)| (id, Claim { round, number, has_yielded, is_granted }));
+            self.handle_claims(now, peer, claims, state);
         }
     }
 
-    /// A sibling learns the actual number only once this node's sessions have lost their clearances.
-    fn answer_check(
+    fn answer_request(
         &mut self,
         now: Duration,
         peer: NodeId,
         producer: ProducerKey,
+        kind: CheckKind,
         state: &DurableState,
-    ) -> Claim {
-        let rivals = &mut self.check_sender.rivals;
-        rivals.handle_request(now, peer, producer);
-        let rivalry = rivals.find_rivalry(now, peer, producer, state.committee());
-        let mut is_yielding = true;
-        if state.committee().get_firm_of(state.node()).contains(&peer) {
-            let keys = (producer, SessionId(0))..=(producer, SessionId(u64::MAX));
-            let mut ids = BTreeSet::from_iter(self.sessions_by_producer.range(keys).map(|it| it.1));
-            let mut clearances = ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
-            is_yielding = !clearances.any(|it| it.has_priority(now, state.node(), peer));
-            ids.retain(|id| {
-                let (_, session) = self.sessions.get_mut(id).expect("an indexed session is open");
-                session.clearance.iter_mut().for_each(|it| it.handle_rival(is_yielding));
-                session.is_awaiting_clearance()
-            });
-            self.wake_sessions(ids);
+    ) -> Answer {
+        self.check_sender.reservations.handle_request(now, peer, producer, kind, state);
+        let is_sibling = state.committee().get_firm_of(state.node()).contains(&peer);
+        if kind == CheckKind::Query {
+            Answer::Granted
+        } else if is_sibling && !self.try_yield(now, peer, producer, kind, state) {
+            Answer::Denied
+        } else if self.check_sender.reservations.try_grant(now, peer, producer, kind, state) {
+            Answer::Granted
+        } else if is_sibling {
+            Answer::Yielded
+        } else {
+            Answer::Denied
         }
-        let number = if is_yielding { state.get_sibling_number(peer, producer) } else { u64::MAX };
-        Claim { number, rivalry }
     }
 
-    fn handle_check_response(
+    /// Gives up this node's reservations of `producer`, unless it goes before `sibling`: by its ID
+    /// at first, and by its turn once it has had to retry.
+    fn try_yield(
         &mut self,
+        now: Duration,
+        sibling: NodeId,
+        producer: ProducerKey,
+        kind: CheckKind,
+        state: &DurableState,
+    ) -> bool {
+        let (node, committee) = (state.node(), state.committee());
+        let keys = (producer, SessionId(0))..=(producer, SessionId(u64::MAX));
+        let mut ids = BTreeSet::from_iter(self.sessions_by_producer.range(keys).map(|it| it.1));
+        let clearances = || ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
+        let reservations = &mut self.check_sender.reservations;
+        let has_priority = if reservations.is_contender(now, node, producer, state) {
+            reservations.has_earlier_turn(now, node, sibling, committee)
+        } else {
+            node < sibling && clearances().any(Clearance::is_waiting)
+        };
+        if has_priority
+            || clearances().any(|it| it.is_about_to_send(now))
+            || !reservations.try_yield(now, sibling, producer, kind, committee)
+        {
+            return false;
+        }
+        ids.retain(|id| {
+            let (_, session) = self.sessions.get_mut(id).expect("an indexed session is open");
+            session.clearance.iter_mut().for_each(Clearance::cancel_reservation);
+            session.is_awaiting_clearance()
+        });
+        self.wake_sessions(ids);
+        true
+    }
+
+    fn handle_claims(
+        &mut self,
+        now: Duration,
         peer: NodeId,
-        round: CheckRound,
-        numbers: Vec<(SessionId, u64)>,
-        rivalry: Rivalry,
+        claims: impl Iterator<Item = (SessionId, Claim)>,
         state: &DurableState,
     ) {
-        if !self.check_sender.accept_response(peer, round) {
-            return;
-        }
-        let passed = numbers.into_iter().filter_map(|(id, number)| {
+        let passed = claims.filter_map(|(id, claim)| {
             let clearance = self.sessions.get_mut(&id)?.1.clearance.as_mut()?;
-            clearance.handle_claim(peer, round, Claim { number, rivalry }, state).then_some(id)
+            clearance.handle_claim(now, peer, claim, state).then_some(id)
         });
         let ids = BTreeSet::from_iter(passed);
         // A draft that only started checks does not count against the batch interval.
@@ -358,7 +403,7 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
-        self.check_sender.rivals.advance(now);
+        self.check_sender.reservations.advance(now, state.committee());
         self.renew_clearances(now, state);
         // D4, G4: empty batches release the fingerprints that cause these outages.
         let may_send = matches!(

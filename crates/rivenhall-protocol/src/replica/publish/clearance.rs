@@ -1,14 +1,16 @@
-//! D6: makes sure that no sibling has certified a named producer's number before this node uses it.
+//! D6: makes sure that no sibling has sent a named producer's number, or is about to, before this
+//! node uses it.
 //!
-//! A *check* asks peers for the producer's highest number on the siblings' chains. Once it passes,
-//! it clears the messages that were queued at its start. Without a rival it also grants a *lease*,
-//! under which a session continues its own messages without a round trip. At most one node of a
-//! firm holds a producer's lease: a node gives it up before it reports a number to a sibling.
+//! A *check* asks peers for the producer's highest number on the siblings' chains, which *confirms*
+//! the next free number. To send, the check must also *reserve* the producer: all siblings yield it,
+//! or a quorum grants it. A reservation expires. It covers the messages that were queued at the
+//! check's start, and includes a *lease*, under which a session continues without a round trip.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::rivals::Rivals;
+use super::reservations::Reservations;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::committee::Committee;
@@ -17,9 +19,9 @@ use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
-use crate::wire::number_check::{CheckRound, NumberCheck, Rivalry};
+use crate::wire::number_check::{CheckKind, CheckRound, NumberCheck};
 
-/// From the start of a check. It is also the longest delay of a receipt without a lease (D7).
+/// From the request. It is also the longest delay of a receipt without a lease (D7).
 ///
 /// While a sibling is silent or slow, every renewal goes to all peers. So the lease is 1 s up to 192
 /// nodes, 2 s at 256 and 3 s at 1,000.
@@ -27,36 +29,107 @@ pub(super) fn get_lease_duration(committee: &Committee) -> Duration {
     Duration::from_secs(1) * (1 + committee.period_factor().ilog(4))
 }
 
+/// From the request. A retry lasts longer, so that a round trip may exceed a lease.
+pub(super) fn get_reservation_duration(kind: CheckKind, committee: &Committee) -> Duration {
+    match kind {
+        CheckKind::Query => Duration::ZERO,
+        CheckKind::Reserve => get_lease_duration(committee),
+        CheckKind::Retry => 2 * get_lease_duration(committee),
+    }
+}
+
 /// A lease outlasts a renewal that a failed sibling leaves unanswered, and a worldwide round trip to
 /// a quorum after that.
 const RENEWALS_PER_LEASE: u32 = 3;
 
-/// What a check clears once it has passed.
 #[derive(Clone, Copy, Debug, Default)]
-struct Scope {
-    /// One above the last number that was queued at its start.
+struct Reservation {
+    /// The numbers below it may be sent until `expires_at`.
     end_number: u64,
+    expires_at: Duration,
     lease_expires_at: Duration,
 }
 
 #[derive(Clone, Debug)]
 struct Check {
-    scope: Scope,
+    /// One above the last number that was queued at its start.
+    end_number: u64,
+    is_reserving: bool,
+    started_at: Duration,
     first_round_index: u64,
+    /// Earlier requests form no quorum, because this node had yielded the producer until then.
+    yielded_until: Duration,
+    /// Each peer's last claim.
     claims: BTreeMap<NodeId, Claim>,
-    /// What this node itself knows.
-    rivalry: Rivalry,
-    /// The lowest number that this node has held for the siblings' chains since the start.
-    own_number: u64,
-    /// It has cleared its messages, and further claims may still grant the lease.
-    has_passed: bool,
+    /// Each node's lowest number since the start, this node's included. Any of them shows which
+    /// receipts existed at the start, and a busy sibling keeps raising the last one.
+    lowest_numbers: BTreeMap<NodeId, u64>,
+}
+
+impl Check {
+    fn record_number(&mut self, node: NodeId, number: u64) {
+        let lowest_number = self.lowest_numbers.entry(node).or_insert(number);
+        *lowest_number = number.min(*lowest_number);
+    }
+
+    /// From the claims of all siblings, or else the newest ones of a quorum with this node.
+    fn find_reservation(
+        &self,
+        now: Duration,
+        reached_number: u64,
+        state: &DurableState,
+    ) -> Option<Reservation> {
+        let committee = state.committee();
+        let is_valid =
+            |claim: &&Claim| claim.number <= reached_number && now < claim.round.expires_at;
+        let sibling_claims = (committee.list_siblings(state.node()))
+            .map(|sibling| self.claims.get(&sibling).filter(is_valid).filter(|it| it.has_yielded))
+            .collect::<Option<Vec<_>>>();
+        let claims = sibling_claims.or_else(|| {
+            let peer_count = committee.quorum() - 1;
+            if self.claims.len() < peer_count {
+                return None;
+            }
+            let mut claims = Vec::from_iter(
+                (self.claims.values().filter(is_valid))
+                    .filter(|it| it.is_granted && it.round.sent_at >= self.yielded_until),
+            );
+            claims.sort_by_key(|claim| Reverse(claim.round.sent_at));
+            claims.get(..peer_count).map(Vec::from)
+        })?;
+        let sent_at = claims.iter().map(|claim| claim.round.sent_at).min()?;
+        Some(Reservation {
+            end_number: self.end_number,
+            expires_at: claims.iter().map(|claim| claim.round.expires_at).min()?,
+            lease_expires_at: sent_at + get_lease_duration(committee),
+        })
+    }
+}
+
+/// Whether `is_lower` holds for this node, and for all siblings or `q-1` peers. A false claim is
+/// thus no more than silence (R3).
+fn has_agreement(is_lower: impl Fn(NodeId) -> bool, state: &DurableState) -> bool {
+    let committee = state.committee();
+    is_lower(state.node())
+        && (committee.list_siblings(state.node()).all(&is_lower)
+            || committee.node_ids().filter(|&it| is_lower(it)).count() >= committee.quorum())
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SentRound {
+    index: u64,
+    sent_at: Duration,
+    /// Of a reservation that the responses give.
+    expires_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Claim {
+    pub(super) round: SentRound,
     /// The producer's highest number at the peer.
     pub(super) number: u64,
-    pub(super) rivalry: Rivalry,
+    pub(super) has_yielded: bool,
+    pub(super) is_granted: bool,
 }
 
 /// Which numbers one session may use.
@@ -68,11 +141,11 @@ pub(super) struct Clearance {
     end_number: u64,
     /// Whether this session has put the predecessor of `next_number` into a batch.
     is_continuing: bool,
-    /// The first queued message has waited so long that a rival is taken to be dead or faulty.
-    is_overdue: bool,
-    cleared: Scope,
+    /// Whether the first queued message lacked only its clearance in the session's last turn.
+    is_waiting: bool,
     /// A check has confirmed the next free number for the queued messages below this number.
     confirmed_end_number: u64,
+    reservation: Reservation,
     pending: Option<Check>,
 }
 
@@ -84,9 +157,9 @@ impl Clearance {
             next_number: first.first_number,
             end_number: first.first_number,
             is_continuing: false,
-            is_overdue: false,
-            cleared: Scope::default(),
+            is_waiting: false,
             confirmed_end_number: 0,
+            reservation: Reservation::default(),
             pending: None,
         })
     }
@@ -101,50 +174,56 @@ impl Clearance {
 
     /// The messages before `next_number` have left the queue, for a batch or else a comparison.
     pub(super) fn handle_dequeued(&mut self, next_number: u64, is_admitted: bool) {
-        (self.next_number, self.is_continuing, self.is_overdue) = (next_number, is_admitted, false);
+        (self.next_number, self.is_continuing) = (next_number, is_admitted);
+        self.pending.take_if(|_| !is_admitted);
     }
 
     pub(super) fn handle_refused(&mut self) {
-        self.end_number = self.next_number;
+        (self.end_number, self.is_waiting, self.pending) = (self.next_number, false, None);
+    }
+
+    pub(super) fn mark_waiting(&mut self) {
+        self.is_waiting = true;
     }
 
     pub(super) fn has_lease(&self, now: Duration) -> bool {
-        now < self.cleared.lease_expires_at
+        now < self.reservation.lease_expires_at
     }
 
-    /// Whether the session keeps its check against that of `sibling`. Of two nodes that check at
-    /// once, the lower one does.
-    pub(super) fn has_priority(&self, now: Duration, node: NodeId, sibling: NodeId) -> bool {
-        let is_checking = self.get_open_check().is_some() && !self.is_within(self.cleared, now);
-        self.next_number < self.end_number && (self.is_overdue || (is_checking && node < sibling))
+    pub(super) fn is_waiting(&self) -> bool {
+        self.is_waiting
     }
 
-    /// A sibling checks the producer. `is_yielding` says that it is told the actual number.
-    pub(super) fn handle_rival(&mut self, is_yielding: bool) {
-        if is_yielding {
-            (self.cleared, self.pending, self.is_continuing) = (Scope::default(), None, false);
-        } else if let Some(check) = &mut self.pending {
-            check.rivalry = Rivalry::Active;
-        }
+    /// Whether the session has just got its reservation. If it yielded before using it, two
+    /// siblings could pass the producer back and forth without sending anything.
+    pub(super) fn is_about_to_send(&self, now: Duration) -> bool {
+        self.is_waiting && self.is_reserved(now)
     }
 
-    /// Returns whether the claim lets the pending check pass.
+    /// This node has yielded the producer to a sibling.
+    pub(super) fn cancel_reservation(&mut self) {
+        (self.reservation, self.is_continuing) = (Reservation::default(), false);
+        self.pending.take_if(|check| check.is_reserving);
+    }
+
+    /// Returns whether the claim confirms the next number or completes a reservation.
     pub(super) fn handle_claim(
         &mut self,
+        now: Duration,
         peer: NodeId,
-        round: CheckRound,
         claim: Claim,
         state: &DurableState,
     ) -> bool {
-        if let Some(check) = self.pending.as_mut().filter(|it| round.index >= it.first_round_index)
-        {
-            // Any number from after the start will do, and a busy sibling keeps raising it.
-            let number =
-                check.claims.get(&peer).map_or(claim.number, |it| it.number.min(claim.number));
-            check.claims.insert(peer, Claim { number, ..claim });
-        }
+        let Some(check) =
+            self.pending.as_mut().filter(|it| claim.round.index >= it.first_round_index)
+        else {
+            return false;
+        };
+        check.record_number(peer, claim.number);
+        check.claims.insert(peer, claim);
         let was_confirmed = self.is_confirmed();
-        self.try_pass_check(state) || self.is_confirmed() != was_confirmed
+        self.evaluate_check(now, state);
+        self.pending.is_none() || self.is_confirmed() != was_confirmed
     }
 
     /// Whether this node's next number for the producer had no receipt when the first queued
@@ -154,71 +233,65 @@ impl Clearance {
     }
 
     /// Whether the first queued message may enter a batch.
-    pub(super) fn is_cleared(
-        &mut self,
-        now: Duration,
-        is_overdue: bool,
-        state: &DurableState,
-    ) -> bool {
-        self.is_overdue = is_overdue;
-        self.try_pass_check(state);
-        let is_cleared = self.is_within(self.cleared, now)
+    pub(super) fn is_cleared(&mut self, now: Duration, state: &DurableState) -> bool {
+        self.is_waiting = false;
+        self.evaluate_check(now, state);
+        self.is_reserved(now)
             && state.get_sibling_number(state.node(), self.producer)
-                <= self.get_reached_number(state);
-        self.is_overdue &= !is_cleared;
-        is_cleared
+                <= self.get_reached_number(state)
     }
 
     fn get_reached_number(&self, state: &DurableState) -> u64 {
         state.get_reached_number(state.node(), state.node(), self.producer)
     }
 
-    fn get_open_check(&self) -> Option<&Check> {
-        self.pending.as_ref().filter(|check| !check.has_passed)
+    fn is_reserved(&self, now: Duration) -> bool {
+        let Reservation { end_number, expires_at, lease_expires_at } = self.reservation;
+        (self.next_number < end_number && now < expires_at)
+            || (self.is_continuing && now < lease_expires_at)
     }
 
-    fn is_within(&self, scope: Scope, now: Duration) -> bool {
-        self.next_number < scope.end_number || (self.is_continuing && now < scope.lease_expires_at)
-    }
-
-    /// A check passes once all siblings, or a quorum with this node and without an active rival,
-    /// report no number that this node lacks. A false claim is thus no more than silence (R3).
-    fn try_pass_check(&mut self, state: &DurableState) -> bool {
-        let Some(mut check) = self.pending.take() else { return false };
-        let (committee, reached_number) = (state.committee(), self.get_reached_number(state));
-        let is_lower = |claim: &Claim| claim.number <= reached_number;
-        check.own_number =
-            check.own_number.min(state.get_sibling_number(state.node(), self.producer));
-        let lower_count = check.claims.values().filter(|it| is_lower(it)).count();
-        let has_all_siblings = committee
-            .list_siblings(state.node())
-            .all(|it| check.claims.get(&it).is_some_and(is_lower));
-        if has_all_siblings
-            || (check.own_number <= reached_number && lower_count + 1 >= committee.quorum())
-        {
-            self.confirmed_end_number = check.scope.end_number;
+    /// Ends the pending check if it has passed.
+    fn evaluate_check(&mut self, now: Duration, state: &DurableState) {
+        let Some(mut check) = self.pending.take() else { return };
+        let reached_number = self.get_reached_number(state);
+        check.record_number(state.node(), state.get_sibling_number(state.node(), self.producer));
+        let is_lower =
+            |node| check.lowest_numbers.get(&node).is_some_and(|&it| it <= reached_number);
+        if self.confirmed_end_number < check.end_number && has_agreement(is_lower, state) {
+            self.confirmed_end_number = check.end_number;
         }
-        let has_quorum = |max_rivalry: Rivalry| {
-            let claims =
-                check.claims.values().filter(|it| is_lower(it) && it.rivalry <= max_rivalry);
-            let peer_count = committee.quorum() - 1;
-            check.rivalry <= max_rivalry
-                && check.claims.len() >= peer_count
-                && claims.count() >= peer_count
+        if let Some(reservation) = check.find_reservation(now, reached_number, state) {
+            self.reservation = reservation;
+        } else if check.is_reserving || self.confirmed_end_number < check.end_number {
+            self.pending = Some(check);
+        }
+    }
+
+    /// How `check` is repeated. A node that lacks a sibling's message could not use a reservation,
+    /// and would only delay that sibling.
+    fn choose_repetition(&self, check: &Check, state: &DurableState) -> CheckKind {
+        let reached_number = self.get_reached_number(state);
+        let get_number = |node| match check.claims.get(&node) {
+            None if node == state.node() => state.get_sibling_number(node, self.producer),
+            claim => claim.map_or(0, |it| it.number),
         };
-        let is_exclusive = has_quorum(Rivalry::None) || has_all_siblings;
-        if is_exclusive {
-            self.cleared = check.scope;
-            return true;
+        if !check.is_reserving || !has_agreement(|it| get_number(it) <= reached_number, state) {
+            CheckKind::Query
+        } else if self.is_waiting {
+            CheckKind::Retry
+        } else {
+            CheckKind::Reserve
         }
-        let has_passed =
-            has_quorum(if self.is_overdue { Rivalry::Active } else { Rivalry::Recent });
-        if has_passed {
-            (self.cleared.end_number, check.has_passed) = (check.scope.end_number, true);
-        }
-        self.pending = Some(check);
-        has_passed
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct QueuedRequest {
+    producer: ProducerKey,
+    kind: CheckKind,
+    /// Otherwise it goes only to the siblings.
+    is_broadcast: bool,
 }
 
 /// Sends the checks of all sessions together.
@@ -226,29 +299,36 @@ impl Clearance {
 pub(super) struct CheckSender {
     /// Of the requests that are not yet sent.
     round: CheckRound,
-    for_siblings: BTreeMap<SessionId, ProducerKey>,
-    for_other_peers: BTreeMap<SessionId, ProducerKey>,
+    requests: BTreeMap<SessionId, QueuedRequest>,
+    /// Those of the longest reservation's duration, oldest first.
+    sent_rounds: VecDeque<SentRound>,
     /// The siblings that have not responded since they were last asked.
     silent_siblings: BTreeSet<NodeId>,
     lease_duration: Duration,
     renew_at: Option<Duration>,
-    pub(super) rivals: Rivals,
+    pub(super) reservations: Reservations,
 }
 
 impl CheckSender {
     pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
-        let (lease_duration, rivals) = (get_lease_duration(state.committee()), Rivals::new(state));
-        Self { lease_duration, rivals, round: CheckRound { nonce, index: 0 }, ..Self::default() }
+        Self {
+            lease_duration: get_lease_duration(state.committee()),
+            reservations: Reservations::new(state),
+            round: CheckRound { nonce, index: 0 },
+            ..Self::default()
+        }
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
         self.renew_at
     }
 
-    /// Returns false for a response to an earlier process.
-    pub(super) fn accept_response(&mut self, peer: NodeId, round: CheckRound) -> bool {
+    /// Returns `None` for a response that is too old, or is for an earlier process.
+    pub(super) fn accept_response(&mut self, peer: NodeId, round: CheckRound) -> Option<SentRound> {
         self.silent_siblings.remove(&peer);
-        round.nonce == self.round.nonce
+        let round_count = self.sent_rounds.partition_point(|it| it.index <= round.index);
+        let sent_round = self.sent_rounds[round_count.checked_sub(1)?];
+        (round.nonce == self.round.nonce).then_some(sent_round)
     }
 
     /// Starts a check if none, passed or pending, covers the session's first queued message.
@@ -259,10 +339,21 @@ impl CheckSender {
         clearance: &mut Clearance,
         state: &DurableState,
     ) {
-        let scope = clearance.get_open_check().map_or(clearance.cleared, |check| check.scope);
-        if clearance.next_number < clearance.end_number && !clearance.is_within(scope, now) {
-            self.start_check(now, clearance, state);
-            self.queue_request(id, clearance.producer, true);
+        let Clearance { next_number, end_number, is_continuing, is_waiting, .. } = *clearance;
+        if next_number >= end_number || clearance.is_reserved(now) {
+            return;
+        }
+        let is_reserving =
+            is_waiting || is_continuing || next_number == clearance.get_reached_number(state) + 1;
+        let is_pending = clearance.pending.as_ref().is_some_and(|check| {
+            let may_give_lease = is_continuing && now < check.started_at + self.lease_duration;
+            (check.is_reserving || !is_reserving)
+                && (next_number < check.end_number || may_give_lease)
+        });
+        if !is_pending && (is_reserving || !clearance.is_confirmed()) {
+            let kind = if is_reserving { CheckKind::Reserve } else { CheckKind::Query };
+            let request = QueuedRequest { producer: clearance.producer, kind, is_broadcast: true };
+            self.start_check(now, id, request, clearance, state);
         }
     }
 
@@ -275,28 +366,31 @@ impl CheckSender {
         state: &DurableState,
     ) {
         if !clearance.has_lease(now) {
-            self.start_check(now, clearance, state);
-            self.queue_request(id, clearance.producer, true);
+            let (producer, kind) = (clearance.producer, CheckKind::Reserve);
+            let request = QueuedRequest { producer, kind, is_broadcast: true };
+            self.start_check(now, id, request, clearance, state);
         }
     }
 
-    fn start_check(&self, now: Duration, clearance: &mut Clearance, state: &DurableState) {
+    fn start_check(
+        &mut self,
+        now: Duration,
+        id: SessionId,
+        request: QueuedRequest,
+        clearance: &mut Clearance,
+        state: &DurableState,
+    ) {
+        let own_number = state.get_sibling_number(state.node(), clearance.producer);
         clearance.pending = Some(Check {
-            scope: Scope {
-                end_number: clearance.end_number,
-                lease_expires_at: now + self.lease_duration,
-            },
+            end_number: clearance.end_number,
+            is_reserving: request.kind != CheckKind::Query,
+            started_at: now,
             first_round_index: self.round.index,
+            yielded_until: self.reservations.get_yielded_until(clearance.producer, state),
             claims: BTreeMap::new(),
-            rivalry: self.rivals.find_rivalry(
-                now,
-                state.node(),
-                clearance.producer,
-                state.committee(),
-            ),
-            own_number: state.get_sibling_number(state.node(), clearance.producer),
-            has_passed: false,
+            lowest_numbers: BTreeMap::from([(state.node(), own_number)]),
         });
+        self.requests.insert(id, request);
     }
 
     /// When that is due, repeats the pending checks, renews the leases and returns true.
@@ -310,48 +404,54 @@ impl CheckSender {
             return false;
         }
         for (id, clearance) in clearances {
-            if let Some(check) = clearance.pending.as_mut().filter(|it| !it.has_passed) {
-                check.rivalry = self.rivals.find_rivalry(
-                    now,
-                    state.node(),
-                    clearance.producer,
-                    state.committee(),
-                );
-                self.queue_request(id, clearance.producer, true);
+            let producer = clearance.producer;
+            if let Some(check) = &clearance.pending {
+                let kind = clearance.choose_repetition(check, state);
+                self.requests.insert(id, QueuedRequest { producer, kind, is_broadcast: true });
             } else if clearance.is_continuing {
-                self.start_check(now, clearance, state);
-                self.queue_request(id, clearance.producer, !self.silent_siblings.is_empty());
+                let is_broadcast = !self.silent_siblings.is_empty();
+                let request = QueuedRequest { producer, kind: CheckKind::Reserve, is_broadcast };
+                self.start_check(now, id, request, clearance, state);
             }
         }
         true
     }
 
-    fn queue_request(&mut self, id: SessionId, producer: ProducerKey, is_broadcast: bool) {
-        self.for_siblings.insert(id, producer);
-        self.for_other_peers.extend(is_broadcast.then_some((id, producer)));
-    }
-
+    /// Sends one round for each kind of request.
     pub(super) fn send_requests(
         &mut self,
         now: Duration,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        if self.for_siblings.is_empty() {
+        if self.requests.is_empty() {
             return;
         }
-        let [for_siblings, for_other_peers] = [&mut self.for_siblings, &mut self.for_other_peers]
-            .map(|entries| Vec::from_iter(std::mem::take(entries)));
-        self.silent_siblings.extend(state.committee().list_siblings(state.node()));
-        for peer in state.committee().node_ids().filter(|&peer| peer != state.node()) {
-            let is_sibling = state.committee().get_firm_of(state.node()).contains(&peer);
-            let entries = if is_sibling { &for_siblings } else { &for_other_peers };
-            for producers in entries.chunks(NumberCheck::MAX_ENTRIES).map(Vec::from) {
-                let request = NumberCheck::Request { round: self.round, producers };
-                outbox.send_immediately(peer, PeerMessage::NumberCheck(request));
-            }
+        let (committee, node) = (state.committee(), state.node());
+        let mut rounds = BTreeMap::<CheckKind, [Vec<_>; 2]>::new();
+        for (id, request) in std::mem::take(&mut self.requests) {
+            self.reservations.handle_request(now, node, request.producer, request.kind, state);
+            let [for_siblings, for_other_peers] = rounds.entry(request.kind).or_default();
+            for_siblings.push((id, request.producer));
+            for_other_peers.extend(request.is_broadcast.then_some((id, request.producer)));
         }
-        self.round.index += 1;
+        let max_age = get_reservation_duration(CheckKind::Retry, committee);
+        while self.sent_rounds.pop_front_if(|it| now >= it.sent_at + max_age).is_some() {}
+        for (kind, [for_siblings, for_other_peers]) in rounds {
+            for peer in committee.node_ids().filter(|&peer| peer != node) {
+                let is_sibling = committee.get_firm_of(node).contains(&peer);
+                let entries = if is_sibling { &for_siblings } else { &for_other_peers };
+                for producers in entries.chunks(NumberCheck::MAX_ENTRIES).map(Vec::from) {
+                    let request = NumberCheck::Request { round: self.round, kind, producers };
+                    outbox.send_immediately(peer, PeerMessage::NumberCheck(request));
+                }
+            }
+            let (index, expires_at) =
+                (self.round.index, now + get_reservation_duration(kind, committee));
+            self.sent_rounds.push_back(SentRound { index, sent_at: now, expires_at });
+            self.round.index += 1;
+        }
+        self.silent_siblings.extend(committee.list_siblings(node));
         self.renew_at.get_or_insert(now + self.lease_duration / RENEWALS_PER_LEASE);
     }
 }

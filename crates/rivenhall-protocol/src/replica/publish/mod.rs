@@ -4,6 +4,6 @@ pub(super) mod admission;
 pub(super) mod batcher;
 mod clearance;
 mod handover;
-mod rivals;
+mod reservations;
 pub(super) mod session;
 pub(super) mod wait_list;

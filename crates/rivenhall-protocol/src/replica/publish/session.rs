@@ -20,9 +20,8 @@ pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// that the outcome is a refusal and not unknown.
 const CLEARANCE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// D6: after this wait for its clearance, a new message no longer defers to a sibling's check, and
-/// a retry is compared without a confirmed next number.
-const CLEARANCE_OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// D6: after this wait for its check, a retry is compared without a confirmed next number.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
@@ -146,13 +145,8 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            let is_overdue = self
-                .clearance_wait_start
-                .is_some_and(|start| now >= start + CLEARANCE_OVERDUE_AFTER);
-            let is_cleared = self
-                .clearance
-                .as_mut()
-                .is_none_or(|it| it.is_cleared(now, is_overdue, draft.state()));
+            let is_cleared =
+                self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
             let is_confirmed =
                 is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed);
             self.clearance_wait_start.take_if(|_| is_cleared);
@@ -168,7 +162,9 @@ impl Session {
                 Decision::Compare => {
                     let has_quorum =
                         !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
-                    if is_confirmed || is_overdue || !has_quorum {
+                    let deadline =
+                        *self.clearance_wait_start.get_or_insert(now) + CONFIRMATION_TIMEOUT;
+                    if is_confirmed || now >= deadline || !has_quorum {
                         let comparison = self.start_comparison(draft, is_confirmed);
                         return Some(Pause::Event(SessionEvent::Compare(comparison)));
                     }
@@ -176,8 +172,7 @@ impl Session {
                     return Some(Pause::Wait(Wait {
                         watermark: get_own_watermark(submission, draft.state()),
                         target: submission.first_number,
-                        deadline: *self.clearance_wait_start.get_or_insert(now)
-                            + CLEARANCE_OVERDUE_AFTER,
+                        deadline,
                     }));
                 }
                 Decision::AwaitOriginal => {
@@ -192,6 +187,7 @@ impl Session {
                             (&mut self.capacity_wait_start, OVERLOAD_TIMEOUT)
                         }
                         RefusalReason::NumberUnconfirmed => {
+                            self.clearance.iter_mut().for_each(Clearance::mark_waiting);
                             (&mut self.clearance_wait_start, CLEARANCE_TIMEOUT)
                         }
                         _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
@@ -205,7 +201,7 @@ impl Session {
                     }
                     match reason {
                         // This refusal names the next free number.
-                        RefusalReason::SequenceGap if !is_cleared => {
+                        RefusalReason::SequenceGap if !is_confirmed => {
                             RefusalReason::NumberUnconfirmed
                         }
                         reason => reason,

@@ -115,6 +115,7 @@ impl Node {
                     Outgoing::Message(PeerMessage::NumberCheck(NumberCheck::Request {
                         round,
                         producers,
+                        ..
                     })),
                 ) if self.has_scripted_checks => {
                     let response = NumberCheck::new_response(round, &producers, |_| 0);

@@ -1,0 +1,208 @@
+//! D6: which node of a firm may send each named producer's numbers, as far as this node is asked.
+//!
+//! This node grants a producer to one node of a firm at a time, and two quorums share an honest node.
+//! So two siblings exclude each other even if they cannot communicate. Nothing overrides a grant.
+//! Instead, siblings that keep waiting take turns, so that a liar cannot keep a producer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::clearance::{get_lease_duration, get_reservation_duration};
+use crate::state::DurableState;
+use crate::types::committee::Committee;
+use crate::types::ids::{LogIndex, NodeId};
+use crate::types::names::ProducerKey;
+use crate::wire::number_check::CheckKind;
+
+/// R4: each node gets an equal share, beyond which its requests for further producers are denied.
+const MAX_ENTRY_COUNT: usize = 1 << 20;
+
+/// A turn outlasts the longest grant of the previous turn by 1.5 lease durations.
+const LEASES_PER_TURN: u32 = 4;
+
+/// A node remains a contender while its client is refused, tries other nodes and returns.
+const LEASES_PER_CONTENTION: u32 = 10;
+
+/// The order of turns shifts pseudo-randomly after this many. Wall clocks that differ by any
+/// constant then still agree on some turns.
+const TURNS_PER_SHIFT: u64 = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Entry {
+    /// Until then, this node grants the producer to no sibling of the entry's node.
+    granted_until: Duration,
+    /// Until then, this node does not count towards a quorum for its own checks.
+    yielded_until: Duration,
+    /// Until then, the entry's node is a contender, unless the firm's highest number changes.
+    contending_until: Duration,
+    contended_number: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reservations {
+    entries: BTreeMap<NodeId, BTreeMap<ProducerKey, Entry>>,
+    has_restarted: bool,
+    /// When all that an earlier process has granted or yielded has expired.
+    forgotten_until: Option<Duration>,
+    /// The last reading of the monotonic clock and of the wall clock.
+    clock_reading: (Duration, Duration),
+    prune_at: Duration,
+}
+
+impl Reservations {
+    pub(super) fn new(state: &DurableState) -> Self {
+        Self { has_restarted: state.last_index() > LogIndex(0), ..Self::default() }
+    }
+
+    pub(super) fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
+        self.clock_reading = (now, Duration::from_millis(unix_ms));
+    }
+
+    pub(super) fn advance(&mut self, now: Duration, committee: &Committee) {
+        if self.has_restarted && self.forgotten_until.is_none() {
+            self.forgotten_until = Some(now + get_grant_duration(CheckKind::Retry, committee));
+        }
+        if now >= self.prune_at {
+            for entries in self.entries.values_mut() {
+                entries.retain(|_, it| {
+                    now < it.granted_until.max(it.yielded_until).max(it.contending_until)
+                });
+            }
+            self.prune_at = now + get_lease_duration(committee);
+        }
+    }
+
+    /// Its grants remain, because it may still reach other nodes.
+    pub(super) fn handle_disconnected(&mut self, peer: NodeId) {
+        let entries = self.entries.get_mut(&peer).into_iter().flat_map(BTreeMap::values_mut);
+        entries.for_each(|entry| entry.contending_until = Duration::ZERO);
+    }
+
+    /// Records whether `node`, which may be this node, waits for `producer`.
+    pub(super) fn handle_request(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        producer: ProducerKey,
+        kind: CheckKind,
+        state: &DurableState,
+    ) {
+        let committee = state.committee();
+        self.advance(now, committee);
+        if kind == CheckKind::Retry
+            && let Some(entry) = self.open_entry(node, producer, committee)
+        {
+            entry.contending_until = now + LEASES_PER_CONTENTION * get_lease_duration(committee);
+            entry.contended_number = get_firm_number(node, producer, state);
+        } else if kind == CheckKind::Query
+            && let Some(entry) = self.entries.get_mut(&node).and_then(|it| it.get_mut(&producer))
+        {
+            entry.contending_until = Duration::ZERO;
+        }
+    }
+
+    /// Grants `producer` to `peer`, unless a sibling of `peer` has it or is next.
+    pub(super) fn try_grant(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        producer: ProducerKey,
+        kind: CheckKind,
+        state: &DurableState,
+    ) -> bool {
+        let committee = state.committee();
+        let is_blocked = committee.list_siblings(peer).any(|sibling| {
+            let is_holder = now < self.get_entry(sibling, producer).granted_until;
+            let is_next = self.is_contender(now, sibling, producer, state)
+                && self.has_earlier_turn(now, sibling, peer, committee);
+            is_holder || is_next
+        });
+        if is_blocked || now < self.forgotten_until.unwrap_or_default() {
+            return false;
+        }
+        let Some(entry) = self.open_entry(peer, producer, committee) else { return false };
+        entry.granted_until = entry.granted_until.max(now + get_grant_duration(kind, committee));
+        true
+    }
+
+    /// Records that `sibling` may send on the strength of this node's response alone.
+    pub(super) fn try_yield(
+        &mut self,
+        now: Duration,
+        sibling: NodeId,
+        producer: ProducerKey,
+        kind: CheckKind,
+        committee: &Committee,
+    ) -> bool {
+        let Some(entry) = self.open_entry(sibling, producer, committee) else { return false };
+        entry.yielded_until = entry.yielded_until.max(now + get_grant_duration(kind, committee));
+        true
+    }
+
+    /// From when this node may reserve `producer` without its siblings' responses.
+    pub(super) fn get_yielded_until(
+        &self,
+        producer: ProducerKey,
+        state: &DurableState,
+    ) -> Duration {
+        (state.committee().list_siblings(state.node()))
+            .map(|sibling| self.get_entry(sibling, producer).yielded_until)
+            .fold(self.forgotten_until.unwrap_or_default(), Duration::max)
+    }
+
+    pub(super) fn is_contender(
+        &self,
+        now: Duration,
+        node: NodeId,
+        producer: ProducerKey,
+        state: &DurableState,
+    ) -> bool {
+        let entry = self.get_entry(node, producer);
+        now < entry.contending_until
+            && entry.contended_number == get_firm_number(node, producer, state)
+    }
+
+    /// Wall clocks decide only who is next. Their errors delay a grant, and never allow two.
+    pub(super) fn has_earlier_turn(
+        &self,
+        now: Duration,
+        node: NodeId,
+        sibling: NodeId,
+        committee: &Committee,
+    ) -> bool {
+        let unix_time = self.clock_reading.1 + now.saturating_sub(self.clock_reading.0);
+        let turn_duration = LEASES_PER_TURN * get_lease_duration(committee);
+        let turn = (unix_time.as_millis() / turn_duration.as_millis()) as u64;
+        let shift = blake3::hash(&(turn / TURNS_PER_SHIFT).to_le_bytes()).as_bytes()[0];
+        let firm = committee.get_firm_of(node);
+        let first_index = ((turn + u64::from(shift)) % firm.len() as u64) as usize;
+        let mut order = firm.iter().cycle().skip(first_index);
+        order.find(|it| [node, sibling].contains(it)) == Some(&node)
+    }
+
+    fn get_entry(&self, node: NodeId, producer: ProducerKey) -> Entry {
+        self.entries.get(&node).and_then(|it| it.get(&producer)).copied().unwrap_or_default()
+    }
+
+    /// `None` if `node` has used up its share of [`MAX_ENTRY_COUNT`].
+    fn open_entry(
+        &mut self,
+        node: NodeId,
+        producer: ProducerKey,
+        committee: &Committee,
+    ) -> Option<&mut Entry> {
+        let entries = self.entries.entry(node).or_default();
+        (entries.len() < MAX_ENTRY_COUNT / committee.size() || entries.contains_key(&producer))
+            .then(|| entries.entry(producer).or_default())
+    }
+}
+
+/// The holder's reservation, and half a lease for its last batch to be acked.
+fn get_grant_duration(kind: CheckKind, committee: &Committee) -> Duration {
+    get_reservation_duration(kind, committee) + get_lease_duration(committee) / 2
+}
+
+/// The producer's highest acked number on all chains of the firm of `node`.
+fn get_firm_number(node: NodeId, producer: ProducerKey, state: &DurableState) -> u64 {
+    state.get_sibling_number(node, producer).max(state.get_reached_number(node, node, producer))
+}
