@@ -7,6 +7,8 @@ the message until that recovery finished.
 
 **Cause.** After an announcement a new ack is no vote, and a node repeats only its newest ack.
 
-**Fix.** None yet; the bug is open. The remedy is that of [orphaned_message](bug-orphaned_message.md).
+**Fix.** Rule B9; [confirmation](confirmation.md) has the design and the cost. A receipt now means that q nodes hold the
+certificate, so no vote has to be repeated.
 
-**Test.** `tests/known_bugs/scripts/announcement_voids_receipt.py` is expected to fail.
+**Test.** `b9_receipt_needs_reports_of_a_quorum_and_a_durable_confirmation` and
+`b9_recovery_fetches_a_shown_message_from_its_only_honest_holder`.

@@ -7,6 +7,8 @@ delivered earlier.
 
 **Cause.** `state/recovery.rs` counts a tip as superseded at an announcement, although the opening can still extend it.
 
-**Fix.** None yet; the bug is open. The remedy is that of [orphaned_message](bug-orphaned_message.md).
+**Fix.** Rule B9; [confirmation](confirmation.md) has the design and the cost. What a client has seen is delivered at q nodes,
+so a recovery delivers it before the node publishes (S4).
 
-**Test.** `tests/known_bugs/scripts/causal_order_after_disk_loss.py` is expected to fail.
+**Test.** `b9_recovery_fetches_a_shown_message_from_its_only_honest_holder`, and the simulator's check of each completed
+recovery.

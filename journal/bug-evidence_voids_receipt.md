@@ -7,6 +7,7 @@ honest nodes that had acked the message did not deliver it.
 
 **Cause.** An ack that lists a chain as forked is no vote, even for the tip that its signer had voted for before.
 
-**Fix.** None yet; the bug is open. The remedy is that of [orphaned_message](bug-orphaned_message.md).
+**Fix.** Rule B9; [confirmation](confirmation.md) has the design and the cost. A duplicate receipt waits for the reports too,
+and evidence does not void a stored certificate.
 
-**Test.** `tests/known_bugs/scripts/evidence_voids_receipt.py` is expected to fail.
+**Test.** `b9_retry_is_compared_only_after_the_reports_also_after_a_restart`.

@@ -7,6 +7,7 @@ message was never delivered.
 
 **Cause.** Only the disk that was rolled back had the certificate.
 
-**Fix.** None yet; the bug is open. The remedy is that of [orphaned_message](bug-orphaned_message.md).
+**Fix.** Rule B9; [confirmation](confirmation.md) has the design and the cost. A receipt now means that q nodes hold the
+certificate.
 
-**Test.** `tests/known_bugs/scripts/old_disk_loses_receipt.py` is expected to fail.
+**Test.** `b9_receipt_needs_reports_of_a_quorum_and_a_durable_confirmation`.

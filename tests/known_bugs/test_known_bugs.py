@@ -23,12 +23,6 @@ FIRST_PORT, PORTS_PER_WORKER = 2000, 1000
 TIMEOUT_SECONDS = 280
 # The others take many minutes together.
 DEFAULT_NAMES = [
-    "announcement_voids_receipt",
-    "evidence_voids_receipt",
-    "orphaned_message",
-    "old_disk_loses_receipt",
-    "second_content_after_disk_loss",
-    "causal_order_after_disk_loss",
     "old_disk_forks_id",
 ]
 

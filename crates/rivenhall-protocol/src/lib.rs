@@ -24,7 +24,7 @@ pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use state::redelivery::Redelivery;
-pub use state::{DurableState, RecoveryRecord};
+pub use state::{ConfirmedCursor, DurableState, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, Progress, ReleaseProof, VerifiedAck};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use types::certificate::{Certificate, VerifiedCertificate};

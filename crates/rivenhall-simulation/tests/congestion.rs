@@ -46,7 +46,7 @@ fn assert_recovery(slow_nodes: &[u16]) {
     let last_index = DURATION_SECONDS as usize - 1;
     // Later messages of the first second are in flight when the fault starts.
     let baseline = compute_p99(completions.iter().filter(|it| it.published_at.as_millis() < 700));
-    assert!(latencies[1] > 2 * latencies[0], "the ingress limit caused no queue");
+    assert!(latencies[1] > 3 * baseline, "the ingress limit caused no queue");
     assert!(latencies[last_index] < 2 * baseline);
     assert!(copy_counts[last_index] < f64::from(NODE_COUNT));
 }

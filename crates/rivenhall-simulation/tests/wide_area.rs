@@ -13,6 +13,8 @@ const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[3, 175, 328, 312], [175, 3, 161, 141], [328, 161, 4, 95], [312, 141, 95, 4]];
 const NODE_COUNT: u16 = 12;
 const INTERVAL: Duration = Duration::from_millis(10);
+/// B9: what the reports add to the p99, which is about the longest one-way delay.
+const CONFIRMATION_MS: u128 = 155;
 /// The minimum is one for each other region.
 const MAX_COPY_COUNT: f64 = 3.0 * 9.0 / 7.0;
 
@@ -44,7 +46,7 @@ fn tenfold_load_on_cold_connections_settles_without_a_cascade_of_sources() {
     let mut run = create_run(6, 0.0);
     (run.burst_period, run.burst_factor) = (Duration::from_secs(1)..run.duration, 10);
     let (p99_ms, copy_count) = measure_end(&run);
-    assert!(p99_ms <= 350 && copy_count <= MAX_COPY_COUNT);
+    assert!(p99_ms <= 350 + CONFIRMATION_MS && copy_count <= MAX_COPY_COUNT);
 }
 
 #[test]
@@ -54,7 +56,7 @@ fn parity_hides_packet_loss_with_large_and_small_packets() {
         let tcp_model = Some(TcpModel { packet_bytes, loss_probability: 0.01, uses_parity });
         measure_end(&LatencyRun { tcp_model, ..create_run(7, 0.0) }).0
     });
-    assert!(large_ms.max(small_ms) <= 350 && large_ms < without_parity_ms);
+    assert!(large_ms.max(small_ms) <= 350 + CONFIRMATION_MS && large_ms < without_parity_ms);
 }
 
 #[test]
@@ -64,7 +66,7 @@ fn packet_loss_adds_little_to_silent_nodes() {
     let period = Duration::from_secs(1)..2 * run.duration;
     run.outage = Outage { links: silent_nodes.iter().flat_map(list_links).collect(), period };
     run.unmeasured_nodes = silent_nodes.into();
-    assert!(measure_end(&run).0 <= 550);
+    assert!(measure_end(&run).0 <= 550 + CONFIRMATION_MS);
 }
 
 fn create_run_with_cut(duration_seconds: u64) -> LatencyRun {
@@ -79,12 +81,12 @@ fn create_run_with_cut(duration_seconds: u64) -> LatencyRun {
 
 #[test]
 fn regions_that_are_cut_off_from_each_other_communicate_through_a_third() {
-    assert!(measure_end(&create_run_with_cut(5)).0 <= 500);
+    assert!(measure_end(&create_run_with_cut(5)).0 <= 500 + CONFIRMATION_MS);
 }
 
 #[test]
 fn detour_hides_a_cut_within_a_second() {
-    assert!(measure_end(&create_run_with_cut(4)).0 <= 350);
+    assert!(measure_end(&create_run_with_cut(4)).0 <= 350 + CONFIRMATION_MS);
 }
 
 /// Batches have one message or two, so they change between the small and the striped feeds.
@@ -107,7 +109,7 @@ fn node_with_a_tenth_of_the_needed_bandwidth_delays_no_other() {
     let (mut run, node) = (create_run(5, 0.0), NodeId(5));
     let limit = IngressLimit { node, starts_at: Duration::from_secs(1), bytes_per_second: 200_000 };
     (run.ingress_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
-    assert!(measure_end(&run).0 <= 500);
+    assert!(measure_end(&run).0 <= 500 + CONFIRMATION_MS);
 }
 
 #[test]
@@ -119,5 +121,5 @@ fn node_with_a_tenth_of_the_needed_disk_speed_delays_no_other() {
     );
     let limit = DiskLimit { node, starts_at: Duration::ZERO, bytes_per_second: 2_000_000 };
     (run.disk_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
-    assert!(measure_end(&run).0 <= 500);
+    assert!(measure_end(&run).0 <= 500 + CONFIRMATION_MS);
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Height, LogIndex, covers_heights};
+use rivenhall_protocol::{ConfirmedCursor, Height, LogIndex, covers_heights};
 
 use crate::identity::Salt;
 use crate::index::{IndexEntry, SegmentIndex};
@@ -26,6 +26,8 @@ pub(crate) struct Catalog {
     /// The size of the active segment's file when the writer got it.
     pub(crate) preallocated_bytes: u64,
     pub(crate) progress: LogProgress,
+    /// B9: the part of `progress` that clients may read.
+    pub(crate) confirmed: ConfirmedCursor,
     /// The size of the records after the checkpoint that the store was opened with.
     pub(crate) logged_bytes: u64,
     pub(crate) checkpoint_bytes: u64,
@@ -43,6 +45,7 @@ impl Catalog {
             active: SegmentIndex::new(manifest.first_index(), salt),
             preallocated_bytes: 0,
             progress: manifest.deleted.clone(),
+            confirmed: ConfirmedCursor::default(),
             logged_bytes: 0,
             checkpoint_bytes: 0,
             checkpoint_index: LogIndex(0),

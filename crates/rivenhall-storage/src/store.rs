@@ -117,6 +117,7 @@ pub fn open_store(
     let recovery = Recovery::recover_directory(&directory, &committee, node)?;
     let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
     catalog.logged_bytes = replayed_bytes;
+    catalog.confirmed = state.confirmed_cursor().clone();
     let active_index = catalog.active.first_index();
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;

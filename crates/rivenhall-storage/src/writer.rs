@@ -109,6 +109,7 @@ impl StoreWriter {
         let mut catalog = self.store.catalog.write();
         for (header, (_, record)) in headers.iter().zip(self.unwritten.drain(..group.len())) {
             catalog.logged_bytes += header.get_record_bytes();
+            catalog.confirmed.apply_record(&record);
             catalog.add_record(header.get_record_bytes(), record.into());
         }
         Ok(())

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
-use rivenhall_protocol::{Committee, Cursor, EquivocationProof, InvalidInput, NodeId, Phase};
+use rivenhall_protocol::{
+    Committee, Cursor, EquivocationProof, InvalidInput, MessageId, NodeId, Phase,
+};
 use rivenhall_storage::StoreReader;
+use tokio::time::timeout;
 use tonic::{Request, Response, Status};
 
 use super::authorization::Caller;
@@ -19,6 +22,8 @@ use crate::supervisor::Supervisor;
 /// Below the 3 s that the clients wait for each node's `GetProducer`.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than a round of reports between regions. It fits in the rest of those 3 s.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone)]
 pub(super) struct NodeService {
@@ -57,6 +62,22 @@ impl NodeService {
             }
         }
         Ok(false)
+    }
+
+    /// B9: waits until clients may learn of the delivered messages `ids`.
+    async fn wait_until_confirmed(&self, ids: &[MessageId]) -> Result<(), Status> {
+        let mut deliveries = self.engine.watch_deliveries();
+        let is_confirmed = |_: &()| {
+            let confirmed = self.store.get_delivered_cursor();
+            ids.iter().all(|&id| confirmed.covers(id))
+        };
+        let result = timeout(CONFIRMATION_TIMEOUT, deliveries.wait_for(is_confirmed)).await;
+        result.ok().and_then(Result::ok).map(drop).ok_or_else(|| {
+            Status::unavailable(
+                "no quorum has reported the delivery of the producer's last messages; retry, or \
+                 use another node",
+            )
+        })
     }
 
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
@@ -114,6 +135,7 @@ impl BroadcastService for NodeService {
         self.check_active_phase().await?;
         let is_confirmed = self.wait_until_verified().await?;
         let progress = self.engine.get_producer_progress(node, producer).await?;
+        self.wait_until_confirmed(&progress.last_messages).await?;
         Ok(Response::new(proto::GetProducerResponse {
             delivered_sequence: progress.delivered_number,
             acked_sequence: progress.acked_number,

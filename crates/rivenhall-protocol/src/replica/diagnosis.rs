@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::broadcast::tally::Tally;
 use super::peers::Peers;
 use crate::state::DurableState;
-use crate::types::ids::{Height, NodeId};
+use crate::types::ids::{Height, MessageId, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::warning::LimitUsage;
 
@@ -45,10 +45,12 @@ pub struct MemberDiagnosis {
 }
 
 /// A producer's highest numbers on the chains of its firm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProducerProgress {
     pub delivered_number: u64,
     pub acked_number: u64,
+    /// B9: a client may learn `delivered_number` once these messages are confirmed.
+    pub last_messages: Vec<MessageId>,
 }
 
 impl ProducerProgress {
@@ -59,6 +61,7 @@ impl ProducerProgress {
             delivered_number: state.get_delivered_number(node, key),
             acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
                 .fold(0, u64::max),
+            last_messages: state.list_last_messages(node, key),
         }
     }
 }

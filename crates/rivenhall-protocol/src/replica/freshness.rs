@@ -137,9 +137,8 @@ impl FreshnessTracker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
         self.prober.handle_tick(now, self.connections.keys().copied(), state, outbox);
-        let durable_index = outbox.durable_index();
-        self.update_stall(durable_index, state.last_index());
-        self.finish_check(now, durable_index, state.committee().repair_delay());
+        self.update_stall(outbox.durable_index(), state.last_index());
+        self.finish_check(now, outbox, state.committee().repair_delay());
         let reporters = Vec::from_iter(self.list_reporters());
         let Some(spare_count) = (reporters.len() + 1).checked_sub(state.committee().quorum())
         else {
@@ -180,11 +179,11 @@ impl FreshnessTracker {
         self.stalled_index = (durable_index < last_index).then_some(durable_index);
     }
 
-    fn finish_check(&mut self, now: Duration, durable_index: LogIndex, repair_delay: Duration) {
+    fn finish_check(&mut self, now: Duration, outbox: &Outbox, repair_delay: Duration) {
         let Some(check) = &self.check else { return };
         let duration = now - check.started_at;
         self.is_caught_up &= duration < STALE_THRESHOLD + repair_delay;
-        if check.reached_index.is_some_and(|index| index <= durable_index) {
+        if check.reached_index.is_some_and(|index| outbox.is_readable(index)) {
             self.is_caught_up |= duration <= CURRENT_THRESHOLD;
             self.verified_at = self.check.take().map(|check| check.started_at);
         }

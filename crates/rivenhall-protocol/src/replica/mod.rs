@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::broadcast::acker::Acker;
+use self::broadcast::confirmation::{self, ReportFetcher};
 use self::broadcast::delivery::Pipeline;
 use self::broadcast::intake::{self, Intake};
 use self::broadcast::pacer::Pacer;
@@ -93,6 +94,7 @@ pub struct Replica {
     batcher: Batcher,
     acker: Acker,
     fetcher: Fetcher,
+    report_fetcher: ReportFetcher,
     router: Router,
     forwarder: Forwarder,
     recovery: Recovery,
@@ -126,6 +128,7 @@ impl Replica {
             pacer: Pacer::new(settings, committee.size()),
             acker: Acker::default(),
             fetcher: Fetcher::new(committee),
+            report_fetcher: ReportFetcher::default(),
             forwarder: Forwarder::new(topology),
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
@@ -196,6 +199,9 @@ impl Replica {
             PeerMessage::Probe(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
+            }
+            PeerMessage::ReportRequest { chain, height } => {
+                confirmation::send_report(peer, (chain, height), &self.tally, state, outbox);
             }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
@@ -364,6 +370,7 @@ impl Replica {
     /// Drops the session's queued messages. Those already in a batch are still delivered.
     pub fn close_session(&mut self, session: SessionId) {
         self.batcher.close_session(session);
+        self.outbox.confirmations.remove_session(session);
     }
 
     /// Takes the result of an [`Output::Maintain`]. A driver also passes a report before the first
@@ -443,6 +450,8 @@ impl Replica {
             self.deliver_batches(now);
         }
         self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
+        self.confirm_deliveries();
+        self.report_fetcher.advance(now, &self.peers, &self.tally, &mut self.outbox);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
@@ -460,6 +469,7 @@ impl Replica {
             self.timeout,
             self.fetcher.get_timeout(self.pacer.ack_interval()),
             acker,
+            self.report_fetcher.get_timeout(),
             self.pacer.throttle.get_timeout(),
             self.postponement.get_timeout(now),
             self.batcher.get_timeout(),
@@ -483,6 +493,12 @@ impl Replica {
             has_input = self.store_ranges(now);
         }
         self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
+        self.confirm_deliveries();
+    }
+
+    fn confirm_deliveries(&mut self) {
+        let Self { recovery, tally, state, outbox, .. } = self;
+        confirmation::confirm_deliveries(recovery.recent_announcers(), tally, state, outbox);
     }
 
     /// R5: handles the parts of downloaded ranges like live messages, so that B5 and D3 apply to them.

@@ -2,10 +2,11 @@
 //!
 //! Every output is held until all records before it are durable. That one rule is the
 //! durability clause of B1, B3 and B5, and no caller can forget it. Only messages that this node
-//! has not signed can bypass it.
+//! has not signed can bypass it. Receipts first wait for their confirmation (B9).
 
 use std::collections::VecDeque;
 
+use super::broadcast::confirmation::Confirmations;
 use super::broadcast::delivery::WorkList;
 use super::broadcast::recent::RecentDeliveries;
 use super::retention::space::DiskSpace;
@@ -42,6 +43,7 @@ pub(super) struct Outbox {
     pub(super) counters: Counters,
     pub(super) space: DiskSpace,
     pub(super) work_list: WorkList,
+    pub(super) confirmations: Confirmations,
     pub(super) recent_deliveries: RecentDeliveries,
 }
 
@@ -58,6 +60,7 @@ impl Outbox {
             counters: Counters::default(),
             space: DiskSpace::new(),
             work_list: WorkList::new(state.committee()),
+            confirmations: Confirmations::new(state),
             recent_deliveries: RecentDeliveries::new(state.committee().size()),
         }
     }
@@ -67,6 +70,7 @@ impl Outbox {
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
         self.recent_deliveries.handle_record(&record, state);
+        self.confirmations.handle_record(&record, state);
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;
@@ -76,6 +80,13 @@ impl Outbox {
     }
 
     pub(super) fn push_output(&mut self, output: Output) {
+        if let Some(output) = self.confirmations.hold_output(output) {
+            self.push_confirmed(output);
+        }
+    }
+
+    /// For an `output` that shows a client no unconfirmed delivery.
+    pub(super) fn push_confirmed(&mut self, output: Output) {
         let last_index = LogIndex(self.durable_index.0 + self.unsynced_sizes.len() as u64);
         self.outputs.push_back((last_index, output));
     }
@@ -103,6 +114,7 @@ impl Outbox {
         let record_count = index.0.saturating_sub(self.durable_index.0) as usize;
         self.unsynced_bytes -= self.unsynced_sizes.drain(..record_count).sum::<usize>();
         self.durable_index = self.durable_index.max(index);
+        self.confirmations.handle_durable(index);
     }
 
     pub(super) fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
@@ -131,6 +143,12 @@ impl Outbox {
 
     pub(super) fn durable_index(&self) -> LogIndex {
         self.durable_index
+    }
+
+    /// B9: whether the records up to `index` are durable, and clients can read their deliveries.
+    pub(super) fn is_readable(&self, index: LogIndex) -> bool {
+        index <= self.durable_index
+            && self.confirmations.get_first_hidden_index().is_none_or(|hidden| index < hidden)
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {

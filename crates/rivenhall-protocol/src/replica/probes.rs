@@ -91,7 +91,7 @@ impl Prober {
         for peer in std::mem::take(&mut self.due_peers) {
             outbox.send_immediately(peer, PeerMessage::Probe(Probe::Request(round)));
         }
-        if let Some((_, position)) = self.sample.take_if(|it| it.0 <= outbox.durable_index()) {
+        if let Some((_, position)) = self.sample.take_if(|it| outbox.is_readable(it.0)) {
             for PeerResponses { pending, confirmed_at, .. } in self.peers.values_mut() {
                 let reached = pending.iter().filter(|it| is_within(&it.1, &position));
                 *confirmed_at = reached.map(|it| it.0).max().max(*confirmed_at);

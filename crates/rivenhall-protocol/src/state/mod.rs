@@ -2,6 +2,7 @@
 //! the same function, [`DurableState::apply`]; a checkpoint is its encoding.
 
 mod chain;
+mod confirmation;
 pub(crate) mod copies;
 pub(crate) mod logged_ack;
 pub(crate) mod paged_map;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub(crate) use self::chain::Chain;
 pub(crate) use self::chain::compute_cost;
+pub use self::confirmation::ConfirmedCursor;
 use self::copies::CopySearch;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
@@ -41,6 +43,7 @@ pub struct DurableState {
     chains: Vec<Chain>,
     release: Release,
     recovery: RecoveryState,
+    confirmed: ConfirmedCursor,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -58,6 +61,7 @@ impl DurableState {
             release: Release::new(&chains),
             chains,
             recovery: RecoveryState::default(),
+            confirmed: ConfirmedCursor::default(),
             new_searches: Vec::new(),
             committee,
         }
@@ -74,6 +78,7 @@ impl DurableState {
             chains,
             release,
             recovery,
+            confirmed,
         } = self;
         let mut bytes = codec::encode(&(
             node,
@@ -84,8 +89,10 @@ impl DurableState {
             release,
             recovery,
         ));
-        if !(release.resumed_consumers.is_empty() && recovery.witnessed_forks.is_empty()) {
-            bytes.extend(codec::encode(&release.resumed_consumers));
+        let has_trailer = confirmed.is_recorded()
+            || !(release.resumed_consumers.is_empty() && recovery.witnessed_forks.is_empty());
+        if has_trailer {
+            bytes.extend(codec::encode(&(confirmed, &release.resumed_consumers)));
         }
         if !recovery.witnessed_forks.is_empty() {
             bytes.extend(codec::encode(&recovery.witnessed_forks));
@@ -108,10 +115,12 @@ impl DurableState {
             chains,
             release,
             recovery,
+            confirmed: ConfirmedCursor::default(),
             new_searches: Vec::new(),
         };
         if !trailer.is_empty() {
-            (state.release.resumed_consumers, trailer) = postcard::take_from_bytes(trailer)?;
+            ((state.confirmed, state.release.resumed_consumers), trailer) =
+                postcard::take_from_bytes(trailer)?;
         }
         if !trailer.is_empty() {
             state.recovery.witnessed_forks = codec::decode(trailer)?;
@@ -143,6 +152,7 @@ impl DurableState {
     pub fn apply(&mut self, record: &Record) {
         self.last_index.0 += 1;
         let index = self.last_index;
+        self.confirmed.apply_record(record);
         match record {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
@@ -170,6 +180,7 @@ impl DurableState {
                 }
             }
             Record::Delivery(delivery) => self.deliver_next(delivery),
+            Record::Confirmation(_) => {}
             Record::Skip(skip) => {
                 let is_own_firm =
                     self.committee.get_firm_of(self.node).contains(&skip.header.sender);

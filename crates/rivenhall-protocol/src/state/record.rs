@@ -37,6 +37,8 @@ pub enum Record {
     /// A certificate from a peer.
     Certificate(Arc<VerifiedCertificate>),
     Delivery(Delivery),
+    /// B9: q nodes have reported the deliveries up to these messages.
+    Confirmation(Vec<MessageId>),
     /// G5
     Skip(Box<Skip>),
     Evidence(Evidence),
@@ -176,6 +178,7 @@ enum Metadata<'a> {
     Abandonment(NodeId, bool),
     PeerAck(Cow<'a, LoggedAck>),
     BatchWithFingerprints(Cow<'a, SignedHeader>, Cow<'a, [Digest]>),
+    Confirmation(Cow<'a, [MessageId]>),
 }
 
 /// Fingerprints may outlive their batch (D4). They are logged if they add at most 1/32 to it, so
@@ -202,6 +205,7 @@ impl Record {
             Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
+            Self::Confirmation(ids) => Metadata::Confirmation(ids.into()),
             Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
@@ -233,6 +237,10 @@ impl Record {
                 Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
             }
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
+            Metadata::Confirmation(ids) => {
+                ids.iter().try_for_each(|id| committee.check_member(id.sender))?;
+                Self::Confirmation(ids.into_owned())
+            }
             Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
@@ -290,6 +298,7 @@ impl Record {
                 Self::Ack(ack) => size_of_val(&ack.tips[..]) * 3 / 2,
                 Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
                 Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),
+                Self::Confirmation(ids) => size_of_val(&ids[..]),
                 Self::Certificate(certificate) => {
                     STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())
                 }

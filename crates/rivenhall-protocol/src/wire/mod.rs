@@ -55,6 +55,11 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
+    /// B9: asks for the receiver's newest ack, if that reports the delivery of this batch.
+    ReportRequest {
+        chain: NodeId,
+        height: Height,
+    },
     /// G6: whether the receiver's firm exceeds its share of the sender's disk.
     ShareExceeded(bool),
     RelayRequest(RelayRequest),
@@ -128,6 +133,7 @@ enum Frame<'a> {
     ShareExceeded(bool),
     LagReport(u16),
     Probe(Probe),
+    ReportRequest(NodeId, Height),
 }
 
 impl Frame<'_> {
@@ -171,6 +177,7 @@ impl PeerMessage {
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
+            Self::ReportRequest { chain, height } => Frame::ReportRequest(*chain, *height).encode(),
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
@@ -263,6 +270,10 @@ impl PeerMessage {
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
             Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
+            Frame::ReportRequest(chain, height) => {
+                committee.check_member(chain)?;
+                Self::ReportRequest { chain, height }
+            }
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {
                 let range = proof

@@ -135,7 +135,7 @@ fn b5_delivery_is_durable_before_a_publisher_or_peer_learns_of_it() {
     };
     node.submit_numbers(1, 1..=1, "a");
     node.is_disk_stalled = true;
-    node.receive_acks([1, 2], &node.list_sent_batches(None)[0]);
+    node.receive_reports([1, 2], &node.list_sent_batches(None)[0]);
     node.run_for(SECOND);
     assert_eq!((node.take_events(1).len(), is_reported(&node)), (0, false));
     node.resume_disk();

@@ -33,7 +33,7 @@ fn queue_payloads(
 }
 
 fn has_receipt_for_sent_batches(node: &mut Node, session: u64) -> bool {
-    node.receive_acks([2, 3], node.list_sent_batches(None).last().unwrap());
+    node.receive_reports([2, 3], node.list_sent_batches(None).last().unwrap());
     matches!(node.take_events(session)[..], [SessionEvent::Certified(_), ..])
 }
 
@@ -60,7 +60,7 @@ fn short_queue_overtakes_the_long_queues_of_its_client_and_none_starves() {
     queue_payloads(&mut node, FLOODER, 0, 1..=1, 100);
     assert!(has_receipt_for_sent_batches(&mut node, 30));
     // Every session has had one turn, and the short queue is in the very next batch.
-    node.receive_acks([2, 3], &node.list_sent_batches(None)[30]);
+    node.receive_reports([2, 3], &node.list_sent_batches(None)[30]);
     assert_eq!(node.take_events(0).len(), 1);
 }
 
@@ -103,7 +103,7 @@ fn overflow_is_refused_after_the_queued_messages_are_admitted() {
     node.replica.handle_overflow(SessionId(1), "p".parse().unwrap(), 3);
     node.run_for(SECOND);
     assert_eq!(node.take_events(1), []);
-    node.receive_acks([2, 3], &node.list_sent_batches(None)[0]);
+    node.receive_reports([2, 3], &node.list_sent_batches(None)[0]);
     let refusal = Refusal { first_number: 3, next_number: 3, reason: RefusalReason::Overloaded };
     assert_eq!(node.take_events(1)[1..], [SessionEvent::Refused(refusal)]);
 }
@@ -126,7 +126,7 @@ fn b5_no_ack_is_lost_while_the_senders_disk_is_slow() {
     (1..=20).for_each(|number| node.submit_numbers(1, number..=number, "a"));
     node.is_disk_stalled = true;
     for batch in node.list_sent_batches(None) {
-        node.receive_acks([2, 3], &batch);
+        node.receive_reports([2, 3], &batch);
     }
     node.run_for(30 * SECOND);
     assert_eq!(node.take_events(1), []);

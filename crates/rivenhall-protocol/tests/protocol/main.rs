@@ -5,6 +5,7 @@ mod certificates;
 mod clearance;
 mod committee_size;
 mod compact_acks;
+mod confirmation;
 mod consumers;
 mod decoding;
 mod delivery;

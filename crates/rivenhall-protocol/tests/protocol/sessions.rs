@@ -10,7 +10,7 @@ fn create_sender() -> (Fixture, Node) {
 }
 
 fn certify_own_batches(node: &mut Node) {
-    node.receive_acks([2, 3], node.list_sent_batches(None).last().unwrap());
+    node.receive_reports([2, 3], node.list_sent_batches(None).last().unwrap());
 }
 
 fn count_sent_messages(node: &Node) -> u32 {
@@ -53,7 +53,7 @@ fn receipts_follow_delivery_in_order_and_name_each_message() {
     node.submit_messages(2, &[create_message("q", 1, "a")], Cursor::default());
     node.submit_numbers(1, 3..=3, "a");
     assert_eq!(node.take_events(1), []);
-    node.receive_acks([2, 3], &node.list_sent_batches(None)[1]);
+    node.receive_reports([2, 3], &node.list_sent_batches(None)[1]);
     assert_eq!(node.take_events(1), [create_receipts(&[(1, 1), (2, 2)])]);
     certify_own_batches(&mut node);
     assert_eq!(node.take_events(1), [create_receipts(&[(3, 4)])]);
@@ -62,7 +62,11 @@ fn receipts_follow_delivery_in_order_and_name_each_message() {
 #[test]
 fn d1_delivered_numbers_are_compared_before_the_session_continues() {
     let (fixture, mut node) = create_sender();
-    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    let chain = fixture.create_chain(1, 2, "a");
+    node.receive_certified_batches(&chain);
+    for signer in [2, 3] {
+        node.receive_frame(signer, &fixture.sign_ack(signer, 0, &[&chain[1]], &[&chain[1]]));
+    }
     for mut node in node.list_restart_variants() {
         node.submit_numbers(1, 1..=3, "a");
         node.run_for(100 * MILLISECOND);

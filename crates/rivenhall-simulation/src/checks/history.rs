@@ -7,6 +7,7 @@ use rivenhall_protocol::{
     Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Tip, VerifiedBatch,
 };
 
+use super::log_model::LogModel;
 use super::numbers::UsedNumbers;
 use crate::describe::describe_batch;
 
@@ -25,7 +26,14 @@ pub(crate) struct History {
     pub(super) released: Vec<Vec<Height>>,
     /// By signer and chain, the highest batch that an honest node has certified with its vote.
     pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
-    /// From then on, every copy of a certificate of a faulty sender's batch may be lost.
+    /// By honest node and chain, the highest delivered height on any of its disks.
+    pub(super) ever_delivered: Vec<Vec<Height>>,
+    /// By chain, the highest batch of which an honest node has shown a client anything.
+    pub(super) shown: Vec<Height>,
+    /// By node, `shown` at its last disk loss.
+    pub(super) shown_before_loss: Vec<Vec<Height>>,
+    /// From then on, every copy of a certificate of a faulty sender's batch may be lost, unless
+    /// that batch was shown.
     pub(crate) has_disk_loss: bool,
     pub(crate) is_consumer_abandoned: bool,
     /// The faulty nodes that an honest node has ever abandoned.
@@ -64,6 +72,9 @@ impl History {
             certified: vec![Height(0); committee.size()],
             released: vec![vec![Height(0); committee.size()]; committee.size()],
             certifying_votes: BTreeMap::new(),
+            ever_delivered: vec![vec![Height(0); committee.size()]; committee.size()],
+            shown: vec![Height(0); committee.size()],
+            shown_before_loss: vec![Vec::new(); committee.size()],
             has_disk_loss: false,
             is_consumer_abandoned: false,
             abandoned_liars: BTreeSet::new(),
@@ -140,6 +151,11 @@ impl History {
                 .take_while(move |batch| batch.header().last_sequence() <= id.sequence)
         };
         cursor.entries().flat_map(list_batches).flat_map(|batch| batch.fingerprints()).copied()
+    }
+
+    /// B9: covers what the node with `log` serves to its clients.
+    pub(crate) fn to_confirmed_cursor(&self, log: &LogModel) -> Cursor {
+        log.replayed_state.confirmed_cursor().clip_cursor(self.to_cursor(&log.delivered))
     }
 
     /// Covers the messages of the delivered batches up to `heights`.

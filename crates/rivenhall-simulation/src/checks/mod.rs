@@ -17,10 +17,12 @@ mod numbers;
 mod progress;
 mod recovery;
 mod retention;
+mod shown;
 mod snapshots;
 mod statements;
 
 use rand::RngExt;
+use rivenhall_protocol::position::raise_heights;
 use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, RecoveryRecord};
 use rivenhall_storage::{StorageError, StoreReader};
 
@@ -34,6 +36,7 @@ pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
     check_deletion, check_expiry, check_held_space, check_maintenance,
 };
+pub(crate) use self::shown::check_shown;
 use crate::machine::{self, Machine};
 use crate::process::ProcessId;
 use crate::world::World;
@@ -131,7 +134,11 @@ pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: Log
     let records = Vec::from_iter(log.unconfirmed_records.extract_if(.., |it| it.0 <= last_index));
     for (_, record) in records {
         check_record(world, machine, &record);
-        world.machines[machine].log.apply_record(&record);
+        let log = &mut world.machines[machine].log;
+        log.apply_record(&record);
+        if matches!(record, Record::Delivery(_) | Record::Skip(_)) {
+            raise_heights(&mut world.history.ever_delivered[machine], &log.delivered);
+        }
     }
 }
 
@@ -174,8 +181,10 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         }
         Record::Recovery(RecoveryRecord::Completion) => {
             coverage.count("S5: recovery completed");
+            shown::check_recovered(world, machine);
             world.machines[machine].disk_loss = None;
         }
+        Record::DiskLoss => shown::record_disk_loss(world, machine),
         Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {
             coverage.count("B4: superseded batches dropped");
         }

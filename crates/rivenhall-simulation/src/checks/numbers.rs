@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{
-    Digest, Height, Incarnation, NodeId, ProducerName, Receipt, VerifiedBatch,
-};
+use rivenhall_protocol::{Digest, NodeId, ProducerName, Receipt, VerifiedBatch};
 
 use crate::machine::Machine;
 use crate::world::World;
@@ -12,7 +10,6 @@ use crate::world::World;
 #[derive(Clone, Copy)]
 struct FirstReceipt {
     sender: NodeId,
-    incarnation: Incarnation,
     has_clock_jumped: bool,
 }
 
@@ -37,13 +34,10 @@ pub(crate) fn record_receipt(
     if world.config.is_faulty(sender) || !producer.is_named() {
         return;
     }
-    let batch = (world.history.list_delivered(sender, Height(u64::MAX)))
-        .find(|batch| batch.header().last_sequence() >= receipt.id.sequence);
-    let incarnation = batch.expect("a receipt names a delivered message").header().incarnation;
     let has_clock_jumped = !process.clock_offset.is_zero();
     let key = (world.committee.get_firm_of(sender)[0], producer, receipt.producer_sequence);
     let receipts = &mut world.history.used_numbers.receipts;
-    receipts.entry(key).or_insert(FirstReceipt { sender, incarnation, has_clock_jumped });
+    receipts.entry(key).or_insert(FirstReceipt { sender, has_clock_jumped });
 }
 
 pub(crate) fn record_submission(
@@ -76,13 +70,8 @@ pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
         };
         // A lease relies on the clocks' rates.
         let is_lease_void = has_sent_predecessor(node) && receipt.has_clock_jumped;
-        let is_superseded =
-            world.list_honest_machines().filter_map(|it| it.process.as_ref()).any(|process| {
-                process.replica.durable_state().get_incarnation(receipt.sender)
-                    > receipt.incarnation
-            });
         assert!(
-            is_lease_void || is_superseded,
+            is_lease_void,
             "D6: node {node} sends number {number} of {producer} after its receipt from node {}",
             receipt.sender
         );

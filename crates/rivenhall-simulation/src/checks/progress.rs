@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, MessageId};
+use rivenhall_protocol::Height;
 
 use crate::clients::start_producer;
 use crate::describe::describe_heights;
@@ -30,12 +30,10 @@ pub(crate) fn start_progress_check(world: &mut World) {
 
 fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
     let promised = compute_promised_heights(world);
-    let orphans = list_orphans(world, &promised);
-    remove_orphans(world, &orphans);
     let obstacle = find_unresolved_producer(world).or_else(|| {
         let target = target.get_or_insert(promised);
         find_lagging_node(world, target)
-            .or_else(|| find_lagging_subscriber(world, target, &orphans))
+            .or_else(|| find_lagging_subscriber(world, target))
             .or_else(|| find_stale_node(world))
     });
     let Some(obstacle) = obstacle else {
@@ -56,32 +54,15 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
     world.schedule(POLL_INTERVAL, move |world| poll_progress(world, target));
 }
 
-/// On a faulty sender's chain, P1 and P5 hold only while an honest disk keeps the certificate.
+/// A faulty sender's batch that no client has seen may be lost with the only disk that had its
+/// certificate.
 fn compute_promised_heights(world: &World) -> Vec<Height> {
     let mut heights = world.history.certified.clone();
     for chain in world.config.faulty_nodes.iter().filter(|_| world.history.has_disk_loss) {
         let delivered = world.list_honest_machines().map(|it| it.log.delivered[chain.index()]);
-        heights[chain.index()] = delivered.max().unwrap_or_default();
+        heights[chain.index()] = delivered.fold(world.history.shown[chain.index()], Height::max);
     }
     heights
-}
-
-/// For each chain that has one, the first message that was delivered only on a lost disk.
-fn list_orphans(world: &World, promised: &[Height]) -> Vec<MessageId> {
-    let find_orphan = |(sender, height): (_, &Height)| {
-        let sequence = world.history.get_delivered(sender, height.next())?.header().first_sequence;
-        Some(MessageId { sender, sequence })
-    };
-    world.committee.node_ids().zip(promised).filter_map(find_orphan).collect()
-}
-
-/// What an operator does for a producer whose `after` can never be met.
-fn remove_orphans(world: &mut World, orphans: &[MessageId]) {
-    for &orphan in orphans {
-        for after in world.history.after_cursors.values_mut().filter(|it| it.covers(orphan)) {
-            *after = after.entries().filter(|id| id.sender != orphan.sender).collect();
-        }
-    }
 }
 
 fn find_unresolved_producer(world: &World) -> Option<String> {
@@ -104,15 +85,8 @@ fn find_stale_node(world: &World) -> Option<String> {
     })
 }
 
-fn find_lagging_subscriber(
-    world: &World,
-    target: &[Height],
-    orphans: &[MessageId],
-) -> Option<String> {
+fn find_lagging_subscriber(world: &World, target: &[Height]) -> Option<String> {
     let target = world.history.to_cursor(target);
-    let index = world.subscribers.iter().position(|subscriber| {
-        !subscriber.cursor.includes(&target)
-            && !orphans.iter().any(|&id| subscriber.cursor.covers(id))
-    })?;
+    let index = world.subscribers.iter().position(|it| !it.cursor.includes(&target))?;
     Some(format!("P6: subscriber {index} has not reached {target:?}"))
 }

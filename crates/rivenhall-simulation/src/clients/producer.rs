@@ -340,6 +340,7 @@ fn handle_receipt(world: &mut World, index: usize, machine: usize, receipt: &Rec
     let fingerprint = producer.get_instruction(number).fingerprint;
     let name = producer.name.clone();
     checks::check_receipt(world, machine, receipt, fingerprint);
+    checks::check_shown(world, machine, receipt.id);
     checks::record_receipt(world, machine, name, receipt);
 }
 
@@ -363,14 +364,7 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
         }
         RefusalReason::ShareExceeded { .. } => "G6: refusal, share exceeded",
         RefusalReason::DiskFull { .. } => "G4: refusal, disk full",
-        RefusalReason::SequenceGap => {
-            // A faulty node's message under the missing number may have been lost with a disk.
-            if world.history.has_disk_loss {
-                let resolved_number = &mut world.producers[index].resolved_number;
-                *resolved_number = (refusal.next_number - 1).min(*resolved_number);
-            }
-            "D1: refusal, sequence gap"
-        }
+        RefusalReason::SequenceGap => "D1: refusal, sequence gap",
         RefusalReason::ProducerExpired { .. } => {
             world.producers[index].has_expired = true;
             "D1: refusal, producer expired"

@@ -35,6 +35,8 @@ pub(crate) enum Kind {
     /// A certificate, or the acks for one batch.
     Proof,
     Replies,
+    /// One node's report of a delivery (B9), before the crash.
+    Report,
     Sync,
     Crash,
 }
@@ -49,7 +51,8 @@ pub(crate) struct Options {
 #[derive(Default)]
 pub(crate) struct Liar {
     has_opening: bool,
-    /// Two branches of incarnation 0.
+    has_reports: bool,
+    /// Two branches of incarnation 0, or one with `has_reports`.
     branches: Vec<Batch>,
     /// Of the branches and of every opening so far.
     headers: BTreeMap<Digest, Header>,
@@ -58,9 +61,9 @@ pub(crate) struct Liar {
 }
 
 impl Liar {
-    pub(crate) fn new(branch_length: u64, has_opening: bool) -> Self {
-        let mut liar = Self { has_opening, ..Self::default() };
-        for payload in [b"a", b"b"] {
+    pub(crate) fn new(branch_length: u64, has_opening: bool, has_reports: bool) -> Self {
+        let mut liar = Self { has_opening, has_reports, ..Self::default() };
+        for payload in [b"a", b"b"].into_iter().take(2 - usize::from(has_reports)) {
             let mut parent = None;
             for producer_sequence in 1..=branch_length {
                 let (mut builder, requires) = (BatchBuilder::default(), Vec::new().into());
@@ -108,6 +111,20 @@ impl Liar {
                     let lies =
                         sign_acks(nodes.len(), Tip::default(), vec![(CHAIN, NEW_INCARNATION)]);
                     liar.add_openings(&reports, &lies, options);
+                },
+            ));
+        }
+        if self.has_reports {
+            let reports =
+                find_acks(&nodes[1..], |ack| ack.progress.delivered[CHAIN.index()] > Height(0));
+            options.push(self.build_once(
+                Kind::Report,
+                Tip::default(),
+                &reports,
+                |liar, options| {
+                    for message in liar.decode_acks(&reports, &[liar.sign_report()]) {
+                        options.add_messages(Kind::Report, [message]);
+                    }
                 },
             ));
         }
@@ -162,6 +179,15 @@ impl Liar {
         let mut options = Options::default();
         add_options(self, &mut options);
         self.options.entry(key).or_insert(Arc::new(options)).clone()
+    }
+
+    /// Claims the delivery of the liar's first batch.
+    fn sign_report(&self) -> Ack {
+        let (mut tips, mut delivered) = (vec![Tip::default(); 4], vec![Height(0); 4]);
+        (tips[CHAIN.index()], delivered[CHAIN.index()]) =
+            (self.branches[0].header.tip(), Height(1));
+        let progress = Progress { delivered, released: vec![Height(0); 4] };
+        Ack::sign(CHAIN, 2, Knowledge::default(), tips, progress, &COMMITTEE, &create_key(CHAIN))
     }
 
     fn add_batches(&mut self, options: &mut Options) {

@@ -22,6 +22,15 @@ use crate::liar::{CHAIN, Kind, Liar, list_acked_tips};
 use crate::node::{DiskMode, HashedInput, Input, Node, NodeState, NodeTable};
 
 const ONE_CERTIFIED_BRANCH: &str = "one branch can be certified";
+const SHOWN_BATCH_IS_HELD: &str = "an honest disk holds a shown batch";
+
+/// When the clients of node 0 learn of a delivery.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Showing {
+    AfterConfirmation,
+    /// A deliberate bug.
+    AfterDelivery,
+}
 
 #[derive(Clone, Copy)]
 struct Bounds {
@@ -34,6 +43,8 @@ struct Bounds {
     is_disk_lost: bool,
     /// Of node 0. The honest nodes are symmetric, so only it crashes.
     disk_mode: DiskMode,
+    /// If set, the search is for a lost message (B9), and the liar has one branch.
+    showing: Option<Showing>,
 }
 
 /// How many more of these inputs the nodes get in total. The other kinds are unlimited.
@@ -71,7 +82,7 @@ struct Broadcast {
 
 impl Broadcast {
     fn new(bounds: Bounds) -> Self {
-        let liar = Liar::new(bounds.branch_length, bounds.has_opening);
+        let liar = Liar::new(bounds.branch_length, bounds.has_opening, bounds.showing.is_some());
         Self { bounds, table: NodeTable::default(), liar: Mutex::new(liar) }
     }
 
@@ -96,6 +107,36 @@ impl Broadcast {
     fn has_acks_of_two_branches(&self, nodes: &[Arc<Node>]) -> bool {
         !self.is_one_branch(&list_acked_tips(nodes))
     }
+
+    fn is_shown(&self, state: &State) -> bool {
+        let node = self.table.get_node(state.nodes[0]);
+        node.has_confirmed
+            || (self.bounds.showing == Some(Showing::AfterDelivery) && !node.delivered.is_empty())
+    }
+
+    fn has_recovered(&self, state: &State) -> bool {
+        let node = self.table.get_node(state.nodes[0]);
+        state.budget.crash_count == 0 && !node.replica.durable_state().is_recovering()
+    }
+
+    fn list_loss_properties() -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(SHOWN_BATCH_IS_HELD, |model, state| {
+                !model.is_shown(state) || model.list_nodes(state).iter().any(|it| it.is_holder())
+            }),
+            Property::<Self>::always("a recovery delivers what was shown", |model, state| {
+                !(model.is_shown(state) && model.has_recovered(state))
+                    || model.list_nodes(state)[0].is_holder()
+            }),
+            Property::<Self>::sometimes("a shown batch has one holder", |model, state| {
+                model.is_shown(state)
+                    && model.list_nodes(state).iter().filter(|it| it.is_holder()).count() == 1
+            }),
+            Property::<Self>::sometimes("a node shows and recovers", |model, state| {
+                model.is_shown(state) && model.has_recovered(state)
+            }),
+        ]
+    }
 }
 
 impl Model for Broadcast {
@@ -118,6 +159,7 @@ impl Model for Broadcast {
         for (kind, input) in options.iter().flat_map(|options| &options.inputs) {
             let receiver_count = match kind {
                 Kind::Replies => first.is_awaiting_replies().into(),
+                Kind::Report => (state.budget.crash_count > 0).into(),
                 _ => state.nodes.len(),
             };
             actions.extend((0..receiver_count).map(|index| (index, *kind, input.clone())));
@@ -141,6 +183,9 @@ impl Model for Broadcast {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.bounds.showing.is_some() {
+            return Self::list_loss_properties();
+        }
         let mut properties = vec![
             Property::<Self>::always("one branch is delivered", |model, state| {
                 model.is_one_branch(&model.list_delivered(state))
@@ -218,11 +263,30 @@ const POWER_LOSS: Bounds = Bounds {
     has_opening: false,
     is_disk_lost: false,
     disk_mode: DiskMode::SyncsOnInput,
+    showing: None,
 };
 const DISK_LOSS: Bounds =
     Bounds { is_disk_lost: true, disk_mode: DiskMode::SyncsAtOnce, ..POWER_LOSS };
 const FALSE_RECOVERY: Bounds =
     Bounds { budget: Budget { proof_count: 0, crash_count: 0 }, has_opening: true, ..DISK_LOSS };
+const LOST_CERTIFICATE: Bounds = Bounds {
+    budget: Budget { proof_count: 2, crash_count: 1 },
+    showing: Some(Showing::AfterConfirmation),
+    ..DISK_LOSS
+};
+
+#[test]
+fn shown_message_survives_a_liar_and_a_lost_disk() {
+    assert_no_fork(LOST_CERTIFICATE);
+}
+
+#[test]
+fn model_finds_the_loss_if_a_delivery_is_shown_before_its_reports() {
+    let bounds = Bounds { showing: Some(Showing::AfterDelivery), ..LOST_CERTIFICATE };
+    let is_found = HasDiscoveries::AnyOf([SHOWN_BATCH_IS_HELD].into());
+    let checker = Broadcast::new(bounds).checker().finish_when(is_found).spawn_bfs().join();
+    checker.assert_any_discovery(SHOWN_BATCH_IS_HELD);
+}
 
 #[test]
 fn no_fork_with_a_liar_and_a_power_loss() {

@@ -11,8 +11,8 @@ use crate::liar::{CHAIN, COMMITTEE, create_key, sign_acks};
 /// Ends a search that does not converge, before it exhausts the memory.
 const MAX_NODE_STATES: usize = 100_000;
 /// They affect only outputs that the model drops.
-const IGNORED_COMPONENTS: [&str; 5] =
-    ["Peers", "Fetcher", "Router", "Forwarder", "FreshnessTracker"];
+const IGNORED_COMPONENTS: [&str; 6] =
+    ["Peers", "Fetcher", "ReportFetcher", "Router", "Forwarder", "FreshnessTracker"];
 const REPLY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub(crate) announcement: Option<SignedAnnouncement>,
     /// Every durable delivery, from any disk.
     pub(crate) delivered: BTreeSet<Tip>,
+    /// B9: whether it has durably confirmed a message, on any disk.
+    pub(crate) has_confirmed: bool,
     stored: Vec<(LogIndex, Tip)>,
     now: Duration,
     disk_mode: DiskMode,
@@ -60,6 +62,7 @@ impl Node {
             acks: Vec::new(),
             announcement: None,
             delivered: BTreeSet::new(),
+            has_confirmed: false,
             stored: Vec::new(),
             now: Duration::ZERO,
             disk_mode,
@@ -69,6 +72,11 @@ impl Node {
 
     pub(crate) fn is_awaiting_replies(&self) -> bool {
         self.disk.is_recovering() && self.now < REPLY_TIME
+    }
+
+    /// Whether its present disk has a delivery.
+    pub(crate) fn is_holder(&self) -> bool {
+        self.disk.get_position()[CHAIN.index()] > Height(0)
     }
 
     fn apply_input(mut self, input: &Input) -> Self {
@@ -129,6 +137,7 @@ impl Node {
                     self.stored.push((self.disk.last_index(), batch.header().tip()));
                 }
                 Record::Ack(ack) if ack.signer() == self.disk.node() => self.publish_ack(ack),
+                Record::Confirmation(ids) => self.has_confirmed |= !ids.is_empty(),
                 Record::Delivery(delivery) => {
                     let batch = self.stored.iter().find(|(index, _)| *index == delivery.batch);
                     self.delivered.insert(batch.unwrap().1);
@@ -162,9 +171,9 @@ impl Node {
 
     /// Covers the replica's whole state except [`IGNORED_COMPONENTS`] and its statistics.
     fn compute_digest(&self) -> blake3::Hash {
-        let Self { replica, disk, unsynced, delivered, now, .. } = self;
+        let Self { replica, disk, unsynced, delivered, has_confirmed, now, .. } = self;
         let acks = Vec::from_iter(self.acks.iter().map(|ack| ack.statement.digest()));
-        let text = format!("{:?}", (replica, unsynced, acks, delivered, now));
+        let text = format!("{:?}", (replica, unsynced, acks, delivered, has_confirmed, now));
         let mut text = text.replace(&format!("{:?}", replica.status_view().counters()), "");
         IGNORED_COMPONENTS.iter().for_each(|name| remove_struct(&mut text, name));
         blake3::Hasher::new().update(text.as_bytes()).update(&disk.encode()).finalize()

@@ -67,8 +67,7 @@ impl Archiver {
         // A node that restarts during an outage can still delete these, after its first step.
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
-        let is_disk_new =
-            context.is_recovering && reader.get_delivered_cursor() == Cursor::default();
+        let is_disk_new = context.is_recovering && reader.get_logged_cursor() == Cursor::default();
         Ok(Self {
             is_provisional: !context.is_adopting
                 && saved.as_ref().map_or(is_disk_new, |it| it.is_provisional),
@@ -306,7 +305,7 @@ impl Archiver {
         let is_in_log = found.generations.last().is_some_and(|last| {
             last.last_number + MAX_ADJACENT_CHUNKS < expected.last_number
                 && last.end.to_cursor().includes(&self.reader.get_floor_cursor())
-                && self.reader.get_delivered_cursor().includes(&expected.end.to_cursor())
+                && self.reader.get_logged_cursor().includes(&expected.end.to_cursor())
         });
         Ok((is_in_log && found.identity.id == layout.identity.id)
             .then_some(Layout { generations: found.generations, ..layout.clone() }))
@@ -316,8 +315,7 @@ impl Archiver {
     /// At an unchanged URL it must have chunks, because a bare mount point looks like an empty one.
     fn find_replacement(&self) -> Result<Option<Layout>> {
         let Some(LayoutFile { url, layout: expected, .. }) = &self.saved else { return Ok(None) };
-        let (floor, delivered) =
-            (self.reader.get_floor_cursor(), self.reader.get_delivered_cursor());
+        let (floor, delivered) = (self.reader.get_floor_cursor(), self.reader.get_logged_cursor());
         let is_in_log = expected.generations.iter().all(|generation| {
             generation.base.to_floor_cursor().includes(&floor)
                 && delivered.includes(&generation.end.to_cursor())

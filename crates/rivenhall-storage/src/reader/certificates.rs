@@ -20,6 +20,7 @@ impl StoreReader {
     ) -> Result<Vec<MessageCertificate>> {
         let MessageId { sender, sequence } = first;
         let delivery = self.locate_delivery(sender, |chain| chain.sequence >= sequence)?;
+        let delivery = delivery.filter(|delivery| self.is_confirmed(delivery));
         let Some(delivery) = delivery.filter(|delivery| delivery.first_sequence <= sequence) else {
             return Ok(Vec::new());
         };

@@ -70,9 +70,20 @@ impl StoreReader {
         if medium <= self.slowest_medium { Ok(()) } else { Err(StorageError::NotLocal) }
     }
 
-    /// Covers every message whose delivery is durable.
+    /// Covers every message whose delivery is durable and confirmed (B9). Clients learn of no other.
     pub fn get_delivered_cursor(&self) -> Cursor {
+        let catalog = self.store.catalog.read();
+        catalog.confirmed.clip_cursor(catalog.progress.to_cursor())
+    }
+
+    /// Also covers the deliveries that are not confirmed.
+    pub(crate) fn get_logged_cursor(&self) -> Cursor {
         self.store.catalog.read().progress.to_cursor()
+    }
+
+    /// B9: whether clients may learn of `delivery`.
+    fn is_confirmed(&self, delivery: &Delivery) -> bool {
+        self.store.catalog.read().confirmed.covers(subscription::get_last_id(delivery))
     }
 
     /// The lowest cursor from which every later message is retained or archived.

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Comparison, Cursor, MessageId, ProducerName, ProducerRun, Receipt, Refusal, RefusalReason,
-    Sequence, VerifiedBatch,
+    Comparison, Cursor, Delivery, MessageId, ProducerName, ProducerRun, Receipt, Refusal,
+    RefusalReason, Sequence, VerifiedBatch,
 };
 
 use super::StoreReader;
@@ -88,15 +88,17 @@ impl StoreReader {
         mut visit: impl FnMut(&VerifiedBatch, &ProducerRun) -> bool,
     ) -> Result<bool> {
         let key = producer.to_key();
-        let mut visit_runs = |chunk: Option<Arc<Chunk>>, runs: Vec<(_, ProducerRun)>| {
-            for (delivery, run) in runs.into_iter().filter(|(_, run)| run.producer == key) {
-                let batch = self.open_delivery_in(chunk.clone(), delivery).load_batch();
-                if ignore_deleted(batch)?.is_some_and(|batch| visit(&batch, &run)) {
-                    return Ok(true);
+        let mut visit_runs =
+            |chunk: Option<Arc<Chunk>>, runs: Vec<(Arc<Delivery>, ProducerRun)>| {
+                let runs = runs.into_iter().filter(|(_, run)| run.producer == key);
+                for (delivery, run) in runs.filter(|(delivery, _)| self.is_confirmed(delivery)) {
+                    let batch = self.open_delivery_in(chunk.clone(), delivery).load_batch();
+                    if ignore_deleted(batch)?.is_some_and(|batch| visit(&batch, &run)) {
+                        return Ok(true);
+                    }
                 }
-            }
-            Ok(false)
-        };
+                Ok(false)
+            };
         let hash = ProducerHash::new(&self.store.identity.salt, key);
         let segments = self.list_segments(|summary| summary.producers.may_contain(hash, &numbers));
         // Newest first, because most retries repeat a recent publish.

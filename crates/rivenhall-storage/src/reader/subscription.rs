@@ -355,7 +355,9 @@ impl Subscription {
             self.next_index = *index;
             // This also skips empty batches.
             while !self.cursor.covers(get_last_id(delivery)) {
-                if !self.read_delivery(*index, delivery, tier, visit)? {
+                if !self.reader.is_confirmed(delivery)
+                    || !self.read_delivery(*index, delivery, tier, visit)?
+                {
                     return Ok(false);
                 }
             }

@@ -15,7 +15,7 @@ use crate::cluster::{COMMITTEE, create_key};
 use crate::disk_loss::assert_loss_after;
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs, create_id, format_node,
-    list_delivered_ids, list_files, read_file, read_from_cursor, read_visible_ids,
+    list_delivered_ids, list_files, list_shown_ids, read_file, read_from_cursor, read_visible_ids,
 };
 
 const OPTIONS: StoreOptions =
@@ -75,7 +75,7 @@ impl HistoryStore {
     /// Asserts that every delivered message after the earliest cursor has its batch and its proof.
     fn assert_retained(&self) {
         let earliest = self.reader.get_earliest_cursor();
-        let mut expected = list_delivered_ids(self.list_records());
+        let mut expected = list_shown_ids(self.list_records());
         expected.retain(|&id| !earliest.covers(id));
         assert_eq!(read_from_cursor(&self.reader, earliest), expected);
         for id in expected.into_iter().step_by(3) {

@@ -14,7 +14,7 @@ use rivenhall_storage::{
 use crate::cluster::COMMITTEE;
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
-    find_first_batch, format_node, get_record_bytes, list_delivered_ids, list_files, read_file,
+    find_first_batch, format_node, get_record_bytes, list_files, list_shown_ids, read_file,
     read_from_cursor, store_history, write_file,
 };
 
@@ -35,7 +35,7 @@ fn count_marks_after(store: &HistoryStore, record_count: u64) -> u64 {
     let mark_count = store.state.last_index().0 - record_count;
     (0..mark_count).for_each(|_| expected.apply(&Record::DiskLoss));
     assert_eq!(store.state.encode(), expected.encode());
-    assert_eq!(read_from_cursor(&store.reader, Cursor::default()), list_delivered_ids(records()));
+    assert_eq!(read_from_cursor(&store.reader, Cursor::default()), list_shown_ids(records()));
     mark_count
 }
 

@@ -120,7 +120,7 @@ impl HistoryStore {
     /// Like `assert_state`, and the reader reflects the same prefix.
     pub(crate) fn assert_prefix(&self) {
         self.assert_state();
-        let expected = list_delivered_ids(self.list_records());
+        let expected = list_shown_ids(self.list_records());
         assert_eq!(read_from_cursor(&self.reader, Cursor::default()), expected);
     }
 
@@ -160,6 +160,27 @@ pub(crate) fn list_delivered_ids<'a>(
         }
     }
     ids
+}
+
+/// B9: the delivered messages that `records` also confirm.
+pub(crate) fn list_shown_ids<'a>(
+    records: impl Iterator<Item = &'a (LogIndex, Record)>,
+) -> Vec<MessageId> {
+    let records = Vec::from_iter(records);
+    let confirmed = list_confirmed_ids(records.iter().copied());
+    list_delivered_ids(records.into_iter()).into_iter().filter(|&id| confirmed.covers(id)).collect()
+}
+
+pub(crate) fn list_confirmed_ids<'a>(
+    records: impl Iterator<Item = &'a (LogIndex, Record)>,
+) -> Cursor {
+    let mut cursor = Cursor::default();
+    for (_, record) in records {
+        if let Record::Confirmation(ids) = record {
+            cursor.extend(ids.iter().copied());
+        }
+    }
+    cursor
 }
 
 pub(crate) fn create_id(sender: u16, sequence: u64) -> MessageId {

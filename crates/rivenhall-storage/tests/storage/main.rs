@@ -7,6 +7,7 @@ mod budget;
 mod clock_steps;
 mod cluster;
 mod compaction_work;
+mod confirmation;
 mod damage;
 mod deletion;
 mod direct_io;

@@ -9,8 +9,8 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
-use crate::cluster::{COMMITTEE, Cluster, create_key, create_payload};
-use crate::fixture::{SMALL_OPTIONS, create_id, read_visible_ids};
+use crate::cluster::{COMMITTEE, Cluster, Node, create_key, create_payload};
+use crate::fixture::{SMALL_OPTIONS, create_id, list_delivered_ids, read_visible_ids};
 use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
 const RECOVERING: NodeId = NodeId(1);
@@ -88,8 +88,13 @@ fn g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks() {
     // With over f nodes recovering, neither acks, so `ABSENT` would not ask them for the messages.
     for node in [0, 1].map(NodeId) {
         replace_disk(&mut cluster, node);
-        assert_eq!(read_retained(&cluster, node), expected, "node {node}");
+        let Node { reader, groups, .. } = &cluster.nodes[node.index()];
+        assert_eq!(list_delivered_ids(groups.iter().flatten()), expected, "node {node}");
+        assert_eq!(reader.get_earliest_cursor().entries().count(), 0, "node {node}");
     }
+    // B9: node 1 has the reports of only one peer.
+    assert_eq!(read_retained(&cluster, NodeId(0)), expected);
+    assert_eq!(read_retained(&cluster, NodeId(1)), []);
 }
 
 #[test]

@@ -14,8 +14,8 @@ use crate::types::output::Outgoing;
 use crate::wire::PeerMessage;
 use crate::wire::feed::Lane;
 
-/// An ack that only reports deliveries is on no message's critical path, and would make the next
-/// one wait for the interval. So it is deferred by this many intervals.
+/// An ack that only reports releases is on no message's critical path, so it is deferred by this
+/// many intervals.
 const PROGRESS_DELAY_INTERVALS: u32 = 8;
 /// An idle node repeats its ack, because a transport may drop any frame.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -52,13 +52,15 @@ impl Acker {
             state.acked_tips().eq(ack.tips.iter().copied())
                 && ack.statement.knowledge == state.get_knowledge()
         });
-        let current = newest
-            .filter(|ack| ack.progress.released == state.released_heights())
+        let report = newest
             .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
-        self.timeout = match (newest, current) {
-            (None, _) => *self.extended_at.insert(now),
-            (Some(_), None) => self.sent_at + interval * PROGRESS_DELAY_INTERVALS,
-            (Some(_), Some(_)) => self.sent_at + REPEAT_INTERVAL,
+        let current = report.filter(|ack| ack.progress.released == state.released_heights());
+        self.timeout = match (newest, report, current) {
+            (None, _, _) => *self.extended_at.insert(now),
+            // B9: clients wait for the report. It does not make the next vote wait.
+            (_, None, _) => self.sent_at + interval,
+            (_, _, None) => self.sent_at + interval * PROGRESS_DELAY_INTERVALS,
+            (_, _, Some(_)) => self.sent_at + REPEAT_INTERVAL,
         };
         if now >= self.timeout {
             let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));

@@ -42,6 +42,7 @@ impl WorkList {
             Record::Quorum(_) | Record::Delivery(_) => {}
             Record::Ack(_)
             | Record::PeerAck(_)
+            | Record::Confirmation(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
             | Record::ProducerExpiry(_)
@@ -89,6 +90,9 @@ impl Pipeline<'_> {
         while !self.postponement.postpone_delivery(self.now, sender, claims, self.peers, self.state)
             && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)
         {
+            if let Some(record) = self.state.create_first_confirmation() {
+                self.outbox.append_record(self.state, record);
+            }
             self.batcher.handle_delivery(&delivery, self.state);
             self.outbox.append_record(self.state, Record::Delivery(delivery));
         }

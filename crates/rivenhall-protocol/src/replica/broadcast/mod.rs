@@ -2,6 +2,7 @@
 
 pub(super) mod acker;
 mod claims;
+pub(super) mod confirmation;
 pub(super) mod delivery;
 pub(super) mod intake;
 pub(super) mod lineage;

@@ -316,6 +316,39 @@ impl Tally {
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
 
+    /// B9: whether this node and q-1 peers have delivered `chain` up to `height`. A report counts only
+    /// in an ack that satisfies B8, because its signer may have lost its disk since.
+    pub(crate) fn has_reports(
+        &mut self,
+        chain: NodeId,
+        height: Height,
+        recent_announcers: &[NodeId],
+        state: &DurableState,
+    ) -> bool {
+        let claims = self.get_claims(chain).delivered;
+        // The claims are adjacent in memory, and at least as high as every ack.
+        if claims.iter().filter(|&&claim| claim >= height).count() + 1 < self.quorum {
+            return false;
+        }
+        self.update_incarnations(recent_announcers, state);
+        let mut has_quorum = |excluded: &[NodeId]| {
+            let stale_counts = &mut self.stale_counts[excluded.len().min(1)];
+            stale_counts.update_counts(&self.queues, excluded, state);
+            let is_holder = |signer: &NodeId| {
+                let stale_count = stale_counts.counts[signer.index()];
+                let queued =
+                    stale_count.and_then(|it| self.queues[signer.index()].iter().nth_back(it));
+                if *signer == state.node() {
+                    !excluded.contains(signer)
+                } else {
+                    queued.is_some_and(|it| it.ack.progress.delivered[chain.index()] >= height)
+                }
+            };
+            state.committee().node_ids().filter(is_holder).nth(self.quorum - 1).is_some()
+        };
+        has_quorum(&[]) || (!recent_announcers.is_empty() && has_quorum(recent_announcers))
+    }
+
     fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
         let (claims, support) =
             (self.acked_heights.get_row(chain), &mut self.supports[chain.index()]);

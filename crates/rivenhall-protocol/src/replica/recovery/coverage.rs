@@ -60,11 +60,13 @@ impl Report {
         });
         self.uncovered_chains = chains;
         self.uncovered_chains.is_empty()
+            && self.is_chain_delivered(state.node(), state)
             && self.is_chain_covered(state.node(), state)
             && state.is_current(&self.ack.statement)
     }
 
-    /// P4: this holds also for a forked or superseded chain, whose tip may never be delivered.
+    /// B9: whatever a client has seen, an honest reporter has delivered. This holds also for a forked
+    /// or superseded chain, whose tip may never be delivered.
     fn is_chain_delivered(&self, chain: NodeId, state: &DurableState) -> bool {
         state.get_chain(chain).delivered_height() >= self.ack.progress.delivered[chain.index()]
     }

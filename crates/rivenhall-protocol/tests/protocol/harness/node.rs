@@ -269,6 +269,34 @@ impl Node {
         self.run_for(Self::REACTION_TIME);
     }
 
+    /// Like `receive_acks`, and the acks report `batch` and all of this node's deliveries (B9).
+    pub(crate) fn receive_reports(
+        &mut self,
+        signers: impl IntoIterator<Item = u16>,
+        batch: &Batch,
+    ) {
+        let header = &batch.header;
+        let mut delivered = self.replica.durable_state().get_position();
+        delivered[header.sender.index()] = header.height;
+        let progress = Progress { released: vec![Height(0); delivered.len()], delivered };
+        for signer in signers {
+            let (counter, knowledge) = (header.height.0, Knowledge::default());
+            let tips = self.fixture.sign_ack(signer, counter, &[batch], &[]).tips;
+            let (committee, key) = (&self.fixture.committee, create_key(signer));
+            let ack = Ack::sign(
+                NodeId(signer),
+                counter,
+                knowledge,
+                tips,
+                progress.clone(),
+                committee,
+                &key,
+            );
+            self.handle_frame(signer, &ack);
+        }
+        self.run_for(Self::REACTION_TIME);
+    }
+
     /// Receives a certificate for `batches` that a quorum of peers has signed.
     pub(crate) fn receive_certificate(&mut self, batches: &[Batch]) {
         let peers = (0..).filter(|&peer| peer != self.id.0).take(self.fixture.committee.quorum());

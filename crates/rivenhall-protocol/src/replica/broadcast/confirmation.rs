@@ -1,0 +1,232 @@
+//! B9: the ready round. Clients learn of a delivery only once q nodes have reported it.
+//!
+//! Subscriptions follow the order of the log, so deliveries are confirmed in that order too.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::tally::Tally;
+use crate::replica::outbox::Outbox;
+use crate::replica::peers::Peers;
+use crate::state::DurableState;
+use crate::state::record::Record;
+use crate::types::counters::Counter;
+use crate::types::cursor::Cursor;
+use crate::types::ids::{Height, LogIndex, MessageId, NodeId};
+use crate::types::output::{Comparison, Outgoing, Output, Receipt, SessionEvent, SessionId};
+use crate::wire::PeerMessage;
+
+/// R4: beyond this many per chain, all unconfirmed deliveries are confirmed together.
+const MAX_DELIVERIES_PER_CHAIN: usize = 1024;
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+
+/// A delivered batch with messages.
+#[derive(Clone, Copy, Debug)]
+struct UnconfirmedDelivery {
+    height: Height,
+    last_id: MessageId,
+    /// At most the index of its record.
+    index: LogIndex,
+}
+
+/// The deliveries and the session events that wait for reports.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Confirmations {
+    /// In log order.
+    deliveries: VecDeque<UnconfirmedDelivery>,
+    /// The order of this many leading `deliveries` is unknown, so they are confirmed together.
+    group_length: usize,
+    /// This many of those have their reports.
+    reported_count: usize,
+    /// Each [`Record::Confirmation`] that is not durable, with the index of its first delivery.
+    unsynced: VecDeque<(LogIndex, LogIndex)>,
+    /// By their last message.
+    receipts: BTreeMap<MessageId, (SessionId, Vec<Receipt>)>,
+    /// At most one per session. From the end of its step on, each has the messages that it waits for.
+    comparisons: Vec<(SessionId, Comparison, Option<Vec<MessageId>>)>,
+}
+
+impl Confirmations {
+    pub(crate) fn new(state: &DurableState) -> Self {
+        let mut confirmations = Self::default();
+        confirmations.merge_deliveries(LogIndex(0), state);
+        confirmations
+    }
+
+    /// Replaces `deliveries` with one per chain. None of their records is before `index`.
+    fn merge_deliveries(&mut self, index: LogIndex, state: &DurableState) {
+        let get_delivery = |sender| {
+            let height = state.get_chain(sender).delivered_height();
+            let last_id = state.get_last_message(sender);
+            (!state.is_confirmed(last_id)).then_some(UnconfirmedDelivery { height, last_id, index })
+        };
+        self.deliveries = state.committee().node_ids().filter_map(get_delivery).collect();
+        (self.group_length, self.reported_count) = (self.deliveries.len(), 0);
+    }
+
+    /// `state` has applied `record`.
+    pub(crate) fn handle_record(&mut self, record: &Record, state: &DurableState) {
+        let Record::Delivery(delivery) = record else { return };
+        if self.deliveries.len() >= MAX_DELIVERIES_PER_CHAIN * state.committee().size() {
+            self.merge_deliveries(self.deliveries[0].index, state);
+        } else if delivery.message_count > 0 {
+            let (height, index) = (delivery.height, state.last_index());
+            let last_id = state.get_last_message(delivery.chain);
+            self.deliveries.push_back(UnconfirmedDelivery { height, last_id, index });
+        }
+    }
+
+    pub(crate) fn handle_durable(&mut self, index: LogIndex) {
+        while self.unsynced.pop_front_if(|(record_index, _)| *record_index <= index).is_some() {}
+    }
+
+    /// The index of the first delivery that clients cannot read yet, if there is one.
+    pub(crate) fn get_first_hidden_index(&self) -> Option<LogIndex> {
+        self.unsynced.front().map(|it| it.1).or(self.deliveries.front().map(|it| it.index))
+    }
+
+    /// Takes an `output` that can give a client a receipt, and returns any other. So a refusal may
+    /// overtake receipts, and reaches its client without a quorum too.
+    pub(crate) fn hold_output(&mut self, output: Output) -> Option<Output> {
+        match output {
+            Output::Session(id, SessionEvent::Certified(receipts)) => {
+                self.receipts.insert(receipts.last()?.id, (id, receipts));
+            }
+            Output::Session(id, SessionEvent::Compare(comparison)) => {
+                self.comparisons.push((id, comparison, None));
+            }
+            output => return Some(output),
+        }
+        None
+    }
+
+    pub(crate) fn remove_session(&mut self, id: SessionId) {
+        self.receipts.retain(|_, entry| entry.0 != id);
+        self.comparisons.retain(|entry| entry.0 != id);
+    }
+
+    /// The first delivery that lacks reports.
+    fn get_blocking_delivery(&self) -> Option<UnconfirmedDelivery> {
+        self.deliveries.get(self.reported_count).copied()
+    }
+
+    /// Removes the leading deliveries that pass `has_reports`, and returns their last messages.
+    fn take_reported(
+        &mut self,
+        mut has_reports: impl FnMut(NodeId, Height) -> bool,
+    ) -> Option<(LogIndex, Cursor)> {
+        while self
+            .get_blocking_delivery()
+            .is_some_and(|it| has_reports(it.last_id.sender, it.height))
+        {
+            self.reported_count += 1;
+        }
+        if self.reported_count < self.group_length.max(1) {
+            return None;
+        }
+        let (first_index, count) = (self.deliveries[0].index, self.reported_count);
+        (self.group_length, self.reported_count) = (0, 0);
+        Some((first_index, self.deliveries.drain(..count).map(|it| it.last_id).collect()))
+    }
+
+    /// Removes the events that reveal only confirmed messages. A comparison follows the earlier
+    /// receipts of its session, because it waits for their chain too.
+    fn take_events(&mut self, state: &DurableState) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        while let Some(entry) =
+            self.receipts.first_entry().filter(|it| state.is_confirmed(*it.key()))
+        {
+            let (id, receipts) = entry.remove();
+            outputs.push(Output::Session(id, SessionEvent::Certified(receipts)));
+        }
+        let is_confirmed = |(_, comparison, ids): &mut (_, Comparison, Option<Vec<_>>)| {
+            let list_ids = || state.list_last_messages(state.node(), comparison.producer.to_key());
+            ids.get_or_insert_with(list_ids).iter().all(|&id| state.is_confirmed(id))
+        };
+        for (id, comparison, _) in self.comparisons.extract_if(.., is_confirmed) {
+            outputs.push(Output::Session(id, SessionEvent::Compare(comparison)));
+        }
+        outputs
+    }
+}
+
+/// Confirms what q nodes have reported, and releases the session events that waited for that.
+pub(in crate::replica) fn confirm_deliveries(
+    recent_announcers: &[NodeId],
+    tally: &mut Tally,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    let has_reports = |chain, height| tally.has_reports(chain, height, recent_announcers, state);
+    if let Some((first_index, cursor)) = outbox.confirmations.take_reported(has_reports) {
+        let index = outbox.append_record(state, Record::Confirmation(cursor.entries().collect()));
+        outbox.confirmations.unsynced.push_back((index, first_index));
+    }
+    for output in outbox.confirmations.take_events(state) {
+        outbox.push_confirmed(output);
+    }
+}
+
+/// Answers a [`PeerMessage::ReportRequest`], if this node's newest ack reports that batch.
+pub(in crate::replica) fn send_report(
+    peer: NodeId,
+    (chain, height): (NodeId, Height),
+    tally: &Tally,
+    state: &DurableState,
+    outbox: &mut Outbox,
+) {
+    let ack = tally.get_newest_ack(state.node());
+    if let Some(ack) = ack.filter(|ack| ack.progress.delivered[chain.index()] >= height) {
+        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
+    }
+}
+
+/// Asks peers directly for reports that are late. A relay may have withheld them, and an idle peer
+/// sends no later ack that would show this.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReportFetcher {
+    wait: Option<ReportWait>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ReportWait {
+    batch: (NodeId, Height),
+    started_at: Duration,
+    request_at: Duration,
+}
+
+impl ReportFetcher {
+    pub(crate) fn get_timeout(&self) -> Option<Duration> {
+        self.wait.map(|wait| wait.request_at)
+    }
+
+    pub(in crate::replica) fn advance(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        tally: &Tally,
+        outbox: &mut Outbox,
+    ) {
+        let blocking = outbox.confirmations.get_blocking_delivery();
+        let batch = blocking.map(|it| (it.last_id.sender, it.height));
+        self.wait.take_if(|wait| Some(wait.batch) != batch);
+        let Some(batch @ (chain, height)) = batch else { return };
+        let timeout = peers.get_failure_timeout() + peers.input_delay();
+        let request_at = now + timeout;
+        let wait = self.wait.get_or_insert(ReportWait { batch, started_at: now, request_at });
+        if now < wait.request_at {
+            return;
+        }
+        let elapsed = now - wait.started_at;
+        wait.request_at = now + elapsed.min(MAX_REQUEST_INTERVAL);
+        for peer in peers.connected_ids() {
+            let ack = tally.get_newest_ack(peer);
+            if elapsed >= timeout + peers.get_bounded_round_trip(peer) / 2
+                && ack.is_none_or(|ack| ack.progress.delivered[chain.index()] < height)
+            {
+                outbox.counters.increment(Counter::ReportRequested);
+                outbox.send_immediately(peer, PeerMessage::ReportRequest { chain, height });
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! B9: clients learn of a delivery only once q nodes have reported it.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+fn list_confirmed(node: &Node) -> Vec<(u16, u64)> {
+    let state = node.rebuild_state(Restart::Replay);
+    let delivered = node.log.list_deliveries().map(|it| MessageId {
+        sender: it.chain,
+        sequence: Sequence(it.first_sequence.0 + u64::from(it.message_count) - 1),
+    });
+    let confirmed = state.confirmed_cursor().clip_cursor(delivered.collect());
+    confirmed.entries().map(|id| (id.sender.0, id.sequence.0)).collect()
+}
+
+/// Node 0 has delivered its first batch, and no peer has reported that.
+fn deliver_own_batch(fixture: &Fixture) -> (Node, Batch) {
+    let mut node = Node::new(fixture, 0);
+    node.submit_numbers(1, 1..=1, "a");
+    let batch = node.list_sent_batches(None).remove(0);
+    node.receive_acks(1..fixture.committee.quorum() as u16, &batch);
+    assert_eq!(node.list_delivered(), [(0, 1)]);
+    (node, batch)
+}
+
+fn send_report(fixture: &Fixture, node: &mut Node, signer: u16, counter: u64, batches: &[&Batch]) {
+    node.receive_frame(signer, &fixture.sign_ack(signer, counter, batches, batches));
+}
+
+#[test]
+fn b9_receipt_takes_three_one_way_delays_in_an_idle_cluster() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_network(299 * MILLISECOND, |_, _, _| Some(100 * MILLISECOND));
+    assert_eq!(cluster.nodes[0].take_events(1), []);
+    cluster.run_with_network(2 * MILLISECOND, |_, _, _| Some(100 * MILLISECOND));
+    assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Certified(_)]));
+    assert!(cluster.nodes.iter().all(|node| list_confirmed(node) == [(0, 1)]));
+}
+
+#[test]
+fn b9_receipt_needs_reports_of_a_quorum_and_a_durable_confirmation() {
+    for (node_count, quorum) in [(4, 3), (6, 4), (7, 5)] {
+        let fixture = Fixture::with_firms(node_count, 1);
+        let (mut node, batch) = deliver_own_batch(&fixture);
+        for signer in (1..quorum - 1).chain([1]) {
+            let counter = 2 + node.now.as_millis() as u64;
+            send_report(&fixture, &mut node, signer, counter, &[&batch]);
+        }
+        node.run_for(10 * SECOND);
+        assert_eq!((node.take_events(1), list_confirmed(&node)), (vec![], vec![]));
+        node.is_disk_stalled = true;
+        send_report(&fixture, &mut node, quorum - 1, 2, &[&batch]);
+        assert_eq!(node.take_events(1), []);
+        node.resume_disk();
+        assert!(matches!(node.take_events(1)[..], [SessionEvent::Certified(_)]));
+        assert_eq!(list_confirmed(&node), [(0, 1)]);
+    }
+}
+
+#[test]
+fn b9_retry_is_compared_only_after_the_reports_also_after_a_restart() {
+    let fixture = Fixture::new();
+    let (node, batch) = deliver_own_batch(&fixture);
+    for mut node in node.list_restart_variants() {
+        node.submit_numbers(2, 1..=1, "a");
+        node.run_for(SECOND);
+        assert_eq!((node.take_events(2), list_confirmed(&node)), (vec![], vec![]));
+        (1..3).for_each(|signer| send_report(&fixture, &mut node, signer, 2, &[&batch]));
+        assert!(matches!(node.take_events(2)[..], [SessionEvent::Compare(_)]));
+    }
+}
+
+#[test]
+fn b9_restart_keeps_what_was_confirmed() {
+    let fixture = Fixture::new();
+    let (mut node, batch) = deliver_own_batch(&fixture);
+    (1..3).for_each(|signer| send_report(&fixture, &mut node, signer, 2, &[&batch]));
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "b"));
+    for mut node in node.list_restart_variants() {
+        let confirmed = node.replica.durable_state().confirmed_cursor();
+        let is_confirmed = |sender| confirmed.covers(MessageId { sender, sequence: Sequence(1) });
+        assert_eq!([NodeId(0), NodeId(1)].map(is_confirmed), [true, false]);
+        node.submit_numbers(2, 1..=1, "a");
+        assert!(matches!(node.take_events(2)[..], [SessionEvent::Compare(_)]));
+    }
+}
+
+#[test]
+fn b9_deliveries_are_confirmed_in_log_order_also_after_a_restart() {
+    let fixture = Fixture::new();
+    let [first, second] = [2, 1].map(|sender| fixture.create_chain(sender, 1, "a"));
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&first);
+    node.receive_certified_batches(&second);
+    for mut node in node.list_restart_variants() {
+        (1..3).for_each(|signer| send_report(&fixture, &mut node, signer, 2, &[&second[0]]));
+        assert_eq!(list_confirmed(&node), []);
+        send_report(&fixture, &mut node, 2, 3, &[&first[0], &second[0]]);
+        send_report(&fixture, &mut node, 3, 3, &[&first[0]]);
+        assert_eq!(list_confirmed(&node), [(1, 1), (2, 1)]);
+    }
+}
+
+/// Node 1 has reported, lost its disk, and recovered from peers that had not delivered yet.
+#[test]
+fn b9_report_from_a_lost_disk_does_not_count() {
+    let fixture = Fixture::new();
+    let (mut node, batch) = deliver_own_batch(&fixture);
+    send_report(&fixture, &mut node, 1, 2, &[&batch]);
+    let mut ack = fixture.sign_ack(2, 2, &[&batch], &[&batch]);
+    let incarnations = vec![(NodeId(1), Incarnation(0).create_successor(0))];
+    fixture.edit_knowledge(&mut ack.statement, |it| it.incarnations = incarnations);
+    node.receive_frame(2, &ack);
+    assert_eq!(list_confirmed(&node), []);
+    send_report(&fixture, &mut node, 3, 2, &[&batch]);
+    assert_eq!(list_confirmed(&node), [(0, 1)]);
+}
+
+#[test]
+fn b9_dependency_of_a_batch_is_no_report() {
+    let fixture = Fixture::new();
+    let (mut node, _) = deliver_own_batch(&fixture);
+    for sender in 1..4 {
+        node.receive_batches([&fixture.draft_first(sender).set_dependency(0, 1).sign()]);
+    }
+    assert_eq!(list_confirmed(&node), []);
+}
+
+#[test]
+fn b9_lost_reports_are_requested_before_their_repetition() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_network(20 * MILLISECOND, |_, destination, message| {
+        let is_report =
+            matches!(message, PeerMessage::Ack(ack) if ack.progress.delivered[0] > Height(0));
+        (destination != 0 || !is_report).then_some(MILLISECOND)
+    });
+    assert_eq!(cluster.nodes[0].take_events(1), []);
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Certified(_)]));
+}
+
+#[test]
+fn b9_node_with_an_unconfirmed_delivery_is_not_current() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    let get_staleness =
+        |cluster: &Cluster| cluster.nodes[0].replica.status_view().get_freshness().staleness;
+    cluster.run_with_network(7 * SECOND, |source, destination, message| {
+        let is_report =
+            matches!(message, PeerMessage::Ack(ack) if ack.progress.delivered[1] > Height(0));
+        (destination != 0 || source == 1 || !is_report).then_some(MILLISECOND)
+    });
+    assert_eq!(cluster.list_sequences(1), [1; 4]);
+    assert_eq!(get_staleness(&cluster), Some(Staleness::Behind));
+    cluster.run_for(7 * SECOND);
+    assert_eq!(get_staleness(&cluster), None);
+}
+
+/// Node 3 reports to node 0 alone, so node 1 is the only honest peer with the certificate. The
+/// announcement voids the votes, and node 1 is slow.
+#[test]
+fn b9_recovery_fetches_a_shown_message_from_its_only_honest_holder() {
+    let fixture = Fixture::new();
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_links(20 * MILLISECOND, |source, destination| source != 2 && destination != 2);
+    assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Certified(_)]));
+    assert_eq!(cluster.list_sequences(0), [1, 1, 0, 1]);
+    cluster.nodes[0].restore_disk(0, true);
+    let withhold_certificates = |_, _, message: &PeerMessage| -> Option<Duration> {
+        (!matches!(message, PeerMessage::Certificate(_))).then_some(MILLISECOND)
+    };
+    cluster.run_with_network(5 * SECOND, withhold_certificates);
+    assert!(matches!(cluster.nodes[0].replica.phase(), Phase::Recovering { .. }));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+    assert_eq!(cluster.list_sequences(0), [1; 4]);
+}
