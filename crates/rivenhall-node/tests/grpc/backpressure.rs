@@ -258,6 +258,8 @@ async fn message_that_is_deleted_before_its_receipt_is_read_still_gets_it() {
     wait_for_status(&client, |status| status.queued_bytes > 28 << 20).await;
     publish_all(&other_client, [create_request("start", 1..=1)]).await;
     wait_for_status(&client, |status| status.delivered[0].sequence > 1200).await;
+    // An open range is never deleted, and the last batch may be too small to close it.
+    publish_all(&cluster.connect_client(0).await, [create_large_request("closing", 1)]).await;
     for number in 1.. {
         publish_all(&other_client, [create_large_request(&format!("filler-{number}"), 1)]).await;
         let request = GetCertificateRequest { id: Some(create_id(0, 1201)) };
