@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rivenhall_protocol::{BatchId, Height, LogIndex, NodeId};
 
 use crate::error::{Result, StorageError, ignore_lost};
@@ -41,6 +42,8 @@ pub(crate) enum FileName {
     Shards(u64),
     Segment(LogIndex),
     Index(LogIndex),
+    /// Only a damaged segment has one.
+    IndexCopy(LogIndex),
     Patch(BatchId),
 }
 
@@ -57,6 +60,7 @@ impl FileName {
             Some((number, "outlines")) => Self::Outlines(number.parse().ok()?),
             Some((number, "log")) => Self::Segment(LogIndex(number.parse().ok()?)),
             Some((number, "index")) => Self::Index(LogIndex(number.parse().ok()?)),
+            Some((number, "index.copy")) => Self::IndexCopy(LogIndex(number.parse().ok()?)),
             Some((id, "patch")) => {
                 let (chain, height) = id.split_once('-')?;
                 let (chain, height) = (NodeId(chain.parse().ok()?), Height(height.parse().ok()?));
@@ -104,13 +108,39 @@ impl fmt::Display for FileName {
             Self::Spare(number) => write!(formatter, "{number:020}.spare"),
             Self::Segment(first_index) => write!(formatter, "{:020}.log", first_index.0),
             Self::Index(first_index) => write!(formatter, "{:020}.index", first_index.0),
+            Self::IndexCopy(first_index) => write!(formatter, "{:020}.index.copy", first_index.0),
         }
     }
 }
 
-pub(crate) struct Directory(pub(crate) Arc<dyn FileSystem>);
+/// The reads that a device has failed. Unlike other damage, that may be temporary.
+#[derive(Default)]
+struct ReadFailures {
+    count: u64,
+    last_message: Option<String>,
+}
+
+pub(crate) struct Directory(Arc<dyn FileSystem>, Arc<Mutex<ReadFailures>>);
 
 impl Directory {
+    pub(crate) fn new(file_system: Arc<dyn FileSystem>) -> Self {
+        Self(file_system, Arc::default())
+    }
+
+    /// The error of the last read that the device has failed.
+    pub(crate) fn get_read_failure(&self) -> Option<String> {
+        self.1.lock().last_message.clone()
+    }
+
+    /// Also returns whether the device has failed a read meanwhile, in any thread.
+    pub(crate) fn detect_read_failure<T>(
+        &self,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<(T, bool)> {
+        let initial_count = self.1.lock().count;
+        Ok((read()?, self.1.lock().count > initial_count))
+    }
+
     pub(crate) fn get_path(&self) -> PathBuf {
         self.0.path().to_owned()
     }
@@ -136,7 +166,7 @@ impl Directory {
             IoMode::Direct => self.0.open_direct_file(&name.to_string()),
         };
         match result {
-            Ok(file) => Ok(Some(NamedFile { path, file })),
+            Ok(file) => Ok(Some(NamedFile { path, file, read_failures: self.1.clone() })),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(StorageError::from_io("open", &path, error)),
         }
@@ -146,7 +176,7 @@ impl Directory {
         let result = self.0.create_file(&name.to_string());
         let path = self.get_file_path(name);
         let file = result.map_err(|error| StorageError::from_io("create", &path, error))?;
-        Ok(NamedFile { path, file })
+        Ok(NamedFile { path, file, read_failures: self.1.clone() })
     }
 
     pub(crate) fn rename_file(&self, source: impl ToString, target: FileName) -> Result<()> {
@@ -219,6 +249,7 @@ pub(crate) enum IoMode {
 pub(crate) struct NamedFile {
     pub(crate) path: PathBuf,
     file: Box<dyn File>,
+    read_failures: Arc<Mutex<ReadFailures>>,
 }
 
 impl NamedFile {
@@ -227,8 +258,16 @@ impl NamedFile {
     }
 
     pub(crate) fn read_at(&self, offset: u64, size_bytes: u64) -> Result<Bytes> {
-        let result = self.file.read_to_vec(size_bytes as usize, offset);
-        Ok(result.map_err(|error| StorageError::from_read(&self.path, offset, error))?.into())
+        self.file.read_to_vec(size_bytes as usize, offset).map(Bytes::from).map_err(|error| {
+            let is_truncated = error.kind() == ErrorKind::UnexpectedEof;
+            let error = StorageError::from_read(&self.path, offset, error);
+            if !is_truncated {
+                let mut failures = self.read_failures.lock();
+                failures.count += 1;
+                failures.last_message = Some(error.to_string());
+            }
+            error
+        })
     }
 
     /// Like [`Self::read_at`], with zeros for each unreadable page.

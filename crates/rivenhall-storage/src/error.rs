@@ -41,6 +41,11 @@ pub enum StorageError {
     /// A bad sector, or a file that is shorter than what was written to it.
     #[error("cannot read {path} at offset {offset}: {error}")]
     Unreadable { path: PathBuf, offset: u64, error: io::Error },
+    /// S1: a start found data unreadable, possibly only because the device failed a read.
+    #[error(
+        "{cause}; the log is kept, because the error may be temporary; fix the device and start again, or start with --restored to discard what is unreadable and recover from peers"
+    )]
+    ReadFailedAtStart { cause: String },
     #[error("log segment {path} is missing")]
     MissingSegment { path: PathBuf },
     #[error("archive object {key} is damaged or missing")]

@@ -49,8 +49,14 @@ impl Identity {
         }
         let identity = from_segment.or(from_file);
         // A device that fails every read may recover, so its directory must not be formatted.
-        if let (None, Some(file)) = (identity, directory.open_file(FileName::Identity)?) {
-            get_envelope(FileName::Identity).try_read_body(&file, 0)?;
+        if identity.is_none() {
+            for name in directory.list_files()? {
+                if matches!(name, FileName::Identity | FileName::Segment(_))
+                    && let Some(file) = directory.open_file(name)?
+                {
+                    get_envelope(name).try_read_body(&file, 0)?;
+                }
+            }
         }
         Ok(identity)
     }

@@ -244,13 +244,23 @@ impl SegmentIndex {
         [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&self.entries)].concat()
     }
 
-    /// Returns `None` if the file is missing or damaged.
+    /// Returns `None` if the file and its copy are missing or damaged.
     pub(crate) fn read_file(
         directory: &Directory,
         first_index: LogIndex,
         salt: &Salt,
     ) -> Result<Option<Self>> {
-        if let Some(file) = directory.open_file(FileName::Index(first_index))?
+        read_either_copy(first_index, |name| Self::read_copy(directory, name, first_index, salt))
+    }
+
+    /// Returns `None` if the file `name` is missing or damaged.
+    pub(crate) fn read_copy(
+        directory: &Directory,
+        name: FileName,
+        first_index: LogIndex,
+        salt: &Salt,
+    ) -> Result<Option<Self>> {
+        if let Some(file) = directory.open_file(name)?
             && let Some(summary) = (Envelope { magic: SUMMARY_MAGIC, salt }).read_body(&file, 0)?
             && let offset = PREFIX_BYTES + summary.len() as u64
             && let Some(body) =
@@ -276,19 +286,31 @@ impl SegmentIndex {
     }
 }
 
+fn read_either_copy<T>(
+    first_index: LogIndex,
+    read: impl Fn(FileName) -> Result<Option<T>>,
+) -> Result<Option<T>> {
+    match read(FileName::Index(first_index))? {
+        None => read(FileName::IndexCopy(first_index)),
+        value => Ok(value),
+    }
+}
+
 /// Reads only the summary of an index file, and returns it with the size of the whole file in
-/// bytes. Returns `None` if the file is missing or its summary is damaged.
+/// bytes. Returns `None` if neither the file nor its copy has an intact summary.
 pub(crate) fn read_summary(
     directory: &Directory,
     first_index: LogIndex,
     salt: &Salt,
 ) -> Result<Option<(SegmentSummary, u64)>> {
-    if let Some(file) = directory.open_file(FileName::Index(first_index))?
-        && let Some(body) = (Envelope { magic: SUMMARY_MAGIC, salt }).read_body(&file, 0)?
-        && let Ok(summary) = postcard::from_bytes::<SegmentSummary>(&body)
-        && summary.first_index == first_index
-    {
-        return Ok(Some((summary, file.get_size_bytes()?)));
-    }
-    Ok(None)
+    read_either_copy(first_index, |name| {
+        if let Some(file) = directory.open_file(name)?
+            && let Some(body) = (Envelope { magic: SUMMARY_MAGIC, salt }).read_body(&file, 0)?
+            && let Ok(summary) = postcard::from_bytes::<SegmentSummary>(&body)
+            && summary.first_index == first_index
+        {
+            return Ok(Some((summary, file.get_size_bytes()?)));
+        }
+        Ok(None)
+    })
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, Record};
 
 use crate::directory::{Directory, FileName};
-use crate::error::{Result, ignore_disk_full};
+use crate::error::{Result, StorageError, ignore_disk_full};
 use crate::file_system::FileSystem;
 use crate::identity::{Identity, Salt};
 use crate::reader::StoreReader;
@@ -25,18 +25,36 @@ pub fn prepare_store(
     salt: Salt,
     is_restored: bool,
 ) -> Result<()> {
-    let directory = Directory(file_system);
+    let directory = Directory::new(file_system);
     if Identity::find(&directory, committee, node)?.is_none() {
         mark_loss(&directory, "the data directory holds no store")?;
         remove_files(&directory, |name| name != FileName::DiskLoss)?;
         Identity::new(committee, node, salt).format_directory(&directory)?;
     } else if is_restored {
-        mark_loss(&directory, "the data directory was restored from a backup")?;
+        write_loss_mark(&directory, "the data directory was restored from a backup")?;
     }
     Ok(())
 }
 
+/// Precedes the removal of what a start has found unreadable. After a failed read, the data may be
+/// intact, also on other nodes that share the device. So only a start that has the loss marked
+/// already, as with `--restored`, continues.
+pub(crate) fn check_read_failures(directory: &Directory) -> Result<()> {
+    match directory.get_read_failure() {
+        Some(cause) if directory.open_file(FileName::DiskLoss)?.is_none() => {
+            Err(StorageError::ReadFailedAtStart { cause })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Marks a loss that a start has found.
 pub(crate) fn mark_loss(directory: &Directory, cause: &str) -> Result<()> {
+    check_read_failures(directory)?;
+    write_loss_mark(directory, cause)
+}
+
+fn write_loss_mark(directory: &Directory, cause: &str) -> Result<()> {
     tracing::warn!(path = ?directory.get_path(), cause, "signing state is lost; recovering it from peers");
     directory.replace_file(FileName::DiskLoss, &[]).map(drop)
 }
@@ -66,7 +84,7 @@ pub(crate) fn truncate_log(
     // The later files are first, so that a restart after a crash finds the same damage.
     remove_files(directory, |name| match name {
         FileName::Segment(other) => other > first_index,
-        FileName::Index(other) => other >= first_index,
+        FileName::Index(other) | FileName::IndexCopy(other) => other >= first_index,
         _ => matches!(name, FileName::StableAges | FileName::SyncMark),
     })?;
     if end.index == first_index {
@@ -91,9 +109,12 @@ pub(crate) fn truncate_log(
 /// Makes the next attempt replay the whole log, or empty it if its start is deleted. The loss must
 /// be marked.
 pub(crate) fn discard_checkpoint(directory: &Directory) -> Result<()> {
-    use FileName::{DiskLoss, Identity, Index, Patch, Segment, Shards};
+    use FileName::{DiskLoss, Identity, Index, IndexCopy, Patch, Segment, Shards};
     remove_files(directory, |name| {
-        !matches!(name, DiskLoss | Identity | Index(_) | Patch(_) | Segment(_) | Shards(_))
+        !matches!(
+            name,
+            DiskLoss | Identity | Index(_) | IndexCopy(_) | Patch(_) | Segment(_) | Shards(_)
+        )
     })
 }
 

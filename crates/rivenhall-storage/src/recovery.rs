@@ -7,13 +7,15 @@
 //! | 3 | Another committee's or node's identity | `WrongCommittee`, `WrongNode` |
 //! | 4 | A temporary file | Remove it |
 //! | 5 | The checkpoint is missing or damaged | Use its copy, or replay the whole log; case 7 if part is deleted |
-//! | 6 | A sealed segment's index is missing or damaged | Rebuild it from the segment |
+//! | 6 | A sealed segment's index is missing or damaged | Use its copy, or rebuild it from the segment |
 //! | 7 | A segment that replay needs is missing | Mark the loss; end the log before it |
 //! | 8 | A segment header is damaged | Rewrite it if a readable record follows; otherwise case 7 |
 //! | 9 | Replay needs an unreadable record that is proven synced (S1) | Use its patch; otherwise mark the loss, and end the log there |
 //! | 10 | Any other unreadable record: a torn tail, or the unused end of a spare | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
 //! | 12 | A damaged uncertified batch of this node | `open_store` marks the loss; then case 5 |
+//! | 13 | Case 7, 9 or 12 after the device has failed a read | `ReadFailedAtStart`, unless the loss is marked already |
+//! | 14 | Case 11 in a restored backup with a sync mark | Truncate the segment before them |
 
 use std::sync::Arc;
 
@@ -59,9 +61,12 @@ impl<'a> Recovery<'a> {
         // Case 4. A killed process may also have left entries that a power loss would revert.
         directory.remove_temporary_files()?;
         directory.sync_entries()?;
+        let mut has_dropped = false;
         loop {
             let mut recovery = Self::load_checkpoint(directory, committee, node, identity)?;
             match recovery.recover_log() {
+                // Only once: the dropped records were the proof that those before them are synced.
+                Ok(()) if !has_dropped && recovery.drop_unsynced_records()? => has_dropped = true,
                 Err(error) if error.is_damage() => recovery.discard_unreadable_suffix(&error)?,
                 result => return result.map(|()| recovery),
             }
@@ -116,6 +121,22 @@ impl<'a> Recovery<'a> {
             discard_checkpoint(self.directory)?;
         }
         truncate_log(self.directory, &self.identity, first_index, end)
+    }
+
+    /// Case 14. A copy of a running node may hold a commit that a power loss has then undone, so that
+    /// the node has voted otherwise. Returns whether there was one.
+    fn drop_unsynced_records(&self) -> Result<bool> {
+        let Some(start) = self.catalog.active.find_record(LogIndex(self.synced_index.0 + 1)) else {
+            return Ok(false);
+        };
+        if self.directory.open_file(FileName::DiskLoss)?.is_none()
+            || SyncMark::read_index(self.directory, &self.identity.salt)?.is_none()
+        {
+            return Ok(false);
+        }
+        tracing::warn!(index = %start.index, "dropping the records of a backup that were not synced");
+        // No sync: the next attempt syncs the active segment.
+        self.open_segment()?.file.truncate(start.offset).map(|()| true)
     }
 
     /// Opens the segment that follows the recovered sealed ones.
@@ -237,7 +258,7 @@ impl<'a> Recovery<'a> {
 fn is_sealed(files: &[FileName], first_index: LogIndex) -> bool {
     files.iter().rev().any(|&name| match name {
         FileName::Segment(other) => other > first_index,
-        FileName::Index(other) => other >= first_index,
+        FileName::Index(other) | FileName::IndexCopy(other) => other >= first_index,
         _ => false,
     })
 }

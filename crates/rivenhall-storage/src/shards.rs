@@ -125,7 +125,15 @@ impl ShardFiles {
             if let FileName::Shards(number) = name
                 && let Some(file) = directory.open_file(name)?
             {
-                let body = files.read_entries(&file)?.unwrap_or_default();
+                let (body, has_failed) =
+                    directory.detect_read_failure(|| files.read_entries(&file))?;
+                if body.is_none() && has_failed {
+                    // The table would list it as empty, and maintenance would remove it.
+                    tracing::warn!(%name, "cannot read a shard file; keeping it for the next start");
+                    files.table.write().next_file_number = number + 1;
+                    continue;
+                }
+                let body = body.unwrap_or_default();
                 let entries =
                     postcard::from_bytes::<Vec<ShardEntry>>(&body).ok().filter(|entries| {
                         entries.iter().all(|it| {

@@ -95,7 +95,7 @@ pub fn format_store(
     node: NodeId,
     salt: Salt,
 ) -> Result<()> {
-    let directory = Directory(file_system);
+    let directory = Directory::new(file_system);
     if !directory.list_files()?.is_empty() {
         return Err(StorageError::AlreadyFormatted { path: directory.get_path() });
     }
@@ -113,7 +113,7 @@ pub fn open_store(
     let files = MeteredFileSystem::new(file_system.clone());
     let files =
         Arc::new(files.map_err(|error| StorageError::from_io("list", file_system.path(), error))?);
-    let directory = Directory(files.clone());
+    let directory = Directory::new(files.clone());
     let recovery = Recovery::recover_directory(&directory, &committee, node)?;
     let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
     catalog.logged_bytes = replayed_bytes;
@@ -186,7 +186,7 @@ pub(crate) struct Store {
     /// By the segment's first index.
     pub(crate) indexes: Cache<SegmentIndex>,
     pub(crate) history: HistoryStore,
-    /// Excludes two readers from one temporary file. Only ever tried, so nothing waits for it.
+    /// Excludes two threads from one temporary file. Readers only try it, and never wait.
     pub(crate) index_repair: Mutex<()>,
     pub(crate) damage: DamageQueue,
     pub(crate) archive: OnceLock<Arc<Archive>>,

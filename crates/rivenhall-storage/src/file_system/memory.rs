@@ -162,6 +162,12 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Reverts `fail_reads_at` for one file, as the end of a temporary fault does.
+    pub fn clear_read_faults(&self, name: &str) -> io::Result<()> {
+        self.disk.lock().get_inode(name)?.lock().bad_blocks.clear();
+        Ok(())
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.disk.lock().get_used_bytes()
     }

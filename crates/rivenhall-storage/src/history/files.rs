@@ -98,9 +98,12 @@ impl Store {
     pub(super) fn recover_outline_files(&self) -> Result<()> {
         for name in self.directory.list_files()? {
             let FileName::Outlines(number) = name else { continue };
-            let summary = self.read_value::<FileSummary>(name, &[RANGES_MAGIC])?;
+            let (summary, has_failed) = (self.directory)
+                .detect_read_failure(|| self.read_value::<FileSummary>(name, &[RANGES_MAGIC]))?;
             match summary.filter(|it| it.is_well_formed(&self.committee)) {
                 Some(summary) => self.publish_outline_file(number, summary),
+                // The next start may be able to read it.
+                None if has_failed => self.history.catalog.write().last_file_number = number,
                 None => self.remove_outline_file(number)?,
             }
         }

@@ -173,7 +173,11 @@ impl Maintainer {
         // Smaller shards are how a nearly full node drains. Whole ranges may not free anything.
         let is_shrinking = self.store.committee.shard_threshold() > 1;
         let available_bytes = if is_shrinking { disk.free_bytes } else { get_surplus_bytes(disk) };
-        if disk.free_bytes == 0 || excess_bytes > available_bytes {
+        let may_overdraw = is_shrinking
+            && self.overdraft.is_some()
+            && self.store.directory.get_available_bytes()?
+                > size_bytes + disk.budget_bytes - disk.capacity_bytes;
+        if !may_overdraw && (disk.free_bytes == 0 || excess_bytes > available_bytes) {
             return Ok(Progress::Blocked);
         } else if excess_bytes > self.compaction.reserved_bytes {
             self.compaction.requested_bytes = excess_bytes;

@@ -26,6 +26,15 @@ impl CursorFile {
         Ok(Self { saved: Arc::new(cursors) })
     }
 
+    /// Follows the loss of both copies. Without cursors, no file is needed.
+    pub(super) fn rewrite_file(&self, store: &Store) -> Result<()> {
+        if !self.saved.is_empty() {
+            tracing::warn!("rewriting both copies of the cursors");
+            FILE.write_body(&store.directory, &store.identity.salt, &encode_body(&*self.saved))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn save_cursors(
         &mut self,
         store: &Store,

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::position::compute_intersection;
 use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, RangeId, covers_heights};
@@ -17,6 +18,9 @@ use crate::summary::SegmentSummary;
 
 /// S1: a record that no index locates is carried as this many zeros, so that a read has it repaired.
 const LOST_RECORD_BYTES: u64 = 64;
+
+/// Peers release a segment at different times, and each would otherwise cost a manifest.
+const RELEASE_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 type DeliveriesByChain = BTreeMap<NodeId, Vec<Arc<Delivery>>>;
 
@@ -80,6 +84,7 @@ impl Maintainer {
         if let Some(segment) = segment {
             spare = self.spares.recycle_segment(&store, segment)?;
             store.directory.remove_file(FileName::Index(segment.first_index))?;
+            self.scrubber.indexes.remove_copy(&store, segment.first_index)?;
         }
         store.directory.sync_entries()?;
         if let Some(spare) = spare {
@@ -225,12 +230,27 @@ impl Maintainer {
 }
 
 impl Step<'_> {
-    /// G1: makes it durable which sealed segments are stable. After a restart, they would otherwise
-    /// count as held by any peer that is down.
-    pub(super) fn save_stable_segments(&self) -> Result<()> {
+    /// G1: makes it durable which sealed segments are stable, and which each peer has released. After a
+    /// restart, they would otherwise count as held by any peer that is down.
+    pub(super) fn save_released_segments(&self, next_save_at: &mut Duration) -> Result<()> {
         let heights =
             self.reader.store.catalog.read().find_progress_within(self.stable).to_heights();
-        self.save_releases(&heights)
+        self.save_releases(&heights)?;
+        if self.request.now >= *next_save_at && self.has_unsaved_release() {
+            *next_save_at = self.request.now + RELEASE_SAVE_INTERVAL;
+            self.write_releases()?;
+        }
+        Ok(())
+    }
+
+    /// Whether a peer has released a sealed segment since the last save.
+    fn has_unsaved_release(&self) -> bool {
+        let catalog = self.reader.store.catalog.read();
+        let get_last_index = |heights: &[Height]| catalog.find_progress_within(heights).last_index;
+        self.peer_releases.iter().enumerate().any(|(index, release)| {
+            let saved = catalog.manifest.peer_releases.get(index).map_or(&[][..], |it| &it.heights);
+            get_last_index(&release.heights) > get_last_index(saved)
+        })
     }
 
     /// G5: makes the peers' releases durable, unless the saved ones justify the snapshot `floor`.
@@ -243,6 +263,12 @@ impl Step<'_> {
         {
             return Ok(());
         }
+        self.write_releases()
+    }
+
+    fn write_releases(&self) -> Result<()> {
+        let store = &self.reader.store;
+        let old = store.catalog.read().manifest.clone();
         let (stable, peer_releases) = (self.stable.to_vec(), self.peer_releases.to_vec());
         let new = Manifest { stable, peer_releases, ..(*old).clone() };
         new.write_file(&store.directory, &store.identity.salt)?;

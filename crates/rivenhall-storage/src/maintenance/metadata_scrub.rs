@@ -2,15 +2,10 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::LogIndex;
-
-use super::cursors;
+use super::cursors::{self, CursorFile};
 use super::scrub::PASS_INTERVAL;
-use crate::directory::FileName;
 use crate::error::{Result, ignore_lost};
-use crate::index::SegmentIndex;
 use crate::mirror::MirroredFile;
-use crate::reader::StoreReader;
 use crate::store::Store;
 use crate::sync_mark::SyncMark;
 use crate::{checkpoint, manifest};
@@ -22,52 +17,37 @@ const BYTES_PER_SECOND: usize = 512 << 10;
 pub(super) struct MetadataScrubber {
     /// `None` before the first step, which follows a start that has verified every file.
     next_pass_at: Option<Duration>,
-    /// The segment whose index file was verified last.
-    verified_index: LogIndex,
 }
 
 impl MetadataScrubber {
-    pub(super) fn run_step(&mut self, reader: &StoreReader, now: Duration) -> Result<()> {
+    pub(super) fn run_step(
+        &mut self,
+        store: &Store,
+        cursors: &CursorFile,
+        now: Duration,
+    ) -> Result<()> {
         let next_pass_at = self.next_pass_at.get_or_insert(now + PASS_INTERVAL);
         if now >= *next_pass_at {
             // A full disk must not make every step repeat the pass.
             *next_pass_at = now + PASS_INTERVAL;
             *next_pass_at +=
-                Duration::from_secs((repair_files(&reader.store)? / BYTES_PER_SECOND) as u64);
-            self.repair_next_index(reader)?;
-        }
-        Ok(())
-    }
-
-    /// An index can be rebuilt only while its segment is intact.
-    fn repair_next_index(&mut self, reader: &StoreReader) -> Result<()> {
-        let (store, catalog) = (&reader.store, reader.store.catalog.read());
-        let finished = catalog.list_finished();
-        let next = finished.iter().find(|it| it.first_index > self.verified_index);
-        let Some(summary) = next.or(finished.first()).cloned() else { return Ok(()) };
-        drop(catalog);
-        self.verified_index = summary.first_index;
-        if SegmentIndex::read_file(&store.directory, summary.first_index, &store.identity.salt)?
-            .is_none()
-            && let Some(index) = ignore_lost(reader.load_index(&summary))?
-            && let Some(_guard) = store.index_repair.try_lock()
-        {
-            let name = FileName::Index(summary.first_index);
-            store.directory.replace_file(name, &[&index.encode_file(&summary)])?;
+                Duration::from_secs((repair_files(store, cursors)? / BYTES_PER_SECOND) as u64);
         }
         Ok(())
     }
 }
 
 /// Returns the size in bytes of one copy of each mirrored file.
-fn repair_files(store: &Store) -> Result<usize> {
+fn repair_files(store: &Store, cursors: &CursorFile) -> Result<usize> {
     let (directory, salt) = (&store.directory, &store.identity.salt);
     let mut size_bytes = ignore_lost(store.repair_base())?.unwrap_or(0);
     let mut has_intact_copy = |file: &MirroredFile| {
         let body = ignore_lost(file.recover_body(directory, salt)).map(Option::flatten);
         body.map(|body| body.inspect(|body| size_bytes += body.len()).is_some())
     };
-    has_intact_copy(&cursors::FILE)?;
+    if !has_intact_copy(&cursors::FILE)? {
+        cursors.rewrite_file(store)?;
+    }
     if !has_intact_copy(&checkpoint::FILE)? {
         // A new one is then due at once, unless the whole log can be replayed.
         store.catalog.write().checkpoint_index = Default::default();

@@ -15,6 +15,7 @@ mod encoding;
 mod expiry;
 mod held;
 mod holds;
+mod index_scrub;
 mod metadata_scrub;
 mod pace;
 mod replay_scrub;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use rivenhall_protocol::position::{is_within, raise_heights};
 use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest, PeerRelease};
 
+use self::budget::Overdraft;
 pub(crate) use self::budget::derive_segment_bytes;
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
@@ -86,6 +88,8 @@ pub struct Maintainer {
     /// The heights that all steps since that time have been blocked on.
     blocked_since: Option<(Duration, Vec<Height>)>,
     next_budget_warning_at: Duration,
+    next_release_save_at: Duration,
+    overdraft: Option<Overdraft>,
 }
 
 impl Maintainer {
@@ -107,10 +111,12 @@ impl Maintainer {
             cursors: CursorFile::open(&store)?,
             expiry: ReplayExpiry::open(&store)?,
             history: HistoryMaintainer::default(),
-            scrubber: Scrubber::new(&store)?,
+            scrubber: Scrubber::new(&reader.to_local())?,
             held_space: HeldSpaceMeter::default(),
             blocked_since: None,
             next_budget_warning_at: Duration::ZERO,
+            next_release_save_at: Duration::ZERO,
+            overdraft: Overdraft::find(&store),
             store,
         })
     }
@@ -136,6 +142,7 @@ impl Maintainer {
             }
         }
         self.lower_stable_heights(request);
+        self.end_overdraft()?;
         let step = Step {
             request,
             released: &self.compute_unheld_heights(request),
@@ -150,7 +157,14 @@ impl Maintainer {
         self.expiry.advance_time(request.now, unheld_index.min(request.last_index), &self.store);
         let mut report = MaintenanceReport::default();
         let is_reclaiming = match self.run_tasks(&step, &mut report) {
-            Err(error) if error.is_disk_full() => self.spares.remove_spare(&self.store)?,
+            Err(error) if error.is_disk_full() => {
+                if self.is_deletion_due(&step) {
+                    self.spares.remove_spare(&self.store)?
+                } else {
+                    let disk = self.measure_disk()?;
+                    self.spares.remove_unreserved_spare(&self.store, disk)?
+                }
+            }
             result => result?,
         };
         report.has_more_work |= is_reclaiming && !self.compaction.pace.is_waiting();
@@ -237,11 +251,11 @@ impl Maintainer {
         let is_reclaiming =
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
         step.save_releases(&get_snapshot_floor(step))?;
-        ignore_disk_full(step.save_stable_segments())?;
+        ignore_disk_full(step.save_released_segments(&mut self.next_release_save_at))?;
         ignore_disk_full(self.expiry.save_ages(step.request.now, &self.store))?;
         let disk = self.measure_disk()?;
         report.has_more_work |= self.spares.run_step(&self.store, disk, step.request.now)?;
-        self.scrubber.run_step(step, self.measure_disk()?.free_bytes)?;
+        self.scrubber.run_step(step, &self.cursors, self.measure_disk()?.free_bytes)?;
         report.is_checkpoint_due = self.is_checkpoint_due();
         Ok(is_reclaiming)
     }

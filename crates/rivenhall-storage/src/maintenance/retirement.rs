@@ -52,14 +52,32 @@ impl Maintainer {
         Ok(step.is_under_pressure && self.delete_records(step, oldest.as_deref())?)
     }
 
+    /// Whether no holder keeps the oldest segment or a shard file from being deleted.
+    pub(super) fn is_deletion_due(&self, step: &Step) -> bool {
+        let catalog = self.store.catalog.read();
+        let has_retired = catalog.count_retired() > 0;
+        let oldest = catalog.sealed.first().map(|segment| segment.progress.to_heights());
+        drop(catalog);
+        has_retired
+            || oldest.is_some_and(|it| {
+                covers_heights(step.dispensable, &it) && self.is_released(step, &it)
+            })
+            || !self.store.shards.list_stable_files(step.stable, 1).is_empty()
+    }
+
+    /// Whether this node's consumers and archive have passed `heights`.
+    fn is_released(&self, step: &Step, heights: &[Height]) -> bool {
+        covers_heights(step.released, heights)
+            && self.store.archive.get().is_none_or(|archive| archive.allows_deletion(heights))
+            && step.request.archived.as_ref().is_none_or(|it| covers_heights(it, heights))
+    }
+
     /// Moves the floor to the end of `segment`, or works towards that. Returns false if blocked.
     fn retire_segment(&mut self, step: &Step, segment: &SegmentSummary) -> Result<bool> {
         let heights = segment.progress.to_heights();
         // The request's pins say nothing about later records.
         if segment.progress.last_index > step.request.last_index
-            || !covers_heights(step.released, &heights)
-            || self.store.archive.get().is_some_and(|archive| !archive.allows_deletion(&heights))
-            || step.request.archived.as_ref().is_some_and(|it| !covers_heights(it, &heights))
+            || !self.is_released(step, &heights)
         {
             return Ok(false);
         }

@@ -9,6 +9,8 @@ use rivenhall_protocol::{
 };
 
 use super::Step;
+use super::cursors::CursorFile;
+use super::index_scrub::IndexScrubber;
 use super::metadata_scrub::MetadataScrubber;
 use super::replay_scrub::ReplayScrubber;
 use crate::damage::{DamageQueue, encode_patch};
@@ -34,6 +36,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct Scrubber {
     pub(super) replay: ReplayScrubber,
+    pub(super) indexes: IndexScrubber,
     metadata: MetadataScrubber,
     /// A pass reads the deliveries in the segments, and then those in carry files.
     next_index: LogIndex,
@@ -50,13 +53,28 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
-    pub(super) fn new(store: &Store) -> Result<Self> {
-        let patch_files = (store.directory.list_files()?.into_iter())
-            .filter_map(|name| if let FileName::Patch(id) = name { Some(id) } else { None });
-        Ok(Self { patch_files: patch_files.collect(), ..Self::default() })
+    pub(super) fn new(reader: &StoreReader) -> Result<Self> {
+        let store = &reader.store;
+        let files = store.directory.list_files()?;
+        let patch_files = BTreeSet::from_iter(
+            files
+                .iter()
+                .filter_map(|&name| if let FileName::Patch(id) = name { Some(id) } else { None }),
+        );
+        let mut indexes = IndexScrubber::new(&files);
+        // An earlier release, or a process that was killed, has repaired these without a copy.
+        for &id in &patch_files {
+            list_record_indexes(reader, id)?.into_iter().for_each(|it| indexes.insert_damage(it));
+        }
+        Ok(Self { patch_files, indexes, ..Self::default() })
     }
 
-    pub(super) fn run_step(&mut self, step: &Step, mut free_bytes: u64) -> Result<()> {
+    pub(super) fn run_step(
+        &mut self,
+        step: &Step,
+        cursors: &CursorFile,
+        mut free_bytes: u64,
+    ) -> Result<()> {
         let store = &step.reader.store;
         let is_damaged = |id| list_queues(store).any(|queue| queue.contains(id));
         let rebuilt = (step.request.restored_ranges.iter())
@@ -84,6 +102,10 @@ impl Scrubber {
             let mut reads =
                 StepReads { divisor: self.measure_divisor(store), ..Default::default() };
             self.replay.run_step(step, (STEP_BYTES / reads.divisor) as u64);
+            self.replay
+                .find_damage(store)
+                .into_iter()
+                .for_each(|it| self.indexes.insert_damage(it));
             if (self.next_kept.is_some() || self.read_deliveries(step.reader, &mut reads))
                 && self.read_kept_deliveries(step.reader, &mut reads)
             {
@@ -92,7 +114,9 @@ impl Scrubber {
             }
             self.next_step_at = step.request.now + interval;
         }
-        self.metadata.run_step(step.reader, step.request.now)
+        self.indexes.copy_indexes(step.reader)?;
+        self.indexes.run_step(step.reader, step.request.now)?;
+        self.metadata.run_step(store, cursors, step.request.now)
     }
 
     /// False once the segment at `first_index` has waited for [`REPAIR_TIMEOUT`] without any repair.
@@ -134,9 +158,9 @@ impl Scrubber {
         let store = &reader.store;
         for patch in store.damage.list_unwritten() {
             let (id, body) = (patch.id(), encode_patch(&patch));
-            if let Some(delivery) = ignore_lost(reader.find_height(id.chain, id.height))?.flatten()
-            {
-                self.replay.insert_damage(delivery.batch.max(delivery.proof));
+            for index in list_record_indexes(reader, id)? {
+                self.replay.insert_damage(index);
+                self.indexes.insert_damage(index);
             }
             if let Some(remaining_bytes) = free_bytes.checked_sub(body.len() as u64) {
                 store.write_patch(id, &body)?;
@@ -221,6 +245,12 @@ impl StepReads {
         let _ = self.extract.add_delivery(&reader.open_delivery(delivery.clone()));
         true
     }
+}
+
+/// The records of the batch `id` and of its proof, which a patch replaces.
+fn list_record_indexes(reader: &StoreReader, id: BatchId) -> Result<Vec<LogIndex>> {
+    let delivery = ignore_lost(reader.find_height(id.chain, id.height))?.flatten();
+    Ok(delivery.map_or(Vec::new(), |it| vec![it.batch, it.proof]))
 }
 
 fn list_queues(store: &Store) -> impl Iterator<Item = &DamageQueue> {

@@ -74,7 +74,7 @@ impl SparePool {
             .min(disk.capacity_bytes / 4);
         let Some(unused_bytes) = disk.capacity_bytes.checked_sub(disk.used_bytes + headroom_bytes)
         else {
-            return self.remove_spare(store);
+            return self.remove_unreserved_spare(store, disk);
         };
         if unused_bytes < 2 * store.get_segment_bytes() {
             // The writer cannot use an incomplete spare, so the log needs its space.
@@ -124,6 +124,17 @@ impl SparePool {
             return Ok(false);
         };
         store.directory.remove_durably(FileName::Spare(spare.number)).map(|()| true)
+    }
+
+    /// Like [`Self::remove_spare`], but keeps the last one while the file system limits the budget.
+    /// Another program could take its space, and a deletion has to write before it frees any.
+    pub(super) fn remove_unreserved_spare(
+        &mut self,
+        store: &Store,
+        disk: DiskUsage,
+    ) -> Result<bool> {
+        let reserved_count = usize::from(disk.budget_bytes < store.options.disk_budget_bytes);
+        Ok(self.count_spares(store) > reserved_count && self.remove_spare(store)?)
     }
 
     /// Brings an incomplete spare closer to the segment size, and returns whether there was one.

@@ -7,6 +7,7 @@ use rivenhall_protocol::LogIndex;
 use crate::directory::{Directory, FileName, IoMode};
 use crate::error::Result;
 use crate::identity::{Identity, Salt};
+use crate::loss::check_read_failures;
 use crate::manifest::Manifest;
 use crate::segment::{Position, Segment, SegmentReader};
 
@@ -18,7 +19,7 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
     let has_first_segment = files.contains(&FileName::Segment(first_index));
     for &name in &files {
         let is_obsolete = match name {
-            FileName::Spare(_) => match find_first_index(directory, name, salt)? {
+            FileName::Spare(_) => match read_spare(directory, name, salt)? {
                 // A power loss reverted the writer's rename.
                 Some(index)
                     if index >= first_index && !files.contains(&FileName::Segment(index)) =>
@@ -29,7 +30,7 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
                 // It may hold parts of a torn commit, whose tags a new commit would make valid.
                 _ => true,
             },
-            FileName::Segment(index) | FileName::Index(index) => {
+            FileName::Segment(index) | FileName::Index(index) | FileName::IndexCopy(index) => {
                 has_first_segment && index < first_index
             }
             FileName::Carry(number) => has_first_segment && !carry_files.contains_key(&number),
@@ -42,6 +43,16 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
     directory.sync_entries()?;
     truncate_unfinished_segments(directory, salt)?;
     Ok(manifest)
+}
+
+/// Like [`find_first_index`]. An unreadable spare may be the newest segment.
+fn read_spare(directory: &Directory, name: FileName, salt: Salt) -> Result<Option<LogIndex>> {
+    let (index, has_failed) =
+        directory.detect_read_failure(|| find_first_index(directory, name, salt))?;
+    if index.is_none() && has_failed {
+        check_read_failures(directory)?;
+    }
+    Ok(index)
 }
 
 /// The index of the file's first record, if that is valid as the start of a segment.

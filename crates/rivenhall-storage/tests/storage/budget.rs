@@ -253,6 +253,13 @@ fn g4_full_node_stores_any_number_of_small_commits_in_bounded_space() {
     // As records, these commits would take over 10,000 bytes.
     assert!(file_system.get_used_bytes() < initial_bytes + 1000);
     file_system.lose_power(|_| false);
+    cluster.restart_node(NODE, file_system.clone(), settings.clone());
+    cluster.run_idle_steps();
+    assert_eq!(cluster.nodes[0].replica.list_consumers()[&name].cursor, cursor);
+
+    // The scrub writes both copies again.
+    ["cursors", "cursors.copy"].iter().for_each(|name| file_system.flip_bit(name, 0).unwrap());
+    (0..10).for_each(|_| cluster.run_idle_steps());
     cluster.restart_node(NODE, file_system, settings);
     cluster.run_idle_steps();
     assert_eq!(cluster.nodes[0].replica.list_consumers()[&name].cursor, cursor);
@@ -269,4 +276,45 @@ fn g1_stable_segments_stay_stable_after_a_restart_while_a_peer_is_down() {
     cluster.run_idle_steps();
     let held_bytes = cluster.nodes[0].replica.status_view().get_status().retention.held_bytes;
     assert!(held_bytes < BUDGET_BYTES / 16, "{held_bytes} bytes are held");
+}
+
+#[test]
+fn g1_release_of_a_stopped_peer_outlasts_a_restart_while_a_consumer_is_behind() {
+    let name = ConsumerName::default();
+    let settings = Settings { consumers: [name.clone()].into(), ..Settings::default() };
+    let mut cluster = Cluster::new(create_options(BUDGET_BYTES));
+    let file_system = cluster.nodes[0].file_system.clone();
+    cluster.restart_node(NODE, file_system.clone(), settings.clone());
+    cluster.run_until_ready();
+    cluster.run_rounds_within_budget(ROUNDS_PER_BUDGET / 4);
+    (0..3).for_each(|_| cluster.run_idle_steps());
+    cluster.restart_node(NODE, file_system, settings);
+    cluster.isolate_node(NodeId(3));
+    cluster.run_idle_steps();
+    cluster.nodes[0].replica.commit_cursor(CommitId(1), name, cluster.published.clone()).unwrap();
+    (0..3).for_each(|_| cluster.run_idle_steps());
+    let held_bytes = cluster.nodes[0].replica.status_view().get_status().retention.held_bytes;
+    assert!(held_bytes < BUDGET_BYTES / 16, "{held_bytes} bytes are held");
+}
+
+#[test]
+fn node_on_a_full_file_system_deletes_data_that_becomes_stable_later() {
+    let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
+    cluster.run_until_ready();
+    cluster.isolate_node(NodeId(3));
+    (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+    let file_system = cluster.nodes[0].file_system.clone();
+    // Another program also takes whatever the node frees.
+    for round in 0..20 {
+        cluster.run_idle_steps();
+        file_system.set_capacity_bytes(file_system.get_used_bytes());
+        if round == 3 {
+            // The scrub's write fails, and no deletion could follow the removal of a spare.
+            file_system.flip_bit("identity", 0).unwrap();
+        }
+    }
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    cluster.run_until_ready();
+    (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
 }

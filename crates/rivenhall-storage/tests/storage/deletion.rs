@@ -16,6 +16,7 @@ use crate::disk_loss::assert_loss_after;
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs, create_id, format_node,
     list_delivered_ids, list_files, list_shown_ids, read_file, read_from_cursor, read_visible_ids,
+    write_file,
 };
 
 const OPTIONS: StoreOptions =
@@ -316,4 +317,39 @@ fn failed_sync_of_a_query_fails_the_next_step_of_maintenance() {
     store.reader.answer_query(Query::InstallSnapshot(store.state.to_snapshot()));
     file_system.clear_faults();
     assert!(matches!(store.run_maintenance(), Err(StorageError::Io { operation: "sync", .. })));
+}
+
+/// With `direct_io`, a write beyond the end of such a file would stop the node.
+#[test]
+fn truncated_file_becomes_neither_a_spare_nor_a_segment() {
+    const MARKER: &[u8] = b"end of a truncated file";
+    for suffix in [".spare", ".log"] {
+        let file_system = format_node(NODE);
+        let mut store = open_store(file_system.clone(), OPTIONS).unwrap();
+        store.commit_groups(HISTORY.len() / 2).unwrap();
+        let names = list_files(&file_system, suffix);
+        for name in if suffix == ".log" { &names[..1] } else { &names[..] } {
+            let content = read_file(&file_system, name);
+            let content = [&content[..content.len() - 2 * MARKER.len()], MARKER].concat();
+            write_file(&file_system, name, &content);
+        }
+        let contains_marker = |name: &String| {
+            read_file(&file_system, name).windows(MARKER.len()).any(|window| window == MARKER)
+        };
+        assert!(names.iter().any(contains_marker));
+        if suffix == ".log" {
+            for second in [0, 60, 120] {
+                store.delete_stable_at(Duration::from_secs(second), 1).unwrap();
+            }
+            assert!(!list_files(&file_system, "").iter().any(contains_marker), "it is a spare");
+            continue;
+        }
+        while store.get_next_group().is_some() {
+            store.commit_groups(1).unwrap();
+            assert!(
+                !list_files(&file_system, ".log").iter().any(contains_marker),
+                "it is a segment"
+            );
+        }
+    }
 }

@@ -216,3 +216,58 @@ fn records_after_damage_are_kept_until_the_recovery_has_ended() {
         assert!(read_files(".discarded") == expected, "is_recovering is {is_recovering}");
     }
 }
+
+#[test]
+fn s1_start_discards_nothing_after_a_failed_read_unless_it_is_told_to() {
+    let (index, start, _) = find_first_batch();
+    // The record is in the active segment, then in a sealed one.
+    for options in [StoreOptions::default(), SMALL_OPTIONS] {
+        let file_system = store_history(options, None);
+        file_system.fail_reads_at(FIRST_SEGMENT, start).unwrap();
+        let error = start_store(&file_system, false).err().expect("the log is discarded");
+        assert!(matches!(error, StorageError::ReadFailedAtStart { .. }), "{error}");
+
+        let restored = start_store(&file_system.copy_disk(), true).unwrap();
+        assert!(restored.state.is_recovering() && restored.state.last_index() <= index);
+        file_system.clear_read_faults(FIRST_SEGMENT).unwrap();
+        start_store(&file_system, false).unwrap().assert_complete();
+    }
+}
+
+#[test]
+fn directory_is_not_formatted_while_its_only_identity_is_unreadable() {
+    let file_system = store_history(StoreOptions::default(), None);
+    file_system.remove_file("identity").unwrap();
+    file_system.fail_reads_at(FIRST_SEGMENT, 0).unwrap();
+    assert!(matches!(start_store(&file_system, true), Err(StorageError::Unreadable { .. })));
+    file_system.clear_read_faults(FIRST_SEGMENT).unwrap();
+    start_store(&file_system, false).unwrap().assert_complete();
+}
+
+#[test]
+fn unreadable_segment_with_the_name_of_a_spare_is_not_removed() {
+    let file_system = store_history(SMALL_OPTIONS, None);
+    let (names, spare) = (list_files(&file_system, ".log"), format!("{:020}.spare", 999));
+    // A power loss has reverted the writer's rename.
+    file_system.remove_file(&names[names.len() - 2].replace("log", "index")).unwrap();
+    file_system.rename_file(&names[names.len() - 1], &spare).unwrap();
+    file_system.fail_reads_at(&spare, SEGMENT_HEADER_BYTES).unwrap();
+    assert!(start_store(&file_system, false).is_err());
+    file_system.clear_read_faults(&spare).expect("the file is removed");
+    start_store(&file_system, false).unwrap().assert_complete();
+}
+
+#[test]
+fn s3_restored_backup_drops_a_commit_that_was_not_synced() {
+    let file_system = format_node(NODE);
+    let mut store = HistoryStore::open(file_system.clone(), StoreOptions::default()).unwrap();
+    store.commit_groups(HISTORY.len() / 2).unwrap();
+    let synced_index = store.state.last_index();
+    // The write succeeds, and the backup is taken before the sync.
+    file_system.fail_after_operations(1);
+    store.commit_groups(1).unwrap_err();
+    let [backup, original] = [(); 2].map(|()| file_system.copy_disk());
+    assert!(start_store(&original, false).unwrap().state.last_index() > synced_index);
+    start_store(&backup, true).unwrap();
+    assert_loss_after(&backup, synced_index.0);
+}

@@ -7,7 +7,7 @@ use rivenhall_storage::{FileSystem, MemoryFileSystem, StoreOptions};
 
 use crate::cluster::{Cluster, create_committee};
 use crate::fixture::{
-    NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, list_files, read_file, read_from_cursor,
+    NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, list_files, read_file, read_from_cursor, write_file,
 };
 
 const OPTIONS: StoreOptions = StoreOptions {
@@ -247,4 +247,46 @@ fn truncated_or_missing_file_is_not_used_as_a_spare() {
             }
         }
     }
+}
+
+#[test]
+fn s1_repair_survives_damage_to_the_index_of_its_segment() {
+    for (fault, is_upgraded) in FAULTS.into_iter().zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::with_deletions();
+        let (file_system, name) =
+            (cluster.nodes[0].file_system.clone(), &cluster.list_node_files(".log")[6]);
+        let segment = file_system.open_file(name).unwrap();
+        segment.truncate(SEGMENT_HEADER_BYTES + 1).unwrap();
+        cluster.run_until_repaired();
+        if is_upgraded {
+            for copy_name in cluster.list_node_files(".index.copy") {
+                file_system.remove_file(&copy_name).unwrap();
+            }
+            cluster.restart_without_loss("the index has no copy");
+            cluster.run_step();
+        }
+        let (index_name, (_, expected)) = (name.replace("log", "index"), cluster.read_retained());
+        file_system.flip_bit(&index_name, 8 * 30).unwrap();
+        fault.apply_to(&file_system, &index_name);
+        cluster.restart_without_loss(&format!("{fault:?} of {index_name}"));
+        assert_eq!(cluster.read_retained().1, expected);
+
+        cluster.run_until_ready();
+        cluster.publish_until_deleted(cluster.list_node_files(".log").len() - 1);
+        assert_eq!(cluster.list_node_files(".index.copy"), [""; 0]);
+    }
+}
+
+/// The previous release wrote a patch, and no checkpoint beyond the damage.
+#[test]
+fn s1_replay_takes_a_damaged_body_from_its_patch() {
+    let mut cluster = Cluster::with_deletions();
+    cluster.deliver_payload(NodeId(3), SLOW_PAYLOAD);
+    let file_system = cluster.nodes[0].file_system.clone();
+    Fault::BitFlip.apply_to(&file_system, &cluster.list_node_files(".log").pop().unwrap());
+    let damaged = file_system.copy_disk();
+    cluster.run_until_repaired();
+    write_file(&damaged, "3-1.patch", &read_file(&file_system, "3-1.patch"));
+    cluster.restart_node(NODE, damaged, Settings::default());
+    assert!(!cluster.nodes[0].replica.durable_state().is_recovering());
 }

@@ -10,7 +10,7 @@ use rivenhall_protocol::{
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{Cluster, Node, create_committee};
-use crate::fixture::{SMALL_OPTIONS, read_from_cursor};
+use crate::fixture::{SMALL_OPTIONS, list_files, read_file, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 2 << 20;
 const OPTIONS: StoreOptions = StoreOptions {
@@ -214,4 +214,43 @@ fn absent_node_catches_up_from_archives_alone() {
     cluster.reconnect_node();
     cluster.run_until_delivered();
     assert!(collect_batches(&cluster.nodes[ABSENT.index()]) == collect_batches(&cluster.nodes[0]));
+}
+
+#[test]
+fn store_compacts_itself_into_a_lowered_budget() {
+    // Its segments are far above the new size, and then it is far above the new budget.
+    for (segment_bytes, batch_count) in [(BUDGET_BYTES / 2, 54), (BUDGET_BYTES / 32, 80)] {
+        let large = StoreOptions { disk_budget_bytes: 1 << 30, segment_bytes, ..OPTIONS };
+        let mut cluster = Cluster::with_committee(create_committee(10, RANGE_BYTES), |_| large);
+        cluster.run_until_ready();
+        cluster.isolate_node(ABSENT);
+        for number in 1..=batch_count {
+            cluster.publish(NodeId(0), "p", number..=number, |it| vec![it as u8; 28 << 10]);
+            cluster.run_until_delivered();
+        }
+        let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+        restart_node(&mut cluster, HOLDER, file_system.clone());
+        cluster.run_until(|_| file_system.get_used_bytes() < BUDGET_BYTES * 7 / 8);
+        cluster.publish(NodeId(1), "p", 1..=1, |_| vec![1]);
+        cluster.run_until_delivered();
+        cluster
+            .run_until(|it| it.nodes[HOLDER.index()].replica.status_view().find_outage().is_none());
+    }
+}
+
+#[test]
+fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    let names = [".shards", ".outlines"].map(|suffix| list_files(&file_system, suffix).remove(0));
+    for name in &names {
+        for offset in (0..read_file(&file_system, name).len() as u64).step_by(512) {
+            file_system.fail_reads_at(name, offset).unwrap();
+        }
+    }
+    restart_node(&mut cluster, HOLDER, file_system.clone());
+    cluster.run_idle_steps();
+    for name in &names {
+        assert!(file_system.open_file(name).is_ok(), "{name} is removed");
+    }
 }

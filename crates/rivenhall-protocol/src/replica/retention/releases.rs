@@ -88,8 +88,10 @@ impl Releases<'_> {
         let MaintenanceReport { stable, peer_releases, .. } = self.report;
         let known = peer_releases.get(peer.index()).map_or(&[][..], |it| &it.heights);
         let required = compute_intersection(known, stable);
-        self.recovery
-            .get_newest_release(peer, self.tally)
+        // G1: a peer that has been down since this node's start has no newer statement.
+        let saved = peer_releases.get(peer.index()).and_then(|it| it.proof.as_ref());
+        (self.recovery.get_newest_release(peer, self.tally))
+            .or(saved.map(|it| (&it.statement, &it.progress)))
             .filter(|(_, progress)| is_within(&required, &progress.released))
     }
 
