@@ -6,7 +6,8 @@ Found by a model tester of other systems' bug reports.
 - **Cause.** Producers were charged to no firm.
 - **Fix.** They count 192 bytes each against 3/32 of the capacity, with a reserve per chain. The sender refuses new ones there, and peers
   stop acking new ones at twice that. A higher minimum budget would have kept existing nodes from starting.
-- **Test.** `d4_producers_beyond_the_disk_budget_are_refused_and_not_acked`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Test.** `d4_producers_beyond_the_disk_budget_are_refused_and_not_acked`.
+  Seen failing with the fix disabled. The tester's script failed at 7fc9b6a and passed afterwards.
   Its first version was wrong twice: it sent one batch per producer, which a node without acks stops at the window, and it expected
   height 2 for the ninth batch.
 - **Cost** (reasoned, not measured). Below about 8 GiB, the budget limits producers before the default `max_producers` does.

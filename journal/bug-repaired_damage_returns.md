@@ -8,5 +8,6 @@ Found by a model tester of storage.
   beyond it, and only then counts the repair. Replay takes a damaged body from its patch, which covers data that 7fc9b6a repaired.
   Patches alone would not do: acks and commits have none. A start that must end the log renames the rest to `*.discarded`; no tool reads those.
   That left a repaired segment with [only one index file](bug-lost_index_undoes_repair.md).
-- **Test.** `file_damage::s1_*`, `records_after_damage_are_kept_until_the_recovery_has_ended`. The tester's script failed at 7fc9b6a and passed once afterwards; the test was run only with the fix.
+- **Test.** `file_damage::s1_*`, `records_after_damage_are_kept_until_the_recovery_has_ended`.
+  Seen failing with the fix disabled. The tester's script failed at 7fc9b6a and passed afterwards.
 - **Cost** (reasoned, not measured). Up to 4 MiB/s more of background reads. Discarded files use the budget until it needs their space.
