@@ -138,7 +138,11 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     };
     trace!(world, "machine {index} starts node {node} at record {}", state.last_index());
     checks::check_restart(world, index, &state, &reader);
-    let maintainer = Maintainer::new(&reader).expect("a read does not fail");
+    let maintainer = match Maintainer::new(&reader) {
+        Ok(maintainer) => maintainer,
+        // It restores a missing copy of the cursors.
+        Err(error) => return handle_storage_error(world, index, &error),
+    };
     let machine = &mut world.machines[index];
     machine.start_count += 1;
     if let Some((_, time)) = machine.record_times.split_off(&state.last_index()).pop_first() {

@@ -185,7 +185,7 @@ impl Maintainer {
         }
         // Spares count as free space, but only the log can use them.
         while self.store.files.get_used_bytes() + excess_bytes > disk.capacity_bytes
-            && self.spares.remove_spare(&self.store)?
+            && self.spares.remove_unreserved_spare(&self.store, disk)?
         {}
         self.store.shards.write_file(&self.store.directory, &self.compaction.unwritten)?;
         self.compaction.unwritten.clear();

@@ -76,7 +76,9 @@ impl Maintainer {
         }
         let max_used_bytes =
             (disk.capacity_bytes + reserve_bytes).saturating_sub(moved.values().sum());
-        while store.files.get_used_bytes() > max_used_bytes && self.spares.remove_spare(&store)? {}
+        while store.files.get_used_bytes() > max_used_bytes
+            && self.spares.remove_unreserved_spare(&store, disk)?
+        {}
         self.write_carry_file(step, &moved, &mut manifest)?;
         self.replace_manifest(&old, manifest)?;
 

@@ -52,16 +52,18 @@ impl Maintainer {
         Ok(step.is_under_pressure && self.delete_records(step, oldest.as_deref())?)
     }
 
-    /// Whether no holder keeps the oldest segment or a shard file from being deleted.
+    /// Whether deleting what nobody holds would free a shard file, or a segment's worth of the log.
     pub(super) fn is_deletion_due(&self, step: &Step) -> bool {
-        let catalog = self.store.catalog.read();
-        let has_retired = catalog.count_retired() > 0;
-        let oldest = catalog.sealed.first().map(|segment| segment.progress.to_heights());
-        drop(catalog);
-        has_retired
-            || oldest.is_some_and(|it| {
-                covers_heights(step.dispensable, &it) && self.is_released(step, &it)
-            })
+        let sealed = self.store.catalog.read().sealed.clone();
+        let unheld_count = sealed.partition_point(|segment| {
+            let heights = segment.progress.to_heights();
+            covers_heights(step.dispensable, &heights) && self.is_released(step, &heights)
+        });
+        // The batches from the last unheld delivery on may be held, and would only be copied.
+        let last_heights = sealed[..unheld_count].last().map(|it| it.progress.to_heights());
+        let freed = (sealed[..unheld_count].iter())
+            .take_while(|it| Some(it.progress.to_heights()) != last_heights);
+        freed.map(|it| it.segment_bytes).sum::<u64>() >= self.store.get_segment_bytes()
             || !self.store.shards.list_stable_files(step.stable, 1).is_empty()
     }
 

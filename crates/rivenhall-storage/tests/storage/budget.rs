@@ -299,10 +299,18 @@ fn g1_release_of_a_stopped_peer_outlasts_a_restart_while_a_consumer_is_behind() 
 
 #[test]
 fn node_on_a_full_file_system_deletes_data_that_becomes_stable_later() {
-    let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
-    cluster.run_until_ready();
-    cluster.isolate_node(NodeId(3));
-    (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+    // A first batch above the segment size leaves a stable segment whose deletion frees nothing.
+    for first_count in [1, 40] {
+        let mut cluster = Cluster::new(create_options(4 * BUDGET_BYTES));
+        cluster.run_until_ready();
+        cluster.isolate_node(NodeId(3));
+        cluster.publish(NODE, "producer-0", 1..=first_count, |_| vec![7; PAYLOAD_BYTES as usize]);
+        (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
+        assert_deletion_on_full_file_system(cluster);
+    }
+}
+
+fn assert_deletion_on_full_file_system(mut cluster: Cluster) {
     let file_system = cluster.nodes[0].file_system.clone();
     // Another program also takes whatever the node frees.
     for round in 0..20 {
