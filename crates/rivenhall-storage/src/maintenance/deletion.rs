@@ -79,7 +79,12 @@ impl Maintainer {
         while store.files.get_used_bytes() > max_used_bytes
             && self.spares.remove_unreserved_spare(&store, disk)?
         {}
-        self.write_carry_file(step, &moved, &mut manifest)?;
+        let result = self.write_carry_file(step, &moved, &mut manifest);
+        self.is_carry_blocked = result.as_ref().is_err_and(|error| error.is_disk_full());
+        if self.is_carry_blocked {
+            store.directory.remove_durably(FileName::Carry(generation))?;
+        }
+        result?;
         self.replace_manifest(&old, manifest)?;
 
         let mut spare = None;

@@ -90,6 +90,8 @@ pub struct Maintainer {
     next_budget_warning_at: Duration,
     next_release_save_at: Duration,
     overdraft: Option<Overdraft>,
+    /// The file system had no space for the last carry file.
+    is_carry_blocked: bool,
 }
 
 impl Maintainer {
@@ -117,6 +119,7 @@ impl Maintainer {
             next_budget_warning_at: Duration::ZERO,
             next_release_save_at: Duration::ZERO,
             overdraft: Overdraft::find(&store),
+            is_carry_blocked: false,
             store,
         })
     }

@@ -26,11 +26,11 @@ impl Maintainer {
         let is_expired = next
             .as_ref()
             .is_some_and(|it| self.expiry.is_expired(it.progress.last_index, &self.store));
+        let is_next_dispensable = next
+            .as_ref()
+            .is_some_and(|it| covers_heights(step.dispensable, &it.progress.to_heights()));
         // A compaction takes space until its segment is deleted, so it runs one segment ahead at most.
-        let may_retire_ahead = retired.len() == 1
-            || next
-                .as_ref()
-                .is_some_and(|it| covers_heights(step.dispensable, &it.progress.to_heights()));
+        let may_retire_ahead = retired.len() == 1 || is_next_dispensable;
         drop(catalog);
 
         if let Some(oldest) = &oldest {
@@ -39,8 +39,12 @@ impl Maintainer {
                 return Ok(true);
             }
             // Batches in flight are delivered in the next segment. Retiring that one first saves
-            // copying them.
-            if !(may_retire_ahead && is_referenced(step, oldest, next.as_ref())?) {
+            // copying them. Without space for the copy, a later segment may have to go first too.
+            let must_retire_ahead =
+                std::mem::take(&mut self.is_carry_blocked) && is_next_dispensable;
+            if !(must_retire_ahead
+                || may_retire_ahead && is_referenced(step, oldest, next.as_ref())?)
+            {
                 return self.delete_records(step, Some(oldest));
             }
         }

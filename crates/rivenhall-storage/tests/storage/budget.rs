@@ -323,6 +323,8 @@ fn assert_deletion_on_full_file_system(mut cluster: Cluster) {
     }
     cluster.reconnect_node();
     cluster.run_until_delivered();
-    cluster.run_until_ready();
+    (0..10).for_each(|_| cluster.run_idle_steps());
+    let status = cluster.nodes[0].replica.status_view().get_status().retention;
+    assert!(!status.disk.is_under_pressure(), "{status:?}");
     (0..ROUNDS_PER_BUDGET).for_each(|_| cluster.run_round());
 }
