@@ -35,3 +35,4 @@ A running node notices an empty clone at its second announcement instead of its 
 A review suspected that a resumption can sign a second opening, and that repeated starts on empty volumes defeat it. The opening's
 record moves the node's acked tip into the new round, which ends the resumption. A second empty start cannot announce a second round,
 since `q` peers do not ack. `s2_resuming_node_signs_one_opening_across_power_losses` covers both, and passed without a change.
+The second opening was real beside a running clone: [`empty_clone_forks_chain`](bug-empty_clone_forks_chain.md).

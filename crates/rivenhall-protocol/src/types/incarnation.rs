@@ -10,6 +10,7 @@ use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};
 
 const NONCE_BITS: u32 = 40;
+const FINAL_BIT: u64 = 1;
 
 impl Incarnation {
     /// S3: a recovery announces this many consecutive rounds, and opens the last.
@@ -30,6 +31,16 @@ impl Incarnation {
     pub fn create_successor(self, nonce: u128) -> Self {
         let nonce_mask = (1 << NONCE_BITS) - 1;
         Self((self.0 | nonce_mask).saturating_add(1) | (nonce as u64 & nonce_mask))
+    }
+
+    /// S2: whether the recovery that has announced this incarnation may sign under it.
+    pub(crate) fn is_final(self) -> bool {
+        self.0 & FINAL_BIT != 0
+    }
+
+    /// Replaces one of the random bits.
+    pub(crate) fn with_final(self, is_final: bool) -> Self {
+        Self(self.0 & !FINAL_BIT | if is_final { FINAL_BIT } else { 0 })
     }
 }
 

@@ -137,6 +137,23 @@ fn s2_running_node_halts_when_its_clone_has_recovered() {
     assert!(!cluster.nodes[1].get_member(0).has_equivocated);
 }
 
+/// The original has opened the first round by the time that it learns of the second.
+#[test]
+fn s2_running_node_halts_at_the_second_round_of_an_empty_clone() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    let mut clone = cluster.nodes[0].clone();
+    clone.restore_disk(0, true);
+    cluster.nodes.push(clone);
+    cluster.run_with_network(10 * SECOND, |source, destination, message| {
+        let is_second_round = matches!(message, PeerMessage::Recovery(RecoveryMessage::Announcement(it)) if it.incarnation.round() == 2);
+        let is_reply = destination == 4 && matches!(message, PeerMessage::Ack(it) if it.statement.knowledge.get_incarnation(NodeId(0)).round() == 2);
+        Some(if source == 4 && is_second_round || is_reply { SECOND } else { MILLISECOND })
+    });
+    let phases = [0, 4].map(|index| cluster.nodes[index].replica.phase());
+    assert_eq!(phases, [Phase::Halted, Phase::Active]);
+    assert!(!cluster.nodes[1].get_member(0).has_equivocated);
+}
+
 #[test]
 fn s2_running_node_halts_at_any_statement_that_its_log_lacks() {
     let fixture = Fixture::new();

@@ -145,10 +145,11 @@ impl Adoption {
     ) {
         let (committee, node) = (state.committee(), state.node());
         let incarnation = state.get_incarnation(node).create_successor(self.nonce);
+        let incarnation = incarnation.with_final(incarnation.round() >= self.min_round);
         let content = Announcement { epoch: committee.epoch(), node, incarnation };
         let announcement = SignedAnnouncement::new(content, committee, key);
         intake::store_announcement(&announcement, state, outbox);
-        self.announcement = (incarnation.round() >= self.min_round).then_some(announcement);
+        self.announcement = incarnation.is_final().then_some(announcement);
         self.announce_at = now;
     }
 

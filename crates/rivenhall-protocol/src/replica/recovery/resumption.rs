@@ -13,11 +13,13 @@ use crate::state::record::Record;
 use crate::types::ids::Incarnation;
 use crate::types::output::{Outgoing, Output};
 
-/// Whether this node may continue with its log in the announced `incarnation`.
+/// Whether this node may continue with its log in the announced `incarnation`. A final one can be
+/// one round above the tip too, once this node has opened that recovery's first round.
 pub(super) fn can_resume(incarnation: Incarnation, state: &DurableState) -> bool {
     let chain = state.own_chain();
     !state.is_recovering()
         && chain.evidence.is_none()
+        && !incarnation.is_final()
         && incarnation.round() == chain.acked_tip().incarnation.round() + 1
 }
 
