@@ -25,7 +25,8 @@ connection. The adopted ones are all charged to one chain of the firm.
 
 ## Test
 
-`d3_node_adopts_the_conflicts_that_it_has_skipped`.
+`d3_node_adopts_the_conflicts_that_it_has_skipped`. The tester's script passes on real processes, with conflicts that the last
+release has created.
 
 ## Cost
 
