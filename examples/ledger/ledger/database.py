@@ -64,6 +64,15 @@ def _get_schema_version(connection: Connection) -> int:
     return int(version)
 
 
+def check_schema_version(connection: Connection) -> None:
+    """For the application's own connection. The migration takes every row for one that was sent."""
+    [(has_version,)] = connection.execute("SELECT to_regclass('ledger_schema')")
+    if not has_version:
+        raise LedgerError(
+            "the tables are missing or outdated; run `ledger init` or `ledger positions`"
+        )
+
+
 def _migrate_schema(connection: Connection) -> None:
     version = _get_schema_version(connection)
     if version > SCHEMA_VERSION:

@@ -6,7 +6,9 @@ CREATE TABLE ledger_schema (
 INSERT INTO ledger_schema VALUES (2);
 
 CREATE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' || 'ledger_schema'::regclass::oid
+    SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), oid,
+                     pg_relation_filenode('ledger_schema'))
+    FROM pg_database WHERE datname = current_database()
 $$;
 
 CREATE TABLE outbox_publishers (
@@ -37,3 +39,22 @@ CREATE TABLE outbox_restored (
 CREATE OR REPLACE VIEW conflicts AS
 SELECT key, array_agg(fingerprint ORDER BY fingerprint COLLATE "C") AS fingerprints
 FROM instructions GROUP BY key HAVING count(DISTINCT fingerprint) > 1;
+
+-- Each role that could use the outbox keeps that ability.
+DO $$
+DECLARE
+    entry record;
+BEGIN
+    FOR entry IN
+        SELECT privilege_type, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') AS grantee
+        FROM pg_class, aclexplode(relacl)
+        WHERE oid IN ('outbox'::regclass, 'outbox_producers'::regclass)
+    LOOP
+        EXECUTE format(
+            'GRANT %s ON outbox_publishers, outbox_requests, outbox_renumbered, outbox_restored TO %s',
+            entry.privilege_type, entry.grantee);
+        EXECUTE format('GRANT SELECT ON instructions TO %s', entry.grantee);
+    END LOOP;
+END
+$$;
+GRANT SELECT ON ledger_schema TO PUBLIC;

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from rivenhall import Requirement
 
-from .database import Connection, LedgerError, require_durable_commit
+from .database import Connection, LedgerError, check_schema_version, require_durable_commit
 from .instructions import CANCEL_SUBJECT, LIMIT_SUBJECT, ORDER_SUBJECT, encode_payload
 
 # Two departments of the firm, whose publishers run independently.
@@ -63,6 +63,7 @@ def _join_transaction(connection: Connection) -> Iterator[None]:
         connection.execute("SELECT")
     with connection.transaction():
         require_durable_commit(connection, is_local=True)
+        check_schema_version(connection)
         yield
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple, NoReturn
 from rivenhall import Client, Producer, ProducerStatus, PublishError, UnavailableError
 
 from .database import Connection, LedgerError, check_firm, run_with_retries
+from .outbox import PRODUCERS
 
 MAX_BATCH_ROW_COUNT = 5000
 POLL_INTERVAL_SECONDS = 0.02
@@ -33,7 +34,11 @@ def run_publisher(conninfo: str, client: Client, producer_name: str) -> None:
 
 def _publish_outbox(connection: Connection, client: Client, producer_name: str) -> NoReturn:
     check_firm(connection, client)
-    _check_numbers(connection, client, producer_name)
+    # An order would otherwise require a limit that a lost change has replaced.
+    for name in PRODUCERS:
+        _check_numbers(connection, client, name)
+    for name in PRODUCERS:
+        _mark_sent(connection, name, 0)
     _recover_receipts(connection, client.firm, producer_name)
     producer, next_sequence = None, 0
     while True:
@@ -71,7 +76,6 @@ def _check_numbers(connection: Connection, client: Client, producer_name: str) -
     if errors and not is_incarnation_checked:
         reason = "the database may have lost commits, so every node of the profile must respond"
         raise UnavailableError("; ".join([reason, *errors]))
-    _mark_sent(connection, producer_name, sent_sequence)
 
 
 def _mark_sent(connection: Connection, producer_name: str, sequence: int) -> None:

@@ -10,9 +10,9 @@ from collections.abc import Collection
 from rivenhall import Client, RivenhallError
 
 from .database import Connection, LedgerError, check_firm
-from .instructions import LIMIT_SUBJECT, SUBJECT_PATTERN
-from .outbox import PRODUCERS
-from .renumbering import find_first_reused_sequence, renumber_rows
+from .instructions import LIMIT_SUBJECT, ORDER_SUBJECT, SUBJECT_PATTERN
+from .outbox import PRODUCERS, RISK_PRODUCER
+from .renumbering import compare_rows, create_question, renumber_rows
 
 # A node keeps a stopped publisher's connection for 30 s, and a request then waits up to 5 s for its
 # requirements. Until then, a delayed request can still use a number.
@@ -24,7 +24,7 @@ def restore_outbox(
 ) -> int:
     """Returns the number of added rows. Fails without effect until the consumer has caught up.
 
-    `unpublished_keys` decides the rows that `find_first_reused_sequence` cannot.
+    `unpublished_keys` decides the rows that `compare_rows` cannot.
     """
     check_firm(connection, client)
     if missing_nodes := sorted(set(client.firm_node_ids) - set(client.node_ids)):
@@ -42,20 +42,24 @@ def restore_outbox(
     with connection.transaction():
         connection.execute("LOCK TABLE outbox_accounts, outbox, outbox_producers")
         # Compares all rows first, because renumbering changes the other producer's `requires`.
-        first_sequences = {
-            name: find_first_reused_sequence(connection, client.firm, name, used, unpublished_keys)
+        comparisons = {
+            name: compare_rows(connection, client.firm, name, used, unpublished_keys or ())
             for name, used in used_sequences.items()
         }
+        undecided_keys = [key for it in comparisons.values() for key in it.undecided_keys]
+        if undecided_keys and unpublished_keys is None:
+            raise create_question(connection, undecided_keys)
         for producer, used_sequence in used_sequences.items():
-            first_sequence = first_sequences[producer]
-            if first_sequence <= used_sequence:
-                renumber_rows(connection, client.firm, producer, first_sequence, used_sequence + 1)
-                row_count += _copy_instructions(connection, producer, first_sequence)
+            comparison = comparisons[producer]
+            if comparison.first_sequence <= used_sequence:
+                renumber_rows(connection, client.firm, producer, comparison, used_sequence + 1)
+                row_count += _copy_instructions(connection, producer, comparison.first_sequence)
             connection.execute(
                 """UPDATE outbox_publishers SET sent_sequence = greatest(sent_sequence, %s)
                    WHERE producer = %s""",
                 (used_sequence, producer),
             )
+        _apply_lost_limits(connection, comparisons[RISK_PRODUCER].first_sequence)
         _select_newest_limits(connection)
     return row_count
 
@@ -109,6 +113,31 @@ def _copy_instructions(connection: Connection, producer: str, first_sequence: in
            ORDER BY key, rejection NULLS FIRST""",
         (producer, first_sequence),
     ).rowcount
+
+
+def _apply_lost_limits(connection: Connection, first_sequence: int) -> None:
+    """An order that was accepted after the loss must not require a limit that a copied one replaced."""
+    connection.execute(
+        """WITH copied AS (
+               SELECT DISTINCT ON (account)
+                      split_part(convert_from(payload, 'UTF8'), ' ', 1) AS account,
+                      concat_ws('/', firm, producer, producer_sequence) AS limit_key
+               FROM outbox JOIN outbox_producers USING (producer)
+               WHERE subject = %(limit)s AND message_id NOTNULL AND producer_sequence >= %(first)s
+               ORDER BY account, producer_sequence DESC)
+           UPDATE outbox SET requires = ARRAY[limit_key] FROM copied
+           WHERE CASE WHEN subject = %(order)s AND message_id IS NULL THEN
+               split_part(convert_from(payload, 'UTF8'), ' ', 1) = account
+               AND split_part(requires[1], '/', 3)::bigint < %(first)s
+               AND incarnation <> (
+                   SELECT incarnation FROM outbox_publishers WHERE producer = %(risk)s) END""",
+        {
+            "limit": LIMIT_SUBJECT,
+            "order": ORDER_SUBJECT,
+            "first": first_sequence,
+            "risk": RISK_PRODUCER,
+        },
+    )
 
 
 def _select_newest_limits(connection: Connection) -> None:

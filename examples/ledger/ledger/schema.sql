@@ -9,7 +9,9 @@ INSERT INTO ledger_schema VALUES (2);
 
 -- Changes whenever the database may have lost commits: at a restart, a failover and a restore.
 CREATE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' || 'ledger_schema'::regclass::oid
+    SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), oid,
+                     pg_relation_filenode('ledger_schema'))
+    FROM pg_database WHERE datname = current_database()
 $$;
 
 -- The committee's firms, which are the valid payees.

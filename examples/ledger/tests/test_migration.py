@@ -4,7 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
+import pytest
 from deployment import Firm, Rows, publish_messages, read_shared_tables, switch_database
+from ledger import outbox
+from ledger.database import LedgerError
 
 DUMP_PATH = Path(__file__).parents[3] / "tests/released/7fc9b6a-ledger.sql"
 
@@ -39,6 +42,20 @@ def test_released_database_is_migrated_and_continues(firm: Firm) -> None:
         assert (read_shared_tables(connection), firm.query_rows(outbox_query)) == (tables, rows)
     firm.run_services(8, "order fx firm-2 20", "cancel firm-0/payments/1")
     assert firm.run_command("positions") == "firm-0 -27\nfirm-2 20\nfirm-3 7"
+
+
+def test_application_role_submits_only_after_the_migration(firm: Firm) -> None:
+    switch_database(firm, "UTF8")
+    with psycopg.connect(firm.server.conninfo, autocommit=True) as connection:
+        connection.execute(DUMP_PATH.read_bytes())
+        connection.execute("""RESET search_path; CREATE ROLE application;
+            GRANT SELECT, INSERT, UPDATE ON outbox, outbox_producers, outbox_accounts TO application;
+            SET ROLE application""")
+        with pytest.raises(LedgerError, match="ledger positions"):
+            outbox.submit_order(connection, "fx", "firm-1", 100)
+        firm.run_command("positions")
+        key = outbox.submit_order(connection, "fx", "firm-1", 100)
+        assert outbox.submit_cancellation(connection, key).startswith("firm-0/risk/")
 
 
 def test_database_of_a_later_release_is_refused(firm: Firm) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+import psycopg
 import pytest
 from deployment import HANG_TIMEOUT_SECONDS, Firm, publish_messages
 from ledger import publisher, restore
@@ -39,8 +40,8 @@ def restored_firm(firm: Firm, tmp_path: Path) -> Firm:
     return firm
 
 
-def assert_publisher_refuses(firm: Firm) -> None:
-    output = firm.run_command("publish", "payments", f"--profile={firm.profile}", expected_status=1)
+def assert_publisher_refuses(firm: Firm, producer: str = "payments") -> None:
+    output = firm.run_command("publish", producer, f"--profile={firm.profile}", expected_status=1)
     assert "run `ledger restore`" in output
 
 
@@ -91,7 +92,9 @@ def test_equal_order_after_a_failover_is_paid(restored_firm: Firm) -> None:
     firm.run_command("order", "fx", "firm-1", "100", "--request-id=second")
     assert_publisher_refuses(firm)
     firm.run_consumer(2)
-    assert restore_outbox(firm) == 1
+    with pytest.raises(LedgerError, match=r"firm-0/payments/1 \(request ID second\)"):
+        restore_outbox(firm)
+    assert restore_outbox(firm, ["firm-0/payments/1"]) == 1
     firm.run_services(3)
     assert firm.run_command("positions") == "firm-0 -200\nfirm-1 200"
     key = firm.run_command("order", "fx", "firm-1", "100", "--request-id=second")
@@ -113,23 +116,70 @@ def test_operator_decides_an_equal_row_of_unknown_origin(
     firm.run_services(2 + len(unpublished_keys))
 
 
+def test_row_of_a_template_backup_is_not_paid_again(firm: Firm) -> None:
+    firm.run_services(1, "limit fx 500")
+    firm.server.kill_server()
+    firm.server.start_server()
+    firm.run_command("order", "fx", "firm-1", "100")
+    [(name, incarnation)] = firm.query_rows("SELECT current_database(), get_incarnation()")
+    with psycopg.connect(firm.server.conninfo, dbname="template1", autocommit=True) as connection:
+        connection.execute(f'CREATE DATABASE backup TEMPLATE "{name}"')
+        firm.run_services(2)
+        connection.execute(f'DROP DATABASE "{name}" (FORCE)')
+        connection.execute(f'CREATE DATABASE "{name}" TEMPLATE backup')
+    assert firm.query_rows("SELECT get_incarnation()") != [(incarnation,)]
+    firm.run_consumer(2)
+    with pytest.raises(LedgerError, match="--unpublished"):
+        restore_outbox(firm)
+    assert restore_outbox(firm, []) == 0
+
+
 def test_references_to_a_reused_number_follow_their_instruction(restored_firm: Firm) -> None:
     firm = restored_firm
     reused_key = firm.run_command("order", "fx", "firm-2", "7")
     firm.run_command("limit", "fx", "8")
     firm.run_command("cancel", reused_key)
     firm.run_command("order", "fx", "firm-3", "9")
-    # The limit change and the cancellation would be one batch.
-    firm.start_service("publish risk")
-    firm.wait_for_condition("count(message_id) > 1 FROM outbox")
-    assert firm.query_rows("SELECT count(message_id) FROM outbox") == [(2,)]
-    firm.kill_service("publish risk")
-    firm.run_consumer(3)
+    assert_publisher_refuses(firm, "risk")
+    firm.run_consumer(2)
     assert restore_outbox(firm) == 1
     assert "two orders" in firm.run_command("cancel", reused_key, expected_status=1)
     firm.run_services(6)
     orders = firm.query_rows("SELECT amount, state FROM orders ORDER BY key")
     assert orders == [(100, "accepted"), (7, "cancelled"), (9, "over_limit")]
+
+
+def test_order_after_a_failover_requires_the_lost_limit(firm: Firm, tmp_path: Path) -> None:
+    firm.run_services(1, "limit fx 900")
+    firm.server.save_backup(tmp_path / "backup")
+    firm.run_services(2, "limit fx 100")
+    firm.server.load_backup(tmp_path / "backup")
+    firm.run_command("order", "fx", "firm-1", "800")
+    assert_publisher_refuses(firm)
+    firm.run_consumer(2)
+    assert restore_outbox(firm) == 1
+    firm.run_services(3)
+    assert firm.query_rows("SELECT state FROM orders") == [("over_limit",)]
+
+
+def test_row_that_an_earlier_restore_renumbered_is_not_paid_again(
+    restored_firm: Firm, tmp_path: Path
+) -> None:
+    firm = restored_firm
+    firm.run_command("order", "fx", "firm-1", "7", "--request-id=a")
+    firm.server.save_backup(tmp_path / "second-backup")
+    firm.run_consumer(2)
+    restore_outbox(firm)
+    firm.run_services(3)
+    firm.server.load_backup(tmp_path / "second-backup")
+    firm.run_command("order", "fx", "firm-1", "20")
+    firm.run_consumer(3)
+    with pytest.raises(LedgerError, match=r"rows firm-0/payments/1 \(request ID a\) equal"):
+        restore_outbox(firm)
+    assert restore_outbox(firm, []) == 2
+    assert firm.run_command("order", "fx", "firm-1", "7", "--request-id=a") == "firm-0/payments/2"
+    firm.run_services(4)
+    assert firm.run_command("positions") == "firm-0 -127\nfirm-1 127"
 
 
 def test_restore_notices_a_delayed_request(restored_firm: Firm) -> None:
@@ -187,7 +237,7 @@ def test_equal_limit_after_a_failover_replaces_a_later_one(firm: Firm, tmp_path:
     firm.server.load_backup(tmp_path / "backup")
     firm.run_command("limit", "fx", "100")
     firm.run_consumer(2)
-    restore_outbox(firm)
+    restore_outbox(firm, ["firm-0/risk/1"])
     assert firm.query_rows("SELECT * FROM outbox_accounts") == [("fx", "firm-0/risk/3")]
 
 
