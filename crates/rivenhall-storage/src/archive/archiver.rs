@@ -67,10 +67,13 @@ impl Archiver {
         // A node that restarts during an outage can still delete these, after its first step.
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
-        let is_disk_new = context.is_recovering && reader.get_logged_cursor() == Cursor::default();
+        // Without a layout file, an earlier start may have recovered while the archive was failing.
+        let is_provisional =
+            saved.as_ref().map_or(context.is_recovering || !context.archived.is_empty(), |it| {
+                it.is_provisional || (context.is_recovering && it.url != context.url)
+            });
         Ok(Self {
-            is_provisional: !context.is_adopting
-                && saved.as_ref().map_or(is_disk_new, |it| it.is_provisional),
+            is_provisional: is_provisional && !context.is_adopting,
             reader: reader.clone(),
             archive,
             options,
@@ -197,16 +200,17 @@ impl Archiver {
                 Err(error) => return Err(error),
             }
         }
-        self.check_provisional()?;
+        self.check_provisional(&*self.archive.get_layout()?)?;
         let mut status = self.archive.status.lock();
         (status.heights, status.chunk_count) = (position.to_heights(), chunk_count);
         Ok(())
     }
 
     /// Peers delete only what this node has released, so a snapshot after a disk loss shows that
-    /// its archive should not have been empty.
-    fn check_provisional(&self) -> Result<()> {
-        if !(self.is_provisional && self.reader.store.catalog.read().progress.has_snapshot()) {
+    /// its archive should have what precedes it.
+    fn check_provisional(&self, layout: &Layout) -> Result<()> {
+        let skipped = self.reader.store.catalog.read().progress.get_snapshot_cursor();
+        if !self.is_provisional || layout.extend_floor(skipped) == Cursor::default() {
             return Ok(());
         }
         *self.archive.layout.lock() = None;
@@ -256,7 +260,7 @@ impl Archiver {
         self.is_provisional &= layout.generations.is_empty()
             || own.is_some_and(|saved| saved.layout.identity.id == layout.identity.id);
         if self.saved.is_some() {
-            self.check_provisional()?;
+            self.check_provisional(&layout)?;
         }
         if self.saved.as_ref().is_none_or(|saved| saved.layout.identity.id != layout.identity.id) {
             archive.status.lock().heights.clear();

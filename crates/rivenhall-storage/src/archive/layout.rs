@@ -44,6 +44,17 @@ impl Layout {
         self.generations.iter().find(|it| (it.first_number..=it.last_number).contains(&number))
     }
 
+    /// The lowest cursor from which the generations continue to `floor`.
+    pub(super) fn extend_floor(&self, mut floor: Cursor) -> Cursor {
+        // A restored backup adds a newer generation that reaches further back than an older one.
+        while let Some((_, start, _)) =
+            self.list_spans(floor.clone()).last().filter(|(_, start, _)| *start != floor)
+        {
+            floor = start;
+        }
+        floor
+    }
+
     /// The last generation, unless the log has deliveries that precede it and that no chunk has.
     pub(super) fn find_continuation(&self, floor: &Cursor) -> Option<&Generation> {
         self.generations.last().filter(|last| {

@@ -183,8 +183,7 @@ impl Archive {
     /// The lowest cursor from which the archive is expected to continue to `floor`. It never blocks,
     /// and takes an archive that has not answered yet for complete, so that nothing is skipped.
     pub(crate) fn extend_floor(&self, floor: Cursor) -> Cursor {
-        let Some(layout) = self.layout.lock().clone() else { return Cursor::default() };
-        layout.list_spans(floor.clone()).last().map_or(floor, |(_, start, _)| start)
+        self.layout.lock().clone().map(|layout| layout.extend_floor(floor)).unwrap_or_default()
     }
 
     /// Never blocks. False also while the archive has not answered.

@@ -343,6 +343,67 @@ fn new_disk_does_not_take_a_bare_mount_point_for_its_archive() {
 }
 
 #[test]
+fn recovery_during_an_outage_does_not_make_a_bare_mount_point_the_archive() {
+    let (mut cluster, _archive) = start_faulty_archive(Cluster::new(OPTIONS), 18);
+    cluster.delete_history();
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    let (failing, mount_point) = (MemoryArchive::default(), MemoryArchive::default());
+    failing.fail_after_requests(0);
+    for archive in [failing, mount_point] {
+        cluster.restart_with_archive(ArchiveSettings::new(archive));
+        cluster.publish_rounds(4);
+        cluster.run_idle_steps();
+    }
+    assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+}
+
+#[test]
+fn earliest_cursor_includes_what_a_restored_backup_has_archived() {
+    let mut cluster =
+        Cluster::with_options(|node| if node == NODE { SMALL_OPTIONS } else { OPTIONS });
+    cluster.publish_rounds(10);
+    let backup = cluster.nodes[0].file_system.copy_disk();
+    cluster.nodes[0].options = OPTIONS;
+    cluster.reopen_node(NODE, None);
+    cluster.publish_rounds(1);
+    cluster.run_until(|it| it.reader().get_floor_cursor().covers(create_id(1, 10)));
+    let archive = MemoryArchive::default();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.archive_rounds(20);
+    assert_ne!(cluster.reader().get_earliest_cursor(), Cursor::default());
+
+    prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
+    cluster.nodes[0].file_system = backup;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.archive_rounds(2);
+    cluster.assert_history_is_complete();
+    assert_eq!(cluster.reader().get_earliest_cursor(), Cursor::default());
+}
+
+#[test]
+fn backup_from_before_the_first_deletion_accepts_its_complete_archive() {
+    let (mut cluster, archive) = (Cluster::new(OPTIONS), MemoryArchive::default());
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    cluster.nodes[0].options = SMALL_OPTIONS;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_ready();
+    cluster.publish_rounds(1);
+    cluster.run_until_archived();
+    let backup = cluster.nodes[0].file_system.copy_disk();
+    cluster.publish_rounds(20);
+    cluster.run_until_archived();
+    cluster.run_idle_steps();
+
+    prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
+    cluster.nodes[0].file_system = backup;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(2);
+    cluster.run_until_archived();
+    assert_ne!(cluster.reader().get_floor_cursor(), Cursor::default());
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn new_url_gets_everything_that_the_log_retains_before_a_deletion() {
     let mut cluster = Cluster::new(SMALL_OPTIONS);
     cluster.reopen_node(NODE, Some(&MemoryArchive::default()));
