@@ -97,13 +97,23 @@ impl Client {
     }
 
     /// Returns the certificate of message `id`, verified against the committee, from the first
-    /// node that has delivered the message. Each node is tried once.
+    /// node that has delivered the message. A node that responds gets 48 s to read it from its archive.
     pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
         Cursor::from_iter([id]).validate(self.committee())?;
         let request_certificate = move |mut connection: GrpcClient| async move {
             connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await
         };
-        let (node, response) = self.call_any_node(Duration::MAX, request_certificate).await?;
+        let (node, response) = match self.call_any_node(Duration::MAX, request_certificate).await {
+            // A node sends nothing while it searches its archive, but it answers other calls.
+            Err(error) if error.is_temporary() => {
+                let availability = self.call_any_node(Duration::MAX, request_availability).await;
+                let mut selector =
+                    self.create_selector(Some(availability.map_err(|_| error)?.0))?;
+                let response = selector.call_with_max_timeout(&request_certificate).await?;
+                (selector.endpoint().node, response)
+            }
+            result => result?,
+        };
         verify_certificate(
             &response.certificate,
             id,

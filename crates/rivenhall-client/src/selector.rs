@@ -159,6 +159,18 @@ impl NodeSelector {
         }))
     }
 
+    /// Like [`Self::call_any_node`], for a call on which the selected node may work for long.
+    pub(crate) async fn call_with_max_timeout<
+        T,
+        F: Future<Output = Result<Response<T>, Status>>,
+    >(
+        &mut self,
+        call: &impl Fn(GrpcClient) -> F,
+    ) -> Result<T, Error> {
+        self.nodes[self.selected_index].max_call_timeout = MAX_CALL_TIMEOUT;
+        self.call_any_node(compute_deadline(Instant::now(), Duration::MAX), call).await
+    }
+
     /// Calls the selected node once, and keeps it selected.
     pub(crate) async fn call_without_failover<
         T,

@@ -3,7 +3,7 @@
 //! Writing only whole lines is not enough: SIGKILL, a full disk or a power loss can cut one write.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 
@@ -20,8 +20,16 @@ const READ_BYTES: u64 = 1 << 20;
 /// If standard output appends to a file, makes that end with a whole line. The returned file holds a
 /// shared lock, so that no other process takes a write in progress for a partial line.
 pub(crate) fn prepare_output_file() -> io::Result<Option<File>> {
-    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if !output.metadata()?.is_file() || !fcntl_getfl(&output)?.contains(OFlags::APPEND) {
+    let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let (metadata, flags) = (output.metadata()?, fcntl_getfl(&output)?);
+    // `Stdout` would report each write to it as a success.
+    if flags & OFlags::RWMODE == OFlags::RDONLY {
+        return Err(io::Error::other("it is open only for reading"));
+    }
+    // A loop or a supervisor passes one open file to each process, with the last one's offset.
+    if !metadata.is_file()
+        || !(flags.contains(OFlags::APPEND) || output.stream_position()? == metadata.len())
+    {
         return Ok(None);
     }
     // The shell has opened it for writing only, and a service manager possibly as another user.
@@ -55,7 +63,8 @@ fn repair_last_line(input: &File, mut output: &File, is_locked: bool) -> io::Res
     }
     let line_bytes = line.len() as u64;
     print_diagnostic(format_args!("removed a partial line of {line_bytes} bytes from the output"));
-    output.set_len(size_bytes - line_bytes)
+    output.set_len(size_bytes - line_bytes)?;
+    output.seek(SeekFrom::End(0)).map(drop)
 }
 
 fn read_unterminated_line(file: &File, mut end_offset: u64) -> io::Result<Vec<u8>> {

@@ -79,3 +79,12 @@ async fn certificate_that_does_not_prove_the_sent_message_is_rejected() {
     firm.nodes[0].accept_publish(1..=1).await.send_receipt_batch(vec![receipt.into()]);
     assert!(run_with_timeout(pending).await.into_result().unwrap().certificate.is_none());
 }
+
+#[tokio::test]
+async fn lookup_waits_for_a_node_that_reads_a_slow_archive() {
+    let (firm, id) = (
+        ScriptedFirm::start().await,
+        parse_id(&format!("0:{}", crate::scripted::ARCHIVED_SEQUENCE)),
+    );
+    assert_contains(firm.client.get_certificate(id).await.unwrap_err(), "is not valid");
+}

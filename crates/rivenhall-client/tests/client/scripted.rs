@@ -19,6 +19,8 @@ const CHANNEL_CAPACITY: usize = 64;
 
 /// In the year 2096, as after a clock error.
 pub(crate) const EXPIRY_UNIX_MS: u64 = 4_000_000_000_000;
+/// The certificate of a message with this sequence takes longer than the timeout of a call.
+pub(crate) const ARCHIVED_SEQUENCE: u64 = 1000;
 
 /// A client of a firm with two scripted nodes.
 pub(crate) struct ScriptedFirm {
@@ -282,8 +284,11 @@ impl BroadcastService for Service {
 
     async fn get_certificate(
         &self,
-        _: Request<proto::GetCertificateRequest>,
+        request: Request<proto::GetCertificateRequest>,
     ) -> Result<Response<proto::GetCertificateResponse>, Status> {
+        if request.get_ref().id.is_some_and(|id| id.sequence == ARCHIVED_SEQUENCE) {
+            tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        }
         let certificate = "not a certificate".into();
         Ok(Response::new(proto::GetCertificateResponse { certificate, ..Default::default() }))
     }

@@ -1,7 +1,7 @@
 //! Named consumers: `subscribe --consumer`, `consumer list`, `cursor` and the reload at SIGHUP.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -185,6 +185,22 @@ async fn appending_under_another_programs_lock_terminates_a_partial_line() {
     assert!(run_with_timeout(subscriber.wait()).await.unwrap().success());
     let output = cluster.read_file("output");
     let line: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert_eq!(line["payload"], "order");
+}
+
+#[tokio::test]
+async fn inherited_file_is_repaired_and_a_read_only_one_is_refused() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "", "order").await.expect_success();
+    let (path, arguments) = (cluster.get_path("output"), format!("{SUBSCRIBE} --count 1"));
+    let mut output = File::create(&path).unwrap();
+    output.write_all(br#"{"id":"2:"#).unwrap();
+    for (output, code, lag) in [(File::open(&path).unwrap(), FAILED, 1), (output, 0, 0)] {
+        let mut subscriber = spawn_with_output(&cluster, &arguments, output);
+        assert_eq!(run_with_timeout(subscriber.wait()).await.unwrap().code(), Some(code));
+        wait_for_lags(&cluster, &[lag, lag]).await;
+    }
+    let line: Value = serde_json::from_str(&cluster.read_file("output")).unwrap();
     assert_eq!(line["payload"], "order");
 }
 

@@ -95,8 +95,9 @@ async fn lost_archive_is_adopted() {
         rm -r archive
         start_nodes 0
         wait_for_status 0 '^Archive: .*--adopt-archive'
+        printf SECRET=x > node-0/environment
         run_block_1
-        test ! -s node-0/environment
+        test "$(cat node-0/environment)" = SECRET=x
         wait_for_status 0 '^Archive: +[1-9]'
         systemctl restart $UNIT
         wait_for_status 0 '^Archive: +[1-9]'
