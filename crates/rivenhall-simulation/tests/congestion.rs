@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::NodeId;
-use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, compute_p99};
+use rivenhall_protocol::{Counter, NodeId};
+use rivenhall_simulation::liar::Behavior;
+use rivenhall_simulation::{IngressLimit, LatencyRun, Measurement, Outage, TcpModel, compute_p99};
 
 const NODE_COUNT: u16 = 9;
 const REGION_SIZE: u16 = 3;
@@ -87,4 +88,50 @@ fn burst_above_the_capacity_of_all_nodes_drains_with_few_duplicates() {
     );
     assert!(compute_p99(&completions) > Duration::from_secs(1), "the burst caused no queue");
     assert!(last_p99 < Duration::from_millis(300) && copies_per_node < 1.15);
+}
+
+/// R5: a fetch gets 4 MiB per round trip, which is 12.7 MB/s here. The only busy sender has 16 MB/s.
+#[test]
+fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
+    let (regions, interval) = ([0, 0, 0, 0, 0, 1, 1], Duration::from_millis(20));
+    let links =
+        [5, 6].into_iter().flat_map(|it| (0..5).map(move |peer| (NodeId(it), NodeId(peer))));
+    let run = LatencyRun {
+        payload_sizes: vec![320_000],
+        outage: Outage { links: links.collect(), period: Duration::ZERO..Duration::from_secs(4) },
+        tcp_model: Some(TcpModel {
+            packet_bytes: 60_000,
+            loss_probability: 0.0,
+            uses_parity: true,
+        }),
+        duration: Duration::from_secs(28),
+        ..LatencyRun::with_regions(
+            &regions,
+            |source, it| if it == source { 2 } else { 330 },
+            interval,
+        )
+    };
+    let Measurement { max_backlogs, .. } = run.measure_load();
+    println!("backlogs {max_backlogs:?}");
+    assert!(max_backlogs[3] > 150, "the outage caused no backlog");
+    assert!(max_backlogs[27] < 50, "the backlog exceeds one second of the load");
+}
+
+/// A known issue: `journal/bug-silent_peer_toggles_detour.md`.
+#[test]
+#[should_panic(expected = "sources are still replaced")]
+fn sources_stop_changing_beside_a_silent_node() {
+    let (regions, interval) = ([0, 1, 2, 0, 1, 2, 0], Duration::from_millis(40));
+    let mut run = LatencyRun {
+        duration: Duration::from_secs(6),
+        ..LatencyRun::with_regions(
+            &regions,
+            |source, it| if it == source { 2 } else { 80 },
+            interval,
+        )
+    };
+    run.coalition.members.insert(NodeId(1));
+    run.coalition.behaviors.insert(Behavior::Silent, Duration::from_secs(1));
+    let count = run.measure_load().count_events(Counter::SourceReplaced, 5);
+    assert!(count == 0, "sources are still replaced, {count} times a second");
 }

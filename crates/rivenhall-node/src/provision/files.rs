@@ -23,7 +23,9 @@ pub(super) fn get_credential_paths(stem: impl Into<PathBuf>) -> TlsFiles {
 }
 
 pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> Result<()> {
-    if paths.key == paths.certificate {
+    // Both may be links to one file.
+    let resolve_path = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    if resolve_path(&paths.key) == resolve_path(&paths.certificate) {
         let text = format!("{}{}", credentials.certificate_pem, credentials.key_pem);
         return write_file(&paths.key, &text, PRIVATE_MODE);
     }

@@ -293,6 +293,21 @@ async fn interrupted_renewal_leaves_usable_credentials() {
 }
 
 #[tokio::test]
+async fn renewal_keeps_both_credentials_in_a_file_with_two_links() {
+    let cluster = generate_four_firms();
+    let config = cluster.load_config(0);
+    let paths = [&config.tls.certificate, &config.tls.key];
+    let text = paths.map(|path| fs::read_to_string(path).unwrap()).concat();
+    fs::write(config.tls.key.with_file_name("node.pem"), text).unwrap();
+    for path in paths {
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink("node.pem", path).unwrap();
+    }
+    cluster.open_firm(0).renew_node(&config, SystemTime::now() + LONG_VALIDITY).unwrap();
+    rivenhall_node::check_node(&config).unwrap();
+}
+
+#[tokio::test]
 async fn node_with_an_expired_certificate_counts_as_unreachable() {
     let mut cluster = generate_four_firms();
     cluster.start_node(0).await;

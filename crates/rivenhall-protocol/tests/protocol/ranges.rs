@@ -426,6 +426,20 @@ fn r5_lag_shrinks_steadily_under_load_with_ranges_from_several_peers() {
 }
 
 #[test]
+fn r5_follower_requests_ranges_although_a_range_of_its_batches_is_uncertified() {
+    let fixture = Fixture::with_window(32);
+    let chain = fixture.create_chain(1, 200, "a");
+    let mut node = Node::new(&fixture, 0);
+    node.receive_batches(&chain[..32]);
+    assert_eq!(node.get_member(1).stored_height, Height(32));
+    for peer in 1..4 {
+        node.handle_frame(peer, &fixture.sign_ack(peer, 1, &[], &[&chain[199]]));
+    }
+    node.run_for(SECOND);
+    assert!(node.sent.iter().any(|(_, message)| matches!(message, PeerMessage::RangeRequest(_))));
+}
+
+#[test]
 fn r4_unanswered_first_range_bounds_the_requests_for_later_ones() {
     let limits = Limits { range_bytes: 1, ..Limits::default() };
     let fixture = Fixture::with_limits(4, 1, limits);

@@ -32,6 +32,9 @@ const SAMPLES_PER_LAG: u32 = 64;
 /// The least data per request and chain: above the longest round trip. Slow scans add to it, and a
 /// longer lag allows an eighth of itself.
 const MIN_STEP: Duration = Duration::from_millis(500);
+/// A follower gains at most this much per response time of its slowest range. So it exceeds the
+/// timeout of a request, or a queue at one peer could keep the lag constant.
+const MIN_RANGE_LOOKAHEAD: Duration = Duration::from_secs(5);
 /// With more undelivered bytes, a step has at most the batches of `MIN_STEP` at 64 nodes.
 const MAX_PENDING_BYTES: usize = 64 << 20;
 const MIN_STEP_COUNT: usize = 18;
@@ -164,11 +167,12 @@ impl Follower {
         // At first, pushed batches are still queued for this node.
         let queue_delay = peers.input_delay() * u32::from(now < self.changed_at + MAX_INPUT_DELAY);
         let step = (MIN_STEP + 4 * state.committee().scan_interval()).max(lag / 8);
-        let positions = [0, 1, 2].map(|step_count| {
-            let age = lag.saturating_sub(step * step_count).max(queue_delay);
-            let count = self.samples.partition_point(|sample| sample.time + age <= now);
-            count.checked_sub(1).map(|index| &self.samples[index].position)
-        });
+        let positions =
+            [Duration::ZERO, step, 2 * step, MIN_RANGE_LOOKAHEAD.max(2 * step)].map(|lookahead| {
+                let age = lag.saturating_sub(lookahead).max(queue_delay);
+                let count = self.samples.partition_point(|sample| sample.time + age <= now);
+                count.checked_sub(1).map(|index| &self.samples[index].position)
+            });
         // One sample may span a whole absence, and then orders nothing.
         let pending_bytes: usize = state.chains().iter().map(|chain| chain.pending_bytes()).sum();
         let max_count = if pending_bytes < MAX_PENDING_BYTES {
@@ -177,10 +181,10 @@ impl Follower {
             MIN_STEP_COUNT * state.committee().period_factor().isqrt() as usize
         };
         let create_step = |(index, height): (usize, Height)| {
-            let [blocking_height, due_height, range_height] =
+            let [blocking_height, due_height, last_height, range_height] =
                 positions.map(|it| it.map_or(Height(0), |it| it[index]));
             let due_height = due_height.min(height + max_count);
-            let last_height = range_height.min(height + 2 * max_count);
+            let last_height = last_height.min(height + 2 * max_count);
             Step { blocking_height, due_height, last_height, range_height }
         };
         state.delivered_heights().enumerate().map(create_step).collect()

@@ -13,6 +13,8 @@ use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
 /// A stream starts only if it lacks this many batches for each that its first range repeats.
 const MIN_MISSING_PER_REPEATED: usize = 8;
+/// The same for a follower's stored batches that await a certificate.
+const MIN_MISSING_PER_UNCERTIFIED: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
@@ -105,12 +107,18 @@ impl Stream {
             first_buffered.map_or(known_height, |it| it.header().height.min(known_height));
         let missing_count = last_height.count_above(chain.complete_height());
         let repeated_count = self.count_held_batches(view);
+        let uncertified_count = chain.stored_height().count_above(chain.certified_height());
+        // One response to a fetch can exceed a range, and a chain gets one per round trip. Without
+        // ranges, a follower would never catch up with a sender that is faster than that.
+        let is_far_behind = follower.is_following()
+            && last_height.count_above(chain.stored_height())
+                >= uncertified_count * MIN_MISSING_PER_UNCERTIFIED;
         // A range would repeat batches that this node holds, or that are queued for it. A fetch can
         // leave those out.
         let has_overlap = (view.peers.is_congested() && !follower.is_following())
             || (self.downloads.is_empty()
                 && missing_count < repeated_count * MIN_MISSING_PER_REPEATED)
-            || chain.stored_height() >= chain.certified_height() + self.batches_per_range;
+            || (uncertified_count >= self.batches_per_range && !is_far_behind);
         let is_useful = self.may_be_compacted || !has_overlap;
         self.target_height = if is_useful { last_height } else { Height(0) };
         self.max_first_height =
