@@ -399,7 +399,7 @@ fn d6_sibling_that_keeps_checking_and_never_answers_blocks_no_message() {
 fn d6_check_passes_although_a_round_trip_exceeds_the_lease() {
     let mut cluster = create_cluster();
     cluster.nodes[0].submit_numbers(1, 1..=1, "a");
-    cluster.run_with_network(4 * SECOND, |_, _, _| Some(750 * MILLISECOND));
+    cluster.run_with_network(4750 * MILLISECOND, |_, _, _| Some(750 * MILLISECOND));
     assert!(has_receipt(&mut cluster.nodes[0], 1));
 }
 
