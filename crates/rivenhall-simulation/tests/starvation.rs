@@ -98,7 +98,8 @@ fn flood_of_a_liar_is_slowed_by_its_peers_acks() {
 #[test]
 fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
     let (latencies_ms, _) = measure_seconds(&create_flood_run());
-    assert!(latencies_ms[2].min(latencies_ms[3]) > latencies_ms[1], "the flood caused no queue");
+    let is_queued = latencies_ms[2..9].iter().any(|&it| it > latencies_ms[1] * 5 / 4);
+    assert!(is_queued, "the flood caused no queue");
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + QUEUED_CONFIRMATION_MS));
     assert!(latencies_ms[11] < 200 + CONFIRMATION_MS);
 }
