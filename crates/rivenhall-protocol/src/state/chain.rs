@@ -174,6 +174,11 @@ impl Chain {
         self.pending.get(self.get_queue_index(height)?)
     }
 
+    /// Whether `tip` is a stored, undelivered batch.
+    pub(crate) fn is_pending(&self, tip: Tip) -> bool {
+        self.get_pending(tip.height).is_some_and(|batch| batch.header.tip() == tip)
+    }
+
     pub(super) fn get_pending_mut(&mut self, height: Height) -> Option<&mut PendingBatch> {
         self.pending.get_mut(self.get_queue_index(height)?)
     }
@@ -197,8 +202,7 @@ impl Chain {
     /// S4, S5: whether the acked branch holds every batch up to `tip` that is or can be certified.
     /// The opening of a higher incarnation has passed this test for all that came before it.
     pub(crate) fn covers(&self, tip: Tip) -> bool {
-        let is_on_branch = tip.height <= self.delivered_height()
-            || self.get_pending(tip.height).is_some_and(|batch| batch.header.tip() == tip);
+        let is_on_branch = tip.height <= self.delivered_height() || self.is_pending(tip);
         self.contradicted.is_none()
             && tip.slot() <= self.acked.slot()
             && (tip.incarnation < self.acked.incarnation || is_on_branch)

@@ -56,7 +56,7 @@ impl DurableState {
         self.confirmed.covers(id)
     }
 
-    /// The record that must precede the next delivery, if the log has no confirmation yet.
+    /// The record that must precede the next delivery or ack, if the log has no confirmation yet.
     pub(crate) fn create_first_confirmation(&self) -> Option<Record> {
         let ids = self.committee.node_ids().map(|sender| self.get_last_message(sender));
         (!self.confirmed.is_recorded())

@@ -13,6 +13,7 @@ pub(crate) mod redelivery;
 mod release;
 mod rules;
 mod siblings;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -89,13 +90,17 @@ impl DurableState {
             release,
             recovery,
         ));
-        let has_trailer = confirmed.is_recorded()
-            || !(release.resumed_consumers.is_empty() && recovery.witnessed_forks.is_empty());
-        if has_trailer {
+        let has_legacy_heights = !recovery.max_legacy_heights.is_empty();
+        let has_recovery_trailer = has_legacy_heights || !recovery.witnessed_forks.is_empty();
+        if has_recovery_trailer || confirmed.is_recorded() || !release.resumed_consumers.is_empty()
+        {
             bytes.extend(codec::encode(&(confirmed, &release.resumed_consumers)));
         }
-        if !recovery.witnessed_forks.is_empty() {
+        if has_recovery_trailer {
             bytes.extend(codec::encode(&recovery.witnessed_forks));
+        }
+        if has_legacy_heights {
+            bytes.extend(codec::encode(&recovery.max_legacy_heights));
         }
         bytes
     }
@@ -123,7 +128,10 @@ impl DurableState {
                 postcard::take_from_bytes(trailer)?;
         }
         if !trailer.is_empty() {
-            state.recovery.witnessed_forks = codec::decode(trailer)?;
+            (state.recovery.witnessed_forks, trailer) = postcard::take_from_bytes(trailer)?;
+        }
+        if !trailer.is_empty() {
+            state.recovery.max_legacy_heights = codec::decode(trailer)?;
         }
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
@@ -152,6 +160,9 @@ impl DurableState {
     pub fn apply(&mut self, record: &Record) {
         self.last_index.0 += 1;
         let index = self.last_index;
+        if matches!(record, Record::Confirmation(_)) && !self.confirmed.is_recorded() {
+            self.apply_upgrade();
+        }
         self.confirmed.apply_record(record);
         match record {
             Record::Batch(batch) => {

@@ -40,9 +40,12 @@ pub(super) struct RecoveryState {
     unreported_chains: BTreeSet<NodeId>,
     is_own_chain_closed: bool,
     /// S6: the forks that this node has learned of since its last recovery, so that its tips there
-    /// include all its votes. A checkpoint ends with them, if there are any.
+    /// include all its votes. They are in the trailer of a checkpoint, as is the next field.
     #[serde(skip)]
     pub(super) witnessed_forks: BTreeSet<NodeId>,
+    /// B2: by chain, the highest batch that may be from an earlier release. Empty without an upgrade.
+    #[serde(skip)]
+    pub(super) max_legacy_heights: Vec<Height>,
 }
 
 impl RecoveryState {

@@ -1,26 +1,29 @@
 //! The two decisions that safety rests on: when a node acks (B3) and when it delivers (B5).
 
 use super::DurableState;
-use super::chain::PendingBatch;
+use super::chain::{Chain, PendingBatch};
 use crate::state::record::Delivery;
 use crate::types::committee::Committee;
 use crate::types::counters::Counter::*;
 use crate::types::counters::Counters;
+use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::summary::{ProducerRun, RequiredNumber};
 
 impl DurableState {
     /// Moves every acked tip as far as B3 allows, and returns whether one moved. The caller's next
     /// record must then hold the new tips: that record is the decision. A chain also stops at the
-    /// cost that `get_max_cost` returns for it (C2).
+    /// cost that `get_max_cost` returns for it (C2). `has_honest_ack` says whether an honest peer
+    /// has acked a stored batch of a chain (B2).
     pub(crate) fn extend_acked_tips(
         &mut self,
         get_max_cost: impl Fn(NodeId) -> u64,
+        has_honest_ack: impl Fn(&Chain, &Header) -> bool,
         counters: &mut Counters,
     ) -> bool {
         let mut has_moved = false;
         for sender in self.committee.node_ids() {
-            while self.can_ack_next(sender, counters)
+            while self.can_ack_next(sender, &has_honest_ack, counters)
                 && self.get_chain(sender).acked_cost() < get_max_cost(sender)
             {
                 self.chains[sender.index()].ack_next();
@@ -32,7 +35,12 @@ impl DurableState {
 
     /// B3. A stored batch is already known to be well formed, by itself and against its parent,
     /// and the outbox holds the ack back until the batch and the decision are durable.
-    fn can_ack_next(&mut self, sender: NodeId, counters: &mut Counters) -> bool {
+    fn can_ack_next(
+        &mut self,
+        sender: NodeId,
+        has_honest_ack: impl Fn(&Chain, &Header) -> bool,
+        counters: &mut Counters,
+    ) -> bool {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
         // B7, S6: a forked chain gets no vote, other than for a closing batch.
@@ -45,7 +53,13 @@ impl DurableState {
         let height = batch.header.height;
         // S5: an opening covers the tips that it reports, and is exempt from the window.
         let is_covering = batch.reported_tips.iter().all(|&tip| chain.covers(tip));
-        let is_within_window = batch.header.is_opening() || self.is_within_window(batch);
+        // B2: no delivery moves the window to a superseded batch, and its opening may have to cover it.
+        let is_size_exempt = || {
+            is_report
+                && (self.may_precede_upgrade(&batch.header) || has_honest_ack(chain, &batch.header))
+        };
+        let is_within_window =
+            batch.header.is_opening() || self.is_within_window(batch, is_size_exempt);
         counters.check(is_covering, AckLacksReportedTip)
             && counters.check(is_within_window, AckExceedsWindow)
             && counters.check(self.check_dependencies(sender, height), AckLacksDependency)
@@ -101,11 +115,11 @@ impl DurableState {
     }
 
     /// B2
-    fn is_within_window(&self, batch: &PendingBatch) -> bool {
+    fn is_within_window(&self, batch: &PendingBatch, is_size_exempt: impl Fn() -> bool) -> bool {
         let (chain, limits) = (self.get_chain(batch.header.sender), self.committee.limits());
+        let size_bytes = chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize;
         batch.header.height <= chain.delivered_height() + limits.window_batches
-            && chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize
-                <= self.committee.get_window_bytes()
+            && (size_bytes <= self.committee.get_window_bytes() || is_size_exempt())
     }
 
     /// Whether the batch's dependencies are delivered.

@@ -29,3 +29,4 @@ mod retention;
 mod sending;
 mod sessions;
 mod throttling;
+mod upgrade;

@@ -44,9 +44,17 @@ impl Acker {
             self.timeout = extended_at + interval;
             return;
         }
+        // B2: an ack before the first confirmation marks the log of an earlier release.
+        if let Some(record) = state.create_first_confirmation() {
+            outbox.append_record(state, record);
+        }
         let get_max_cost = |chain| pacer.throttle.get_max_cost(chain);
         // A tip that returns to its last acked value after a truncation needs a record too.
-        let has_moved = state.extend_acked_tips(get_max_cost, &mut outbox.counters);
+        let has_moved = state.extend_acked_tips(
+            get_max_cost,
+            |chain, header| tally.has_honest_ack(chain, header),
+            &mut outbox.counters,
+        );
         let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
         let newest = newest.filter(|ack| {
             state.acked_tips().eq(ack.tips.iter().copied())

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use super::claims::{Claims, HeightMatrix};
 use super::voters::Voters;
 use crate::replica::outbox::Outbox;
-use crate::state::DurableState;
 use crate::state::logged_ack::AckStream;
 use crate::state::record::{Quorum, Record};
+use crate::state::{Chain, DurableState};
 use crate::types::ack::VerifiedAck;
 use crate::types::committee::Committee;
+use crate::types::header::Header;
 use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
 
 /// Shared equally by the signers (R4). At 64 nodes it holds 3.4 s of acks. A node that lags further
@@ -165,6 +166,14 @@ impl Tally {
     pub(crate) fn is_tip_stored(&self, signer: NodeId, chain: NodeId) -> bool {
         let height = self.acked_heights.get_row(chain)[signer.index()];
         self.voters[chain.index()].get_vote(signer, height).is_some()
+    }
+
+    /// B2: whether the newest acks of `f+1` nodes name the stored batch of `header` or a descendant.
+    pub(crate) fn has_honest_ack(&self, chain: &Chain, header: &Header) -> bool {
+        let newest = self.queues.iter().filter_map(VecDeque::back);
+        let tips = newest.map(|queued| queued.ack.tips[header.sender.index()]);
+        tips.filter(|&tip| tip.height >= header.height && chain.is_pending(tip)).count()
+            > self.max_faulty
     }
 
     /// R3: the height of `chain` that `f+1` nodes claim, so that an honest one has delivered it.
@@ -441,10 +450,9 @@ impl Tally {
             .map(|(newer_count, it)| (newer_count as u16, it, it.ack.tips[sender.index()]))
             .take_while(|(_, _, tip)| tip.height > chain.certified_height())
             .find_map(|(newer_count, queued, tip)| {
-                let is_vote =
-                    chain.get_pending(tip.height).is_some_and(|it| it.header.tip() == tip)
-                        && queued.ack.statement.knowledge.is_vote(sender, tip)
-                        && queued.is_current(excluded, state);
+                let is_vote = chain.is_pending(tip)
+                    && queued.ack.statement.knowledge.is_vote(sender, tip)
+                    && queued.is_current(excluded, state);
                 let (incarnation, height) = tip.slot();
                 is_vote.then_some(Vote { incarnation, height, signer, newer_count })
             })

@@ -114,7 +114,7 @@ impl Adoption {
         outbox: &mut Outbox,
     ) {
         self.scan_at = now + SCAN_INTERVAL;
-        adopt_tips(state, outbox);
+        adopt_tips(tally, state, outbox);
         let highest = state.get_incarnation(state.node());
         self.announcement.take_if(|announcement| announcement.incarnation < highest);
         let peers = state.committee().node_ids();
@@ -206,8 +206,12 @@ fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
 }
 
 /// S4: moves the tips as an ack would.
-fn adopt_tips(state: &mut DurableState, outbox: &mut Outbox) {
-    if state.extend_acked_tips(|_| u64::MAX, &mut outbox.counters) {
+fn adopt_tips(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
+    if state.extend_acked_tips(
+        |_| u64::MAX,
+        |chain, header| tally.has_honest_ack(chain, header),
+        &mut outbox.counters,
+    ) {
         let record = RecoveryRecord::Adoption(state.acked_tips().collect());
         outbox.append_record(state, Record::Recovery(record));
     }
