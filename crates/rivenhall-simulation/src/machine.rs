@@ -54,9 +54,11 @@ pub(crate) struct Machine {
     pub(crate) is_rejoin_requested: bool,
     pub(crate) disk_stalled_until: Duration,
     pub(crate) disk_bytes_per_second: Option<u32>,
-    /// How far its wall clock is ahead. `None` until the first step.
-    pub(crate) wall_clock_error_ms: Option<i64>,
-    /// When its replicas created the records up to each index.
+    /// How far its wall clock is ahead.
+    pub(crate) wall_clock_error_ms: i64,
+    /// The sum of the clock jumps of all its processes. A saved age includes them (G1).
+    pub(crate) total_clock_offset: Duration,
+    /// When its replicas created the records up to each index, with that offset.
     pub(crate) record_times: BTreeMap<LogIndex, Duration>,
     /// What the checks know of the log on `disk`.
     pub(crate) log: LogModel,
@@ -86,7 +88,8 @@ impl Machine {
             lost_heights: None,
             disk_stalled_until: Duration::ZERO,
             disk_bytes_per_second: None,
-            wall_clock_error_ms: None,
+            wall_clock_error_ms: 0,
+            total_clock_offset: Duration::ZERO,
             record_times: BTreeMap::new(),
             log: LogModel::new(DurableState::new(committee.clone(), node)),
             process: None,
@@ -99,7 +102,7 @@ impl Machine {
     }
 
     pub(crate) fn read_wall_clock_ms(&self, true_time: Duration) -> u64 {
-        (true_time.as_millis() as u64).saturating_add_signed(self.wall_clock_error_ms.unwrap_or(0))
+        (true_time.as_millis() as u64).saturating_add_signed(self.wall_clock_error_ms)
     }
 
     /// Interrupts one of the next commits, seals or checkpoints at any of its operations.

@@ -138,7 +138,8 @@ fn run_step(world: &mut World, id: ProcessId) {
     process.replica.advance(clock);
     let timeout = process.replica.poll_timeout().saturating_sub(clock);
     let last_index = process.replica.durable_state().last_index();
-    world.machines[id.machine].record_times.entry(last_index).or_insert(now);
+    let machine = &mut world.machines[id.machine];
+    machine.record_times.entry(last_index).or_insert(now + machine.total_clock_offset);
     checks::check_step(world, id);
     if !world.is_running(id) {
         return;

@@ -4,8 +4,7 @@ use rivenhall_protocol::{Cursor, LogIndex, MaintenanceReport, MaintenanceRequest
 use rivenhall_storage::FileSystem;
 
 use crate::clients::CONSUMER_INDEX;
-use crate::process::{Process, ProcessId};
-use crate::random::MILLISECOND;
+use crate::process::ProcessId;
 use crate::world::World;
 
 /// A maintenance step has ended.
@@ -46,7 +45,6 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
 
 /// A step has retired the records up to `retired_index`, although the disk had space.
 pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogIndex) {
-    let Process { started_at, clock_offset, .. } = *world.get_process(id);
     let (machine, retention) =
         (&world.machines[id.machine], world.config.store_options.replay_retention);
     if machine.is_faulty || world.history.has_disk_loss {
@@ -54,14 +52,9 @@ pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogI
     }
     let (_, &created_at) =
         machine.record_times.range(retired_index..).next().expect("a replica created the record");
-    // A new process cannot tell downtime from a step that lasts a tenth of the retention.
-    let may_be_misled = machine.wall_clock_error_ms.is_some()
-        && created_at <= started_at
-        && world.now + clock_offset >= retention / 10;
-    let age = world.now + clock_offset - created_at;
-    // Index files store whole milliseconds.
+    let age = world.now + machine.total_clock_offset - created_at;
     assert!(
-        may_be_misled || age + 2 * MILLISECOND >= retention,
+        age >= retention,
         "G1: node {} retires record {retired_index} after {age:?}, within its retention of {retention:?}",
         id.machine
     );

@@ -61,6 +61,7 @@ pub(super) fn advance_clock(world: &mut World) -> Option<()> {
     let id = world.machines[index].process_id()?;
     trace!(world, "the clock of machine {index} jumps by {jump:?}");
     world.get_process(id).clock_offset += jump;
+    world.machines[index].total_clock_offset += jump;
     request_step(world, id);
     Some(())
 }
@@ -71,7 +72,7 @@ pub(super) fn step_wall_clock(world: &mut World) -> Option<()> {
     let (index, duration) = (draw_machine(world), draw_fault_duration(world));
     let step_days = world.random.draw_one([-1000, -8, 8, 1000]);
     trace!(world, "the wall clock of machine {index} steps by {step_days} days for {duration:?}");
-    world.machines[index].wall_clock_error_ms = Some(step_days * DAY_MS);
-    world.schedule(duration, move |world| world.machines[index].wall_clock_error_ms = Some(0));
+    world.machines[index].wall_clock_error_ms = step_days * DAY_MS;
+    world.schedule(duration, move |world| world.machines[index].wall_clock_error_ms = 0);
     Some(())
 }
