@@ -1,4 +1,4 @@
-# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait (open)
+# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait (fixed for `--rejoin`, open after a disk loss)
 
 Found by simulator seed 137, after the fix of [`successive_disk_losses`](bug-successive_disk_losses.md).
 
@@ -23,3 +23,39 @@ attested by one honest peer.
 
 The simulator's operator had abandoned every liar that the warning named. It now does so only if an honest node has abandoned that
 liar before, so a liar that blocks a recovery by itself fails the seed again.
+
+## Second attempt: count the faults
+
+A node needs a snapshot only if it is recovering or has been abandoned. These cases differ.
+
+| The node | Honest peers, within `f` faults | Result |
+|---|---|---|
+| Rejoins with an intact disk | `2f` | Blocked if `f` of them have abandoned a liar. **Fixed.** |
+| Recovers, and one liar is partly abandoned | `2f+1` | Never blocked: `f+1` have not abandoned the liar and have proven floors, or `f+1` call the later position stable. |
+| Recovers, and two liars are | `2f+1` | **Open** from 10 nodes on, by reasoning. Each liar withholds its release of another chain, so neither chain has `f+1` claims. |
+| Recovers, with over `f` faults | `2f` or fewer | **Open.** The expected-failure test is this case: a liar and a lost disk among four nodes. |
+
+**Fix.** After 30 s without a chunk, a rejoining node that is not recovering accepts a position that `q-1` peers have released.
+
+- It loses no copy. Stability protects the batches that a lost disk had held for an absent member, and this node never delivered them.
+- It shows nothing unconfirmed. With the node itself, `q` have reported the position (B9). If a member lacks the skipped batches, the node
+  counts as a lost disk until it has their shards, as after an abandonment. It still retains all later batches for that member.
+- It calls nothing stable. Its offers still need every member's release, so no recovering node skips further because of it.
+- It ends. An honest floor passes no release of an honest peer, unless that peer is abandoned too.
+
+**Test.** `g5_intact_disk_rejoins_although_only_one_peer_has_abandoned_a_liar` fails without the rule, and four mutants of it are detected.
+`g5_empty_disk_recovers_however_many_peers_have_abandoned_a_silent_liar` covers the second row. The simulator's operator now abandons a liar
+only for a recovering node. In seed 195, a rejoining node of four was held by an abandoned liar, and continued by itself. The case was not
+run on real processes.
+
+**Cost** (reasoned, not measured). Such a rejoin waits 30 s, and skips some batches that `f` peers still have.
+
+**Why the signed attestations were not built.** They were worked out against the code, and no further:
+
+- A signature must cover every chunk. The chunks of outlines depend on the requester's position, so they need another division.
+- Each move of a base would make `f` peers derive and hash a whole snapshot, with all its needed fingerprints. Under load, a base moves every
+  few segments. Asking only after an abandonment is too late, because the abandoning node may not reach the peer with the early floor.
+- Deletion would then wait for peers, and no released base has signatures.
+
+Another complete design needs no signatures. The node takes the late, attested snapshot, but also fetches and keeps the batches from the
+early floor on, which its headers authenticate. That needs storage and serving of batches below a skip.

@@ -57,3 +57,6 @@ if too many peers have recovered since the fork. `forked_chain_without_a_majorit
 third design above would cover these cases. A liar that signs no closing batch stops its firm, as a silent node does.
 
 **Cost.** A forked node with siblings recovers at its next start. Peers store and ack its superseded batches, within the window.
+
+A later review looked for a rule without a new format, and found none. With a 3 to 3 split of seven nodes, the reports are the same whichever
+side hides the second liar. No code was written for the third design.

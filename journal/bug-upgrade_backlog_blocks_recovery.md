@@ -15,7 +15,8 @@ Found by a model that checked the fix of [`opening_exceeds_pending_limit`](bug-o
   second, which adds no tip that an honest node had not acked. A node now logs its first confirmation before its first ack, so an
   earlier ack identifies the log of an earlier release.
 - **Test.** `b2_senders_recover_although_their_backlogs_at_the_upgrade_exceed_the_window`, also with two lost disks of seven. It fails
-  without either exemption. Three more tests bound them, and the eight mutants `B2` are detected. RERUN
+  without either exemption. Three more tests bound them, and the eight mutants `B2` are detected.
+  The checker's script failed at 2cd4b9d, and passes on real processes. The simulator runs no upgrade.
 - **Cost** (reasoned, not measured). A checkpoint of an upgraded node has `n` more heights. Until its chain has passed them, a liar can
   get up to twice `window_bytes` acked by upgraded nodes. A recovery then needs space for that, much as under the earlier release, and
   `f+1` peers that have kept their disks since the upgrade.

@@ -509,6 +509,7 @@ fn g5_empty_disk_recovers_however_many_peers_have_abandoned_a_silent_liar() {
 }
 
 /// An open bug: `journal/bug-liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
+/// With the lost disk, there are `f + 1` faults.
 #[test]
 #[should_panic(expected = "a liar blocks the snapshot")]
 fn liar_holds_snapshot() {
