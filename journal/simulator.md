@@ -204,3 +204,19 @@ Both also pass at 35727ab, as do 1,724 fresh seeds from 35000000000.
 125,668 fresh seeds from 41000000000 passed in 9.2 core-hours, and none failed. At 64 nodes, 126 of the 128 seeds from 42000000000 passed,
 and 2 had not finished after 10 minutes. `power-loss-hosts.toml` passed at the same commit: 7 machines lost power
 together five times, and all 750,000 messages completed.
+
+## The ready round, reservations and the closing batch together
+
+At 2cd4b9d, the seeds of CI were stopped after 686 had passed. Seed 293 failed, through [an error in a check](bug-simulator_forgets_clock_jump.md).
+The other runs used the code of d3974c1, with one added line of diagnostic output, on an overloaded machine.
+
+| Seeds | Passed | Other |
+|---|---|---|
+| 0 to 999 and the regressions, with no counter at zero | 1,042 | Seed 100 exceeded the 300 s of wall-clock time at about a tenth of a core. Alone, it passed in 37 s of user time. |
+| From 51000000000 | 5,360 | Seed 51000004753 failed. |
+
+Seed 51000004753 is **not fixed**, and so is not among the regressions. The upload of the first chunk's second index copy was corrupted, and the node
+noticed. Before it had retried, `damage_object` damaged the first copy. It means to spare an index without a second copy, but checks only
+that the key exists. The archiver then asked for `--adopt-archive`, as [documented](../docs/archive.md) for an index that has lost both copies, and the
+check does not expect that error. The upload had not succeeded, so by reasoning nothing was released or lost. Either the fault should require an intact
+second copy, or the archiver could upload such a chunk again under the next number.
