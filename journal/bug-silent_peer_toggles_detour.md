@@ -8,7 +8,9 @@ nodes, and 470 times in one of 22 with 7. The rate does not grow, the feeds are 
 **Cause.** If a node's partner in a region is silent, only the direct acks arrive from there. Each ends the region's detour, which
 starts again before the next one (`relay/detour.rs`). Each change costs two relay requests.
 
-**Fix.** None; the bug is open. Not attempted: after a detour that a direct ack has ended, start none until a feed from that region
-has had a message.
+**Fix.** After a detour has ended, and until a source in that region sends a message, the timeout also covers the longest interval
+between direct acks. The first idea was to start no detour at all in that state, which would have missed a later cut.
 
-**Test.** `sources_stop_changing_beside_a_silent_node` is expected to fail.
+**Test.** `sources_stop_changing_beside_a_silent_node` fails without the fix, with 27 replacements a second.
+
+**Cost.** If a region is cut off in that state, its detour starts 4 s later, or more above 64 nodes. Leases work meanwhile.

@@ -117,9 +117,8 @@ fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
     assert!(max_backlogs[27] < 50, "the backlog exceeds one second of the load");
 }
 
-/// A known issue: `journal/bug-silent_peer_toggles_detour.md`.
+/// Node 0 takes only the silent node's feeds from that region, and gets direct acks from its other node.
 #[test]
-#[should_panic(expected = "sources are still replaced")]
 fn sources_stop_changing_beside_a_silent_node() {
     let (regions, interval) = ([0, 1, 2, 0, 1, 2, 0], Duration::from_millis(40));
     let mut run = LatencyRun {

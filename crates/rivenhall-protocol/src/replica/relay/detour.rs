@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::forwarder::MAX_DIRECT_ACK_INTERVAL;
 use crate::replica::peers::Topology;
 use crate::replica::view::View;
 use crate::types::ids::NodeId;
@@ -19,6 +20,9 @@ struct Region {
     awaited_since: Option<Duration>,
     /// The peer that sends its feeds, and when that was chosen.
     detour: Option<(NodeId, Duration)>,
+    /// No source in the region has sent a message since its last detour ended. Its feeds may all
+    /// be those of a silent signer, so only direct acks are due.
+    has_idle_feeds: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -38,14 +42,24 @@ impl Detours {
         Some(self.regions[topology.get_region_index(source)].detour?.0)
     }
 
-    pub(super) fn handle_message(&mut self, peer: NodeId, is_new_batch: bool, topology: &Topology) {
-        self.regions[topology.get_region_index(peer)] = Region::default();
+    /// `is_source` is whether `peer` is the source of the message's feed.
+    pub(super) fn handle_message(
+        &mut self,
+        peer: NodeId,
+        is_source: bool,
+        is_new_batch: bool,
+        topology: &Topology,
+    ) {
+        let region = &mut self.regions[topology.get_region_index(peer)];
+        let has_idle_feeds = !is_source && (region.has_idle_feeds || region.detour.is_some());
+        *region = Region { has_idle_feeds, ..Region::default() };
         self.has_new_batch |= is_new_batch;
     }
 
     /// Follows each check of the peer table. A node that `is_behind` cannot tell who is silent.
     pub(super) fn advance(&mut self, is_behind: bool, view: View) {
         let View { now, peers, .. } = view;
+        let direct_ack_interval = MAX_DIRECT_ACK_INTERVAL * view.state.committee().period_factor();
         let batch_time = std::mem::take(&mut self.has_new_batch).then_some(now);
         let regions = self.regions.iter_mut().zip(peers.topology.regions());
         for (region, nodes) in regions.filter(|(_, nodes)| !peers.topology.is_local(nodes[0])) {
@@ -53,7 +67,9 @@ impl Detours {
             region.detour.take_if(|&mut (peer, time)| {
                 !peers.can_relay(peer) || now >= time + CHOICE_INTERVAL
             });
-            let timeout = peers.get_bounded_round_trip(nodes[0]) + peers.get_failure_timeout();
+            let timeout = peers.get_bounded_round_trip(nodes[0])
+                + peers.get_failure_timeout()
+                + direct_ack_interval * u32::from(region.has_idle_feeds);
             if region.detour.is_none()
                 && region.awaited_since.is_some_and(|time| now > time + timeout)
             {

@@ -25,7 +25,7 @@ const MIN_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// Intervals stretch for lack of CPU time, and direct acks would then be a quarter of all packets.
 const ACKS_PER_DIRECT_ACK: u32 = 32;
 /// Below the interval at which an idle node repeats its ack.
-const MAX_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const MAX_DIRECT_ACK_INTERVAL: Duration = Duration::from_secs(4);
 const ACK_COUNT_INTERVAL: Duration = Duration::from_millis(20);
 /// Per signer and interval: 3,200 a second, twice the rate of an honest node in the smallest
 /// committee. A signer that floods would otherwise fill the queues between honest nodes.

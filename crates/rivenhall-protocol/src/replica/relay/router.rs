@@ -105,8 +105,10 @@ impl Router {
         position: Position,
         is_new: bool,
     ) -> Option<NodeId> {
-        self.detours.handle_message(peer, is_new && lane != Lane::Acks, &peers.topology);
-        let route = self.routes[signer.index()].get_mut(lane.index())?;
+        let route = self.routes[signer.index()].get_mut(lane.index());
+        let is_source = route.as_ref().is_some_and(|it| it.source == peer);
+        self.detours.handle_message(peer, is_source, is_new && lane != Lane::Acks, &peers.topology);
+        let route = route?;
         // Direct acks start no lease, or overloaded relays would make every node send to all.
         let is_sample = || lane != Lane::Acks || route.list_peers().any(|it| it == peer);
         if peer == route.source {
