@@ -29,6 +29,7 @@ first change alone, the command above has a p99 of 363 ms from second 19 on.
 | 8 steps, about 5 s | 59; 8 |
 
 **Tests.** `r5_follower_requests_ranges_although_a_range_of_its_batches_is_uncertified` has a mutant.
-`distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch` fails with the old lookahead.
+`distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch` fails with the old lookahead, at a final backlog of 208
+batches instead of 13. Both were seen failing. The second passes without the first change, which only the first test covers.
 
 **Cost.** Such a start downloads the uncertified batches again. A follower with a short lag uses more of its existing window for ranges.

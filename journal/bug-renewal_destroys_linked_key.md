@@ -8,6 +8,6 @@ Found by a model tester of the operator's tools.
 
 **Fix.** It compares the resolved paths.
 
-**Test.** `renewal_keeps_both_credentials_in_a_file_with_two_links`.
+**Test.** `renewal_keeps_both_credentials_in_a_file_with_two_links` was seen failing with the old comparison.
 
 **Cost.** None.

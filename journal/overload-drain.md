@@ -36,9 +36,10 @@ cargo run --profile simulation -p rivenhall-simulation --example relay_latency -
 
 | Faults | Most fetches and replacements per second | Most copies per node | Result |
 |---|---|---|---|
-| None | 209; 1,065 | 2.0 | RESULT |
+| None | 209; 1,065 | 2.0 | The outcome was not recorded |
+| None, repeated with both fixes below | 151; 1,134 after the start | 1.75 | p99 up to 11.2 s, and back at 481 ms in second 21, without fetches from second 20 on |
 | `--liars silent --loss-per-mille 1` | 254; 1,179 | 1.4 | Back at 401 ms in second 11, without fetches from second 12 on |
 
 The simulator showed two things that sustain themselves: [a follower's lag](bug-follower_never_catches_up.md), whose second fix came after
-these runs, and [a detour](bug-silent_peer_toggles_detour.md). It does not limit a sender's uplink. Nothing above 24 nodes was run, so the
+the other two runs, and [a detour](bug-silent_peer_toggles_detour.md). It does not limit a sender's uplink. Nothing above 24 nodes was run, so the
 collapses at 64, 256 and 1,000 nodes remain unexplained.
