@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::position::compute_intersection;
-use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, RangeId, covers_heights};
+use rivenhall_protocol::{Delivery, DiskUsage, Height, LogIndex, NodeId, RangeId, covers_heights};
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
@@ -18,6 +18,12 @@ use crate::summary::SegmentSummary;
 
 /// S1: a record that no index locates is carried as this many zeros, so that a read has it repaired.
 const LOST_RECORD_BYTES: u64 = 64;
+
+/// A carry file is rewritten once more than this fraction of it is unreferenced, which frees more
+/// than it writes.
+const GARBAGE_DIVISOR: u64 = 2;
+/// G4: the same, if publishes are about to stop and no segment is left to delete.
+const FULL_DISK_GARBAGE_DIVISOR: u64 = 8;
 
 /// Peers release a segment at different times, and each would otherwise cost a manifest.
 const RELEASE_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,8 +74,15 @@ impl Maintainer {
         }
         let disk = self.measure_disk()?;
         let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
-        let remaining_bytes = reserve_bytes.saturating_sub(moved.values().sum());
-        moved.append(&mut self.select_sparse_records(&manifest, remaining_bytes)?);
+        let moved_bytes = moved.values().sum();
+        let is_full = segment.is_none() && disk.is_near_publish_limit(store.committee.limits());
+        let garbage_divisor = if is_full { FULL_DISK_GARBAGE_DIVISOR } else { GARBAGE_DIVISOR };
+        moved.append(&mut self.select_sparse_records(
+            &manifest,
+            garbage_divisor,
+            disk,
+            moved_bytes,
+        )?);
         // A segment's own records may have left no space for the sparse files in an earlier call.
         if !has_garbage && moved.is_empty() {
             return Ok(false);
@@ -170,21 +183,32 @@ impl Maintainer {
         Ok(live)
     }
 
-    /// The records, with their sizes, of carry files that are mostly unreferenced. Moving them
-    /// frees more than it writes.
+    /// The records, with their sizes, of carry files of which more than `1 / garbage_divisor` is
+    /// unreferenced. Also measures what a full disk would free in the other files.
     fn select_sparse_records(
-        &self,
+        &mut self,
         manifest: &Manifest,
-        mut remaining_bytes: u64,
+        garbage_divisor: u64,
+        disk: DiskUsage,
+        moved_bytes: u64,
     ) -> Result<BTreeMap<LogIndex, u64>> {
+        let reserve_bytes = self.get_carry_reserve_bytes(disk.budget_bytes);
+        let mut remaining_bytes = reserve_bytes.saturating_sub(moved_bytes);
         let mut sparse_files = BTreeSet::new();
+        self.carry_garbage_bytes = 0;
         for (number, live_bytes) in manifest.sum_carried_bytes() {
-            if live_bytes <= remaining_bytes
-                && let Some(file) = self.store.directory.open_file(FileName::Carry(number))?
-                && 2 * (Identity::ENCODED_BYTES + live_bytes) < file.get_size_bytes()?
-            {
+            let Some(file) = self.store.directory.open_file(FileName::Carry(number))? else {
+                continue;
+            };
+            let file_bytes = file.get_size_bytes()?;
+            let garbage_bytes = file_bytes.saturating_sub(Identity::ENCODED_BYTES + live_bytes);
+            if live_bytes <= remaining_bytes && garbage_divisor * garbage_bytes > file_bytes {
                 remaining_bytes -= live_bytes;
                 sparse_files.insert(number);
+            } else if live_bytes <= reserve_bytes
+                && FULL_DISK_GARBAGE_DIVISOR * garbage_bytes > file_bytes
+            {
+                self.carry_garbage_bytes += garbage_bytes;
             }
         }
         let records = manifest.carried.iter().filter(|it| sparse_files.contains(&it.1.file_number));

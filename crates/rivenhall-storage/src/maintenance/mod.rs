@@ -92,6 +92,8 @@ pub struct Maintainer {
     overdraft: Option<Overdraft>,
     /// The file system had no space for the last carry file.
     is_carry_blocked: bool,
+    /// G6: the unreferenced space in carry files that is freed before publishes stop.
+    carry_garbage_bytes: u64,
 }
 
 impl Maintainer {
@@ -120,6 +122,7 @@ impl Maintainer {
             next_release_save_at: Duration::ZERO,
             overdraft: Overdraft::find(&store),
             is_carry_blocked: false,
+            carry_garbage_bytes: 0,
             store,
         })
     }
@@ -178,7 +181,7 @@ impl Maintainer {
         report.missing_ranges = ignore_lost(self.list_missing_ranges(&search))?.unwrap_or_default();
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
         report.held = self.held_space.measure_space(&step);
-        report.held.reclaimable_bytes += self.discarded.get_size_bytes();
+        report.held.reclaimable_bytes += self.discarded.get_size_bytes() + self.carry_garbage_bytes;
         report.disk = self.measure_disk()?;
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);

@@ -193,12 +193,9 @@ fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
     assert!(store.is_stalled_at(5800));
 }
 
-/// A nearly full node retires segments whose ranges are still open, and carries them almost whole.
-/// When the fast chains' ranges close, all of those carry files become sparse at once.
-#[test]
-fn nearly_full_node_rewrites_every_sparse_carry_file() {
-    const PAYLOAD_BYTES: [u64; 6] = [6100, 6100, 6100, 12_000, 12_000, 12_000];
-    // Just after the end of a range of each fast chain, in the middle of one of each slow chain.
+/// Six nodes publish one message of `payload_sizes` per round while the seventh is absent. They end just
+/// after a range of each chain with 12,000 bytes, and 12 messages into one of each with 6,100.
+fn run_with_open_ranges(payload_sizes: [u64; 6], disk_budget_bytes: u64) -> Cluster {
     const ROUND_COUNT: u64 = 13 * 11 + 1;
     let limits = Limits {
         max_payload_bytes: 12 << 10,
@@ -206,21 +203,50 @@ fn nearly_full_node_rewrites_every_sparse_carry_file() {
         range_bytes: 128 << 10,
         ..Limits::default()
     };
-    let options = StoreOptions { disk_budget_bytes: 6 << 20, segment_bytes: 48 << 10, ..OPTIONS };
+    let options = StoreOptions { disk_budget_bytes, segment_bytes: 48 << 10, ..OPTIONS };
     let mut cluster = Cluster::with_committee(create_committee(limits), |_| options);
     cluster.run_until_ready();
     cluster.isolate_node(NodeId(6));
     for number in 1..=ROUND_COUNT {
-        for (node, size_bytes) in (0..).zip(PAYLOAD_BYTES) {
+        for (node, size_bytes) in (0..).zip(payload_sizes) {
             let create_payload = |_| vec![1; size_bytes as usize];
             cluster.publish(NodeId(node), &format!("p{node}"), number..=number, create_payload);
         }
         cluster.run_until_delivered();
     }
     cluster.run_idle_steps();
+    cluster
+}
+
+fn sum_carry_bytes(cluster: &Cluster) -> u64 {
     let file_system = &cluster.nodes[0].file_system;
     let names = file_system.list_files().unwrap().into_iter().filter(|it| it.ends_with(".carry"));
-    let carry_bytes: usize = names.map(|name| read_file(file_system, &name).len()).sum();
+    names.map(|name| read_file(file_system, &name).len() as u64).sum()
+}
+
+/// A nearly full node retires segments whose ranges are still open, and carries them almost whole.
+/// When the fast chains' ranges close, all of those carry files become sparse at once.
+#[test]
+fn nearly_full_node_rewrites_every_sparse_carry_file() {
+    const PAYLOAD_BYTES: [u64; 6] = [6100, 6100, 6100, 12_000, 12_000, 12_000];
+    let carry_bytes = sum_carry_bytes(&run_with_open_ranges(PAYLOAD_BYTES, 6 << 20));
     let open_bytes = 3 * (12 * PAYLOAD_BYTES[0] + PAYLOAD_BYTES[3]);
-    assert!((1..2 * open_bytes).contains(&(carry_bytes as u64)), "{carry_bytes} for {open_bytes}");
+    assert!((1..2 * open_bytes).contains(&carry_bytes), "{carry_bytes} for {open_bytes}");
+}
+
+/// Only one of the six chains closes its range, so less than half of each carry file is unreferenced.
+#[test]
+fn g6_garbage_in_carry_files_counts_as_remaining_space_and_is_freed_on_a_full_disk() {
+    let mut cluster = run_with_open_ranges([6100, 6100, 6100, 6100, 6100, 12_000], 5000 << 10);
+    let initial_bytes = sum_carry_bytes(&cluster);
+    let status = cluster.nodes[0].replica.status_view().get_status().retention;
+    let publishable_bytes = status.disk.free_bytes - status.disk.capacity_bytes / 32 * 5;
+    let reclaimable_bytes = status.remaining_bytes - publishable_bytes;
+    assert!(reclaimable_bytes > initial_bytes / 5, "{reclaimable_bytes} of {initial_bytes}");
+
+    cluster.nodes[0].options.disk_budget_bytes = 4550 << 10;
+    cluster.reopen_node(NodeId(0), None);
+    cluster.run_idle_steps();
+    let freed_bytes = initial_bytes.saturating_sub(sum_carry_bytes(&cluster));
+    assert!(freed_bytes > initial_bytes / 5, "freed {freed_bytes} of {initial_bytes}");
 }

@@ -101,6 +101,11 @@ impl DiskUsage {
         self.get_bytes_above(PRESSURE_LIMIT) == 0
     }
 
+    /// G4: whether the space for publishes is at most one unit and a batch of the largest size.
+    pub fn is_near_publish_limit(&self, limits: &Limits) -> bool {
+        self.get_bytes_above(PUBLISH_LIMIT + 1) <= limits.max_batch_bytes as u64
+    }
+
     /// G6: the part of the capacity that publishes may fill.
     pub(super) fn get_holdable_bytes(&self) -> u64 {
         self.capacity_bytes - self.get_unit_bytes() * PUBLISH_LIMIT
