@@ -19,7 +19,8 @@ Found by a model tester that ran the scenarios. The bug is open.
   counted. So the scenario asks for more than the documents promise. It was [sized](shards.md#the-capacity-of-absent-membertoml) before shares existed.
 - **Attempts.** At first none was built. By calculation, rewriting carry files earlier gains under 3 MiB, and dropping the signatures from outlines 1.5 MiB;
   neither suffices alone. A real margin needs outlines without a header per batch, which changes snapshots and the data format.
-  [Garbage in carry files](bug-carry_garbage_is_held.md) is now freed and not charged. The scenario has not passed 5 of 5 runs with that.
+  [Garbage in carry files](bug-carry_garbage_is_held.md) is now freed and not charged. One run on 4 shared cores before that, and
+  one after, certified all messages in large batches and failed with 58 and 25 `OVERLOADED` refusals. Its effect on a quiet machine is unknown.
 - **Against the documents.** With `b` = 1,000, `G` sums to 107 MiB over the run: 78 of shards, 12 of headers, 11 of fingerprints and 6 of
   certificates. That is 1.18 `H`, and the documents promise a firm's share only up to 0.66 `H`. The absence alone takes 0.97 `H`.
   By calculation, a replacement that fills `H` and still passes twice the budget during the absence needs about 224 MiB and 39 s of absence.
