@@ -64,21 +64,23 @@ def test_restored_database_catches_up_and_reuses_no_number(firm: Firm, tmp_path:
 
 
 def test_publisher_needs_every_node_only_if_the_database_may_have_lost_commits(
-    cluster: LocalCluster, firm: Firm
+    tmp_path: Path,
 ) -> None:
     def check_numbers() -> None:
         with firm.connect_database() as connection:
             publisher._check_numbers(connection, Client.connect(firm.profile), "risk")
 
-    firm.run_services(1, "limit fx 500")
-    cluster.kill_node(1)
-    check_numbers()
-    firm.server.kill_server()
-    firm.server.start_server()
-    with pytest.raises(UnavailableError, match="every node of the profile"):
+    cluster = LocalCluster(tmp_path / "cluster", nodes_per_firm=2, consumers=["ledger"])
+    with cluster, Firm(cluster, "firm-0") as firm:
+        firm.run_services(1, "limit fx 500")
+        cluster.kill_node(1)
         check_numbers()
-    cluster.start_node(1)
-    firm.run_services(2, "limit fx 600")
+        firm.server.kill_server()
+        firm.server.start_server()
+        with pytest.raises(UnavailableError, match="every node of the profile"):
+            check_numbers()
+        cluster.start_node(1)
+        firm.run_services(2, "limit fx 600")
 
 
 def test_applied_key_is_not_given_to_another_instruction(restored_firm: Firm) -> None:
