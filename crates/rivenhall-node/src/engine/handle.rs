@@ -32,7 +32,10 @@ pub(crate) struct EngineStopped;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Readiness {
     Starting,
-    Ready,
+    /// It counts as [`Staleness::Behind`] after `expires_at`, because the engine may not be running.
+    Ready {
+        expires_at: Instant,
+    },
     Refusing(RefusalReason),
     /// The node still accepts publishes, since its firm may have no other.
     Stale(Staleness),
@@ -40,9 +43,9 @@ pub(crate) enum Readiness {
 }
 
 impl Readiness {
-    pub(super) fn from_replica(replica: &Replica) -> Self {
-        match (replica.status_view().find_outage(), replica.status_view().get_freshness().staleness)
-        {
+    pub(super) fn from_replica(replica: &Replica, clock_origin: Instant) -> Self {
+        let freshness = replica.status_view().get_freshness();
+        match (replica.status_view().find_outage(), freshness.staleness) {
             // Each cause precedes its effect: a full file system stalls the log, and a node with a
             // stalled log loses its peers.
             (Some(reason @ RefusalReason::DiskFull { .. }), _) => Self::Refusing(reason),
@@ -50,17 +53,20 @@ impl Readiness {
                 Self::Stale(staleness)
             }
             (Some(reason), _) => Self::Refusing(reason),
-            (None, None) => Self::Ready,
+            (None, None) => Self::Ready { expires_at: clock_origin + freshness.expires_at },
         }
     }
 
     /// Whether a publish can get its receipt now.
     pub(crate) fn can_publish(&self) -> bool {
-        matches!(self, Self::Ready | Self::Stale(Staleness::Behind | Staleness::Unverified { .. }))
+        matches!(
+            self,
+            Self::Ready { .. } | Self::Stale(Staleness::Behind | Staleness::Unverified { .. })
+        )
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        *self == Self::Ready
+        matches!(*self, Self::Ready { expires_at } if Instant::now() <= expires_at)
     }
 }
 
@@ -68,7 +74,8 @@ impl fmt::Display for Readiness {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Starting => write!(formatter, "the node is starting"),
-            Self::Ready => write!(formatter, "ready"),
+            Self::Ready { .. } if self.is_ready() => write!(formatter, "ready"),
+            Self::Ready { .. } => write!(formatter, "{}", Staleness::Behind),
             Self::Refusing(reason) => write!(formatter, "{reason}"),
             Self::Stale(staleness) => write!(formatter, "{staleness}"),
             Self::Stopped => write!(formatter, "{EngineStopped}"),
@@ -186,8 +193,9 @@ impl EngineHandle {
     ) -> Result<(Option<Staleness>, Option<Duration>), EngineStopped> {
         let freshness =
             self.inspect_replica(|replica| replica.status_view().get_freshness()).await?;
-        let lag = freshness.verified_at.map(|time| (self.clock_origin + time).elapsed());
-        Ok((freshness.staleness, lag))
+        let now = self.clock_origin.elapsed();
+        let lag = freshness.verified_at.map(|time| now.saturating_sub(time));
+        Ok((freshness.staleness.or((now > freshness.expires_at).then_some(Staleness::Behind)), lag))
     }
 
     pub(crate) async fn get_dissemination_status(

@@ -276,12 +276,16 @@ impl Engine {
     }
 
     fn publish_readiness(&self) {
-        let readiness = Readiness::from_replica(&self.replica);
+        let readiness = Readiness::from_replica(&self.replica, self.clock_origin);
         if *self.readiness.borrow() != readiness {
             if let Readiness::Refusing(reason @ RefusalReason::DiskFull { .. }) = &readiness {
                 tracing::error!("refusing publishes: {reason}");
             }
-            self.readiness.send_replace(readiness);
+            // A new expiry wakes no subscription, unless one may have seen the previous one pass.
+            self.readiness.send_if_modified(|current| {
+                let previous = std::mem::replace(current, readiness);
+                !(previous.is_ready() && current.is_ready())
+            });
         }
     }
 }

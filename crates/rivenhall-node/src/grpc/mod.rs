@@ -13,6 +13,7 @@ mod consumers;
 mod deliveries;
 mod dispatcher;
 mod filter_budget;
+mod health;
 mod lag_probe;
 mod matcher;
 mod pattern_index;
@@ -33,20 +34,18 @@ mod tls;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rivenhall_api::proto::broadcast_service_server::{BroadcastServiceServer, SERVICE_NAME};
+use rivenhall_api::proto::broadcast_service_server::BroadcastServiceServer;
 use rivenhall_api::{get_max_request_bytes, proto};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 use tonic::service::Routes;
-use tonic_health::ServingStatus;
-use tonic_health::server::{HealthReporter, health_reporter};
+use tonic_health::pb::health_server::HealthServer;
 
 use self::connection::ConnectionServer;
 use self::dispatcher::Dispatcher;
+use self::health::HealthService;
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
-use crate::engine::Readiness;
 use crate::error::Result;
 use crate::listener::Listener;
 use crate::monitor::{Monitor, NodeContext};
@@ -75,12 +74,7 @@ pub(crate) async fn serve(
     supervisor: Supervisor,
 ) {
     let NodeContext { committee, node, engine, store, trust, .. } = monitor.context.clone();
-    let (reporter, health) = health_reporter();
-    let readiness = engine.watch_ready();
-    // tonic-health starts as SERVING.
-    set_health(&reporter, false).await;
-    supervisor.spawn_service("gRPC health", report_health(reporter, readiness));
-
+    let health = HealthServer::new(HealthService(engine.watch_ready()));
     let dispatcher = Dispatcher::start(&store, engine.watch_deliveries(), &supervisor);
     let service = NodeService {
         committee,
@@ -118,20 +112,4 @@ fn create_routes(service: NodeService) -> Routes {
     Routes::new(server)
         .add_service(configure_reflection().build_v1().expect("the descriptors are generated"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are generated"))
-}
-
-async fn report_health(reporter: HealthReporter, mut readiness: watch::Receiver<Readiness>) {
-    let mut is_ready = false;
-    while readiness.wait_for(|readiness| readiness.is_ready() != is_ready).await.is_ok() {
-        is_ready = !is_ready;
-        set_health(&reporter, is_ready).await;
-    }
-}
-
-async fn set_health(reporter: &HealthReporter, is_ready: bool) {
-    let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
-    // The empty name stands for the whole server.
-    for service_name in ["", SERVICE_NAME] {
-        reporter.set_service_status(service_name, status).await;
-    }
 }

@@ -12,7 +12,7 @@ use super::broadcast::tally::{Tally, select_height};
 use super::outbox::Outbox;
 use super::probes::Prober;
 use crate::state::DurableState;
-use crate::{Height, LogIndex, NodeId, PeerMessage};
+use crate::{Committee, Height, LogIndex, NodeId, PeerMessage};
 
 /// Readiness and a subscriber's idle timeout wait for two ticks.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,6 +46,9 @@ pub struct Freshness {
     /// The node has durably delivered everything that `f+1` peers had reported by this time, and
     /// everything that `q-1` peers had delivered.
     pub verified_at: Option<Duration>,
+    /// A current node is [`Staleness::Behind`] after this time, even if the replica has not advanced
+    /// since, as during a pause of its process.
+    pub expires_at: Duration,
 }
 
 /// What a peer has sent since it connected.
@@ -109,7 +112,8 @@ impl FreshnessTracker {
         self.next_tick_at
     }
 
-    pub(super) fn get_freshness(&self, quorum: usize) -> Freshness {
+    pub(super) fn get_freshness(&self, committee: &Committee) -> Freshness {
+        let quorum = committee.quorum();
         let staleness = if self.stall_duration >= STALE_THRESHOLD {
             Some(Staleness::DiskStalled)
         } else if self.is_caught_up && self.prober.is_confirmed {
@@ -121,7 +125,13 @@ impl FreshnessTracker {
         } else {
             Some(Staleness::Behind)
         };
-        Freshness { staleness, verified_at: self.verified_at.min(self.prober.confirmed_at) }
+        let check_deadline = (self.check.as_ref())
+            .map_or(Duration::MAX, |it| it.started_at + STALE_THRESHOLD + committee.repair_delay());
+        Freshness {
+            staleness,
+            verified_at: self.verified_at.min(self.prober.confirmed_at),
+            expires_at: self.prober.get_expiry(committee).unwrap_or_default().min(check_deadline),
+        }
     }
 
     pub(super) fn advance(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::position::is_within;
-use crate::{CheckRound, Height, LogIndex, NodeId, PeerMessage, Probe};
+use crate::{CheckRound, Committee, Height, LogIndex, NodeId, PeerMessage, Probe};
 
 /// Up to 128 nodes. At 1,000 nodes it is 4 s.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -102,10 +102,14 @@ impl Prober {
             self.confirmed_at = times.into_iter().chain([now]).nth_back(committee.quorum() - 1);
         }
         self.sample.get_or_insert_with(|| (state.last_index(), state.get_position()));
+        self.is_confirmed = self.get_expiry(committee).is_some_and(|time| now <= time);
+    }
+
+    /// Until when `confirmed_at` is recent.
+    pub(super) fn get_expiry(&self, committee: &Committee) -> Option<Duration> {
         let max_age =
             if self.is_confirmed { STALE_AGE + committee.repair_delay() } else { CURRENT_AGE };
-        self.is_confirmed =
-            self.confirmed_at.is_some_and(|time| now <= time + max_age + committee.repair_delay());
+        Some(self.confirmed_at? + max_age + committee.repair_delay())
     }
 
     /// D1: a time that `f+1` peers' clocks had not passed, so that liars alone cannot lower it.

@@ -87,7 +87,7 @@ impl<'a> StatusView<'a> {
     /// C1, as of the last call of [`Self::advance`].
     pub fn get_freshness(self) -> Freshness {
         let Replica { freshness, state, .. } = self.0;
-        freshness.get_freshness(state.committee().quorum())
+        freshness.get_freshness(state.committee())
     }
 
     pub fn get_dissemination_status(self) -> DisseminationStatus {

@@ -157,3 +157,14 @@ fn c1_node_behind_silent_or_slow_links_verifies_nothing_and_becomes_stale() {
         assert_eq!(get_freshness(&cluster).staleness, None);
     }
 }
+
+#[test]
+fn c1_freshness_expires_only_if_the_replica_stops_advancing() {
+    let mut node = create_current_node(&Fixture::new());
+    for _ in 0..100 {
+        node.run_for(70 * MILLISECOND);
+        let freshness = node.replica.status_view().get_freshness();
+        assert!(freshness.expires_at > node.now + 2 * SECOND);
+        assert!(freshness.expires_at <= freshness.verified_at.unwrap() + 6 * SECOND);
+    }
+}

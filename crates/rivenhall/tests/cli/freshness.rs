@@ -1,13 +1,19 @@
 //! C1 with real processes: no command takes a node that is behind for a current one.
 
 use std::process::Stdio;
+use std::time::Duration;
 
+use futures::future::join_all;
+use rivenhall_api::Connector;
+use rivenhall_api::proto::{GetStatusRequest, SubscribeRequest};
+use rustix::process::Signal;
 use serde_json::Value;
 use tokio::process::{Child, Command};
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Workspace};
 use crate::monitoring::{send_request, wait_for_metric};
-use crate::process::{BINARY_PATH, FAILED, assert_contains, get_column};
+use crate::process::{BINARY_PATH, FAILED, assert_contains, get_column, send_signal};
 
 const STALL_FILE: &str = "stall";
 
@@ -67,4 +73,37 @@ async fn idle_timeout_fails_on_a_node_with_an_empty_disk_that_cannot_catch_up() 
     cluster.wait_for_status(0, "current", false).await;
     let result = cluster.run("subscribe --profile node-0/client.toml --idle-timeout 100ms").await;
     result.expect_failure(FAILED, &["no node is reachable and current", "no quorum"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_during_a_pause_find_the_node_neither_ready_nor_current() {
+    const REQUEST_COUNT: usize = 8;
+    let cluster = Cluster::start().await;
+    let connector = Connector::load(cluster.get_path("node-0/client.toml")).unwrap();
+    let client = connector.connect(&connector.endpoints()[0]).await.unwrap();
+    cluster.wait_for_status(0, "ready", true).await;
+    send_signal(cluster.node_pids[0], Signal::STOP);
+    cluster.publish("node-2", "", "order").await.expect_success();
+    for node in 1..4 {
+        cluster.kill_node(node).await;
+    }
+    sleep(Duration::from_secs(6)).await;
+
+    let list_positive_responses = async |_| {
+        let (mut status_client, mut subscriber) = (client.clone(), client.clone());
+        let (probe, status, stream) = tokio::join!(
+            send_request(&cluster, "GET /readyz"),
+            status_client.get_status(GetStatusRequest { availability_only: true }),
+            subscriber.subscribe(SubscribeRequest::default()),
+        );
+        let status = status.unwrap().into_inner();
+        let response = stream.unwrap().into_inner().message().await.unwrap().unwrap();
+        [probe.contains(" 200 OK"), status.ready, status.current, response.ready]
+    };
+    let resume_node = async {
+        sleep(Duration::from_millis(300)).await;
+        send_signal(cluster.node_pids[0], Signal::CONT);
+    };
+    let requests = join_all((0..REQUEST_COUNT).map(list_positive_responses));
+    assert_eq!(tokio::join!(requests, resume_node).0, [[false; 4]; REQUEST_COUNT]);
 }
