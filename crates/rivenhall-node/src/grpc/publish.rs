@@ -257,19 +257,28 @@ impl PublishStream {
 
     async fn compare_retry(
         &mut self,
-        comparison: Comparison,
+        mut comparison: Comparison,
         responses: &ResponseSender,
     ) -> Result<(), Status> {
-        let resolve = move |store: &StoreReader| store.resolve_comparison(&comparison);
-        let ((receipts, refusal), _) = read_store(&self.service, responses, resolve).await?;
-        match refusal {
-            Some(refusal) => {
-                self.end_before(refusal.first_number, Some(Ok(encode_refusal(refusal))))
+        let mut deliveries = self.service.engine.watch_deliveries();
+        loop {
+            deliveries.mark_unchanged();
+            let remaining = comparison.clone();
+            let resolve = move |store: &StoreReader| store.resolve_comparison(&remaining);
+            let ((receipts, refusal), _) = read_store(&self.service, responses, resolve).await?;
+            comparison.remove_prefix(receipts.len());
+            self.unsent_receipts = receipts.into();
+            if let Some(refusal) = refusal {
+                self.end_before(refusal.first_number, Some(Ok(encode_refusal(refusal))));
+                return Ok(());
+            } else if comparison.fingerprints.is_empty() {
+                self.session.resume();
+                return Ok(());
             }
-            None => self.session.resume(),
+            // B9: the next message waits for a confirmation.
+            self.send_receipts(responses).await?;
+            deliveries.changed().await.map_err(|_| EngineStopped)?;
         }
-        self.unsent_receipts = receipts.into();
-        Ok(())
     }
 
     /// Stops reading requests, and expects receipts only for the numbers below `end_number`.

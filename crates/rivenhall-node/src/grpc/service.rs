@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MessageId, NodeId, Phase,
+    Committee, Cursor, EquivocationProof, InvalidInput, NodeId, Phase, ProducerName,
+    ProducerProgress,
 };
 use rivenhall_storage::StoreReader;
 use tokio::time::timeout;
@@ -64,20 +65,32 @@ impl NodeService {
         Ok(false)
     }
 
-    /// B9: waits until clients may learn of the delivered messages `ids`.
-    async fn wait_until_confirmed(&self, ids: &[MessageId]) -> Result<(), Status> {
+    /// B9: waits until clients may learn the producer's `delivered_number`.
+    async fn wait_until_confirmed(
+        &self,
+        producer: ProducerName,
+        progress: &ProducerProgress,
+    ) -> Result<(), Status> {
+        let (number, ids) = (progress.delivered_number, progress.last_messages.clone());
         let mut deliveries = self.engine.watch_deliveries();
         let is_confirmed = |_: &()| {
             let confirmed = self.store.get_delivered_cursor();
             ids.iter().all(|&id| confirmed.covers(id))
         };
         let result = timeout(CONFIRMATION_TIMEOUT, deliveries.wait_for(is_confirmed)).await;
-        result.ok().and_then(Result::ok).map(drop).ok_or_else(|| {
-            Status::unavailable(
+        if result.is_ok_and(|result| result.is_ok()) {
+            return Ok(());
+        }
+        // The unconfirmed messages may all be of other producers.
+        let store = self.store.to_local();
+        let read = move || store.is_number_confirmed(&producer, number, &ids);
+        match self.supervisor.spawn_blocking(read).await {
+            Ok(Ok(true)) => Ok(()),
+            _ => Err(Status::unavailable(
                 "no quorum has reported the delivery of the producer's last messages; retry, or \
                  use another node",
-            )
-        })
+            )),
+        }
     }
 
     pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
@@ -131,11 +144,11 @@ impl BroadcastService for NodeService {
         let node = *self.committee.get_firm_nodes(&firm).first().ok_or_else(|| {
             reject_input(InvalidInput::new("firm", &firm, "it is not in the committee"))
         })?;
-        let producer = producer.parse().map_err(reject_input)?;
+        let producer: ProducerName = producer.parse().map_err(reject_input)?;
         self.check_active_phase().await?;
         let is_confirmed = self.wait_until_verified().await?;
-        let progress = self.engine.get_producer_progress(node, producer).await?;
-        self.wait_until_confirmed(&progress.last_messages).await?;
+        let progress = self.engine.get_producer_progress(node, producer.clone()).await?;
+        self.wait_until_confirmed(producer, &progress).await?;
         Ok(Response::new(proto::GetProducerResponse {
             delivered_sequence: progress.delivered_number,
             acked_sequence: progress.acked_number,

@@ -2,8 +2,11 @@
 
 mod backpressure;
 mod cluster;
+mod confirmation;
 mod connection;
+mod copies;
 mod filters;
+mod interceptor;
 mod invalid_input;
 mod permissions;
 mod publish;

@@ -112,6 +112,12 @@ impl Comparison {
     /// D6: no check has confirmed the node's next number.
     pub const UNCONFIRMED_NUMBER: u64 = 0;
 
+    /// Removes the first `count` messages, which have their receipts.
+    pub fn remove_prefix(&mut self, count: usize) {
+        self.first_number += count as u64;
+        self.fingerprints.drain(..count);
+    }
+
     /// The refusal of `first_number`, whose content is not known to be equal.
     pub fn to_refusal(&self, first_number: u64, reason: RefusalReason) -> Refusal {
         let (next_number, reason) = match reason {

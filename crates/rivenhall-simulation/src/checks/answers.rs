@@ -31,10 +31,8 @@ pub(crate) fn check_conflict(
 ) {
     let Machine { is_faulty: false, node, log, .. } = &world.machines[machine] else { return };
     let (history, firm) = (&world.history, world.committee.firm_name(*node));
-    let confirmed = history.to_confirmed_cursor(log);
     let mut batches = (world.committee.get_firm_nodes(firm).iter())
-        .flat_map(|&chain| history.list_delivered(chain, log.delivered[chain.index()]))
-        .filter(|it| it.header().last_sequence() <= confirmed.get(it.header().sender));
+        .flat_map(|&chain| history.list_delivered(chain, log.delivered[chain.index()]));
     assert!(
         history.get_highest_number(&log.delivered, firm, producer.as_str()) >= number
             && !batches.any(|batch| batch.fingerprints().contains(&submitted)),

@@ -309,19 +309,23 @@ pub(crate) fn handle_session_event(
         SessionEvent::Compare(comparison) => {
             let delay = world.random.draw_duration(50 * MICROSECOND..=20 * MILLISECOND);
             world.schedule_task(process, delay, move |world| {
-                compare_retry(world, process, session, &comparison);
+                compare_retry(world, process, session, comparison);
             });
         }
     }
 }
 
 /// The part of the node's publish task.
-fn compare_retry(world: &mut World, id: ProcessId, session: SessionId, comparison: &Comparison) {
-    let result = world.get_process(id).reader.resolve_comparison(comparison);
+fn compare_retry(world: &mut World, id: ProcessId, session: SessionId, mut comparison: Comparison) {
+    let result = world.get_process(id).reader.resolve_comparison(&comparison);
     let Some((receipts, refusal)) = checks::check_read(world, id.machine, result) else { return };
+    comparison.remove_prefix(receipts.len());
     handle_session_event(world, id, session, SessionEvent::Certified(receipts));
     match refusal {
         Some(refusal) => handle_session_event(world, id, session, SessionEvent::Refused(refusal)),
+        None if !comparison.fingerprints.is_empty() => {
+            handle_session_event(world, id, session, SessionEvent::Compare(comparison));
+        }
         None => world.pass_input(id, |replica, _| replica.resume_session(session)),
     }
 }

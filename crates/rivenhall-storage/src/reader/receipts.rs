@@ -9,23 +9,38 @@ use rivenhall_protocol::{
 };
 
 use super::StoreReader;
+use super::subscription::get_last_id;
 use crate::archive::Chunk;
-use crate::error::{Result, ignore_deleted};
+use crate::error::{Result, StorageError, ignore_deleted};
 use crate::summary::ProducerHash;
 
 impl StoreReader {
     /// A used number gets its original receipt only if the content is equal. The session ends with
     /// the refusal, or resumes if there is none.
+    ///
+    /// B9: a message with neither depends on an unconfirmed delivery. The caller repeats the
+    /// comparison from that message on, once [`Self::get_delivered_cursor`] has changed.
     pub fn resolve_comparison(
         &self,
         comparison: &Comparison,
     ) -> Result<(Vec<Receipt>, Option<Refusal>)> {
+        let (producer, first_number) = (comparison.producer.clone(), comparison.first_number);
+        // This precedes the search, which therefore finds every delivery that is not listed.
+        let unconfirmed = self.list_unconfirmed_runs(&producer, |it| it.is_own_firm)?;
+        let find_unconfirmed = |numbers| find_lowest_number(&unconfirmed, numbers);
+        if let Some(number) = find_unconfirmed(get_numbers(comparison)) {
+            let confirmed_count = (number - first_number) as usize;
+            return Ok((self.find_confirmed_prefix(comparison, confirmed_count)?, None));
+        }
         let receipts = self.find_receipts(comparison)?;
-        if receipts.len() == comparison.fingerprints.len() {
+        // A refusal names `next_number`, and so reveals its predecessor.
+        let highest_number = comparison.next_number.saturating_sub(1);
+        if receipts.len() == comparison.fingerprints.len()
+            || find_unconfirmed(highest_number..=highest_number).is_some()
+        {
             return Ok((receipts, None));
         }
-        let (producer, number) =
-            (comparison.producer.clone(), comparison.first_number + receipts.len() as u64);
+        let number = first_number + receipts.len() as u64;
         let reason = if self.retains_every_use(&producer, number)? {
             RefusalReason::SequenceConflict { producer, number }
         } else {
@@ -38,16 +53,73 @@ impl StoreReader {
     /// Returns receipts for the longest prefix of `comparison.fingerprints` in which each equals
     /// the fingerprint of a retained message with that number.
     pub fn find_receipts(&self, comparison: &Comparison) -> Result<Vec<Receipt>> {
-        let Some(last_offset) = (comparison.fingerprints.len() as u64).checked_sub(1) else {
-            return Ok(Vec::new());
-        };
-        let numbers = comparison.first_number..=comparison.first_number.saturating_add(last_offset);
         let mut receipts = vec![None; comparison.fingerprints.len()];
-        self.search_runs(&comparison.producer, numbers, |batch, run| {
-            compare_run(comparison, batch, run, &mut receipts);
-            receipts.iter().all(Option::is_some)
-        })?;
+        if !receipts.is_empty() {
+            let visit = create_run_visitor(comparison, &mut receipts);
+            self.search_runs(&comparison.producer, get_numbers(comparison), visit)?;
+        }
         Ok(receipts.into_iter().map_while(|receipt| receipt).collect())
+    }
+
+    /// Like [`Self::find_receipts`], but searches the archive only for the first `confirmed_count`
+    /// messages. A later one can have a confirmed copy (D3), which is then recent.
+    fn find_confirmed_prefix(
+        &self,
+        comparison: &Comparison,
+        confirmed_count: usize,
+    ) -> Result<Vec<Receipt>> {
+        let mut receipts = vec![None; comparison.fingerprints.len()];
+        let visit = create_run_visitor(comparison, &mut receipts);
+        match self.to_local().search_runs(&comparison.producer, get_numbers(comparison), visit) {
+            Err(StorageError::NotLocal) if receipts[..confirmed_count].contains(&None) => {
+                let fingerprints = comparison.fingerprints[..confirmed_count].to_vec();
+                self.find_receipts(&Comparison { fingerprints, ..comparison.clone() })
+            }
+            Ok(_) | Err(StorageError::NotLocal) => {
+                Ok(receipts.into_iter().map_while(|receipt| receipt).collect())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// B9: whether clients may learn that `number` of `producer` is delivered. `last_ids` are the last
+    /// delivered messages of the chains that can have it.
+    pub fn is_number_confirmed(
+        &self,
+        producer: &ProducerName,
+        number: u64,
+        last_ids: &[MessageId],
+    ) -> Result<bool> {
+        let logged = self.get_logged_cursor();
+        let is_listed = |delivery: &Delivery| last_ids.iter().any(|id| id.sender == delivery.chain);
+        let unconfirmed = self.list_unconfirmed_runs(producer, is_listed)?;
+        Ok(last_ids.iter().all(|&id| logged.covers(id))
+            && find_lowest_number(&unconfirmed, number..=number).is_none())
+    }
+
+    /// B9: the runs of `producer` in the unconfirmed deliveries of the chains that pass `is_in_firm`.
+    fn list_unconfirmed_runs(
+        &self,
+        producer: &ProducerName,
+        is_in_firm: impl Fn(&Delivery) -> bool,
+    ) -> Result<Vec<ProducerRun>> {
+        let (key, mut runs) = (producer.to_key(), Vec::new());
+        let mut visited = self.get_delivered_cursor();
+        visited.merge(&self.get_floor_cursor());
+        for last_id in self.get_logged_cursor().entries() {
+            while !visited.covers(last_id) {
+                let sequence = visited.get(last_id.sender);
+                let delivery = self.find_delivery(last_id.sender, |it| it.sequence > sequence);
+                let Some(delivery) =
+                    ignore_deleted(delivery)?.flatten().filter(|it| is_in_firm(it))
+                else {
+                    break;
+                };
+                runs.extend(delivery.producers.iter().filter(|run| run.producer == key));
+                visited.advance(get_last_id(&delivery));
+            }
+        }
+        Ok(runs)
     }
 
     /// Whether every delivered message with `number` is retained. Two contents can share a number
@@ -113,6 +185,31 @@ impl StoreReader {
             return Ok(false);
         }
         self.get_archive()?.search_runs(key, &numbers, |chunk, runs| visit_runs(Some(chunk), runs))
+    }
+}
+
+fn get_numbers(comparison: &Comparison) -> RangeInclusive<u64> {
+    let end_number = comparison.first_number.saturating_add(comparison.fingerprints.len() as u64);
+    comparison.first_number..=end_number.saturating_sub(1)
+}
+
+/// The lowest of `numbers` that is in one of `runs`.
+fn find_lowest_number(runs: &[ProducerRun], numbers: RangeInclusive<u64>) -> Option<u64> {
+    let find_in_run = |run: &ProducerRun| {
+        let number = run.first_number.max(*numbers.start());
+        (number <= run.last_number().min(*numbers.end())).then_some(number)
+    };
+    runs.iter().filter_map(find_in_run).min()
+}
+
+/// For [`StoreReader::search_runs`]. The search ends once `receipts` is complete.
+fn create_run_visitor(
+    comparison: &Comparison,
+    receipts: &mut [Option<Receipt>],
+) -> impl FnMut(&VerifiedBatch, &ProducerRun) -> bool {
+    move |batch, run| {
+        compare_run(comparison, batch, run, receipts);
+        receipts.iter().all(Option::is_some)
     }
 }
 

@@ -45,4 +45,5 @@ fn b9_no_read_shows_an_unconfirmed_delivery_also_after_a_restart() {
         assert_confirmed_prefix(&store, &restarted.reader);
     }
     assert!(hidden_count > 0);
+    assert_eq!(assert_confirmed_prefix(&store, &store.reader), 0, "HISTORY ends unconfirmed");
 }

@@ -19,6 +19,8 @@ use crate::wire::PeerMessage;
 /// R4: beyond this many per chain, all unconfirmed deliveries are confirmed together.
 const MAX_DELIVERIES_PER_CHAIN: usize = 1024;
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+/// Once a delivery has lacked its reports this long, the store compares what is confirmed.
+const COMPARISON_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A delivered batch with messages.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,8 @@ pub(crate) struct Confirmations {
     receipts: BTreeMap<MessageId, (SessionId, Vec<Receipt>)>,
     /// At most one per session. From the end of its step on, each has the messages that it waits for.
     comparisons: Vec<(SessionId, Comparison, Option<Vec<MessageId>>)>,
+    /// Whether [`COMPARISON_TIMEOUT`] has passed.
+    is_stalled: bool,
 }
 
 impl Confirmations {
@@ -130,7 +134,8 @@ impl Confirmations {
     }
 
     /// Removes the events that reveal only confirmed messages. A comparison follows the earlier
-    /// receipts of its session, because it waits for their chain too.
+    /// receipts of its session, because it waits for their chain too. Its own messages may be
+    /// confirmed long before the rest of that chain, which only the store knows.
     fn take_events(&mut self, state: &DurableState) -> Vec<Output> {
         let mut outputs = Vec::new();
         while let Some(entry) =
@@ -139,10 +144,13 @@ impl Confirmations {
             let (id, receipts) = entry.remove();
             outputs.push(Output::Session(id, SessionEvent::Certified(receipts)));
         }
-        let is_confirmed = |(_, comparison, ids): &mut (_, Comparison, Option<Vec<_>>)| {
-            let list_ids = || state.list_last_messages(state.node(), comparison.producer.to_key());
-            ids.get_or_insert_with(list_ids).iter().all(|&id| state.is_confirmed(id))
-        };
+        let is_confirmed =
+            |(session, comparison, ids): &mut (SessionId, Comparison, Option<Vec<_>>)| {
+                let list_ids =
+                    || state.list_last_messages(state.node(), comparison.producer.to_key());
+                ids.get_or_insert_with(list_ids).iter().all(|&id| state.is_confirmed(id))
+                    || (self.is_stalled && self.receipts.values().all(|it| it.0 != *session))
+            };
         for (id, comparison, _) in self.comparisons.extract_if(.., is_confirmed) {
             outputs.push(Output::Session(id, SessionEvent::Compare(comparison)));
         }
@@ -210,6 +218,8 @@ impl ReportFetcher {
         let blocking = outbox.confirmations.get_blocking_delivery();
         let batch = blocking.map(|it| (it.last_id.sender, it.height));
         self.wait.take_if(|wait| Some(wait.batch) != batch);
+        outbox.confirmations.is_stalled =
+            self.wait.is_some_and(|wait| now >= wait.started_at + COMPARISON_TIMEOUT);
         let Some(batch @ (chain, height)) = batch else { return };
         let timeout = peers.get_failure_timeout() + peers.input_delay();
         let request_at = now + timeout;
