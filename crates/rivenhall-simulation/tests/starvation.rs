@@ -9,9 +9,8 @@ const REGIONS: [usize; 10] = [0, 1, 0, 1, 0, 1, 0, 1, 0, 1];
 const SLOW_NODE: NodeId = NodeId(9);
 /// What receiving the load takes by the simulator's costs. Relaying takes as much again.
 const RECEIVING_CORES: f64 = 0.085;
-/// B9: what the reports add to the p99, without and with a queue at the slow node.
+/// B9: what the reports add to the p99.
 const CONFIRMATION_MS: u128 = 80;
-const QUEUED_CONFIRMATION_MS: u128 = 185;
 
 /// `capacities` has the seconds from which the slow node has a multiple of `RECEIVING_CORES`.
 fn create_run(duration_seconds: u64, capacities: &[(u64, f64)]) -> LatencyRun {
@@ -46,8 +45,13 @@ fn measure_seconds(run: &LatencyRun) -> (Vec<u128>, f64) {
 fn starved_node_gives_up_relaying_before_it_falls_behind() {
     let (latencies_ms, _) = measure_seconds(&create_run(6, &[(1, 1.15)]));
     assert!(latencies_ms[1] > latencies_ms[0] * 5 / 4, "the CPU limit caused no queue");
-    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 600 + QUEUED_CONFIRMATION_MS));
-    assert!(latencies_ms[5] < latencies_ms[0] * 5 / 4);
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 600 + CONFIRMATION_MS));
+    // Later messages of the first second are in flight when the limit starts.
+    let baseline_run =
+        LatencyRun { duration: Duration::from_secs(1), ..create_run(6, &[(1, 1.15)]) };
+    let completions = baseline_run.measure_load().completions;
+    let baseline = compute_p99(completions.iter().filter(|it| it.published_at.as_millis() < 700));
+    assert!(latencies_ms[5] - CONFIRMATION_MS < (baseline.as_millis() - CONFIRMATION_MS) * 5 / 4);
 }
 
 /// Three seconds at half of the needed CPU leave a backlog that takes 1.5 s at twice as much.
@@ -91,15 +95,14 @@ fn flood_of_a_liar_is_slowed_by_its_peers_acks() {
     run.coalition.members.extend(run.flooding_node);
     let (latencies_ms, _) = measure_seconds(&run);
     assert!(latencies_ms[2] > latencies_ms[1], "the flood caused no queue");
-    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + QUEUED_CONFIRMATION_MS));
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + CONFIRMATION_MS));
     assert!(latencies_ms[11] < 200 + CONFIRMATION_MS);
 }
 
 #[test]
 fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
     let (latencies_ms, _) = measure_seconds(&create_flood_run());
-    let is_queued = latencies_ms[2..9].iter().any(|&it| it > latencies_ms[1] * 5 / 4);
-    assert!(is_queued, "the flood caused no queue");
-    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + QUEUED_CONFIRMATION_MS));
+    assert!(latencies_ms[2] > latencies_ms[1] * 5 / 4, "the flood caused no queue");
+    assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + CONFIRMATION_MS));
     assert!(latencies_ms[11] < 200 + CONFIRMATION_MS);
 }

@@ -233,3 +233,15 @@ fn closed_session_drops_queued_messages_but_not_sent_ones() {
         (2, 0)
     );
 }
+
+#[test]
+fn d5_message_without_an_acked_predecessor_is_refused_with_the_next_free_number() {
+    let (fixture, mut node) = create_sender();
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
+    node.submit_numbers(1, 3..=3, "a");
+    node.run_for(Node::DEPENDENCY_TIMEOUT - SECOND);
+    assert_eq!(node.take_events(1), []);
+    node.run_for(2 * SECOND);
+    assert_eq!(node.take_events(1), create_refusal(3, 2, RefusalReason::SequenceGap));
+    assert_eq!(count_sent_messages(&node), 0);
+}
