@@ -152,7 +152,7 @@ impl BroadcastService for NodeService {
         Ok(Response::new(proto::GetProducerResponse {
             delivered_sequence: progress.delivered_number,
             acked_sequence: progress.acked_number,
-            next_sequence: is_confirmed.then_some(progress.acked_number + 1),
+            next_sequence: is_confirmed.then_some(progress.next_number),
         }))
     }
 

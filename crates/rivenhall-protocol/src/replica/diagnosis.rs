@@ -49,6 +49,8 @@ pub struct MemberDiagnosis {
 pub struct ProducerProgress {
     pub delivered_number: u64,
     pub acked_number: u64,
+    /// D6: the number that a publish can have next.
+    pub next_number: u64,
     /// B9: a client may learn `delivered_number` once these messages are confirmed.
     pub last_messages: Vec<MessageId>,
 }
@@ -57,7 +59,9 @@ impl ProducerProgress {
     pub(super) fn new(node: NodeId, producer: &ProducerName, state: &DurableState) -> Self {
         let key = producer.to_key();
         let senders = state.committee().get_firm_of(node).iter();
+        let used_numbers = senders.clone().map(|&sender| state.get_used_number(sender, key));
         Self {
+            next_number: used_numbers.fold(0, u64::max) + 1,
             delivered_number: state.get_delivered_number(node, key),
             acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
                 .fold(0, u64::max),

@@ -45,19 +45,22 @@ impl DurableState {
         !is_reuse_found
     }
 
-    /// D6: the producer's highest number that this node has acked on the chains of the siblings of
-    /// `node`. A forked or superseded batch counts only once delivered, which it may never be.
+    /// D6: the producer's highest used number on the chains of the siblings of `node`.
     pub(crate) fn get_sibling_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
-        let get_number = |sibling| {
-            let chain = self.get_chain(sibling);
-            let is_superseded = chain.acked_tip().incarnation < self.get_incarnation(sibling);
-            if chain.evidence.is_some() || is_superseded {
-                chain.get_delivered_number(producer)
-            } else {
-                chain.get_acked_number(producer)
-            }
-        };
-        self.committee.list_siblings(node).map(get_number).fold(0, u64::max)
+        let siblings = self.committee.list_siblings(node);
+        siblings.map(|sibling| self.get_used_number(sibling, producer)).fold(0, u64::max)
+    }
+
+    /// D6: the producer's highest number that this node has acked on the chain of `sender`. A forked
+    /// batch counts only once delivered, which it may never be. A superseded one counts until the
+    /// opening certifies or drops it (S5).
+    pub(crate) fn get_used_number(&self, sender: NodeId, producer: ProducerKey) -> u64 {
+        let chain = self.get_chain(sender);
+        if chain.evidence.is_some() {
+            chain.get_delivered_number(producer)
+        } else {
+            chain.get_acked_number(producer)
+        }
     }
 
     /// D3: whether all delivered copies of the batch's messages are known. Otherwise a search is

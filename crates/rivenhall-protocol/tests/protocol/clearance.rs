@@ -57,11 +57,16 @@ impl RetryingClient {
         let node = &mut cluster.nodes[self.node_index];
         match node.take_events(self.session).pop() {
             None if self.session > 0 => {}
-            None | Some(SessionEvent::Refused(_)) => {
+            None
+            | Some(SessionEvent::Refused(Refusal {
+                reason: RefusalReason::NumberUnconfirmed,
+                ..
+            })) => {
                 node.replica.close_session(SessionId(self.session));
                 self.session += 1;
                 node.submit_numbers(self.session, 1..=1, &self.node_index.to_string());
             }
+            Some(SessionEvent::Refused(refusal)) => panic!("unexpected {refusal:?}"),
             outcome => self.outcome = outcome,
         }
     }
@@ -238,11 +243,12 @@ fn assert_lease_ends_before_receipt(mut cluster: Cluster, first_number: u64, num
     loop {
         match cluster.nodes[1].take_events(session)[..] {
             [SessionEvent::Certified(_)] => break,
-            [SessionEvent::Refused(_)] => {
+            [SessionEvent::Refused(Refusal { reason: RefusalReason::NumberUnconfirmed, .. })] => {
                 session += 1;
                 cluster.nodes[1].submit_numbers(session, first_number..=number, "a");
             }
-            _ => {}
+            [] => {}
+            ref events => panic!("unexpected {events:?}"),
         }
         assert!(cluster.nodes[1].now < deadline, "number {number} has no receipt");
         run_without(&mut cluster, 0, STEP);
@@ -376,12 +382,17 @@ fn d6_clearance_expires_while_its_message_waits_for_a_requirement() {
 
 #[test]
 fn d6_sibling_that_keeps_checking_and_never_answers_blocks_no_message() {
+    // At worst the node's turn ends just before the liar's grant. The liar's turn and its last grant
+    // follow, and then the node's next request.
+    let (turn, grant, request_interval) = (4 * SECOND, 5 * SECOND / 2, SECOND / 3);
+    let max_wait = grant + turn + grant + request_interval + STEP;
+    let max_step_count = max_wait.as_millis() / STEP.as_millis();
     for (honest, liar) in [(0, 1), (1, 0)] {
         for start_step in [1, 40, 80, 120] {
             let mut cluster = create_cluster();
             let mut client = RetryingClient::new(honest);
             let request = PeerMessage::NumberCheck(create_request(CheckKind::Retry));
-            for step in 0..start_step + 200 {
+            for step in 0..start_step + max_step_count {
                 for index in (0..7).filter(|&index| index != liar) {
                     cluster.nodes[index].handle_frame(liar as u16, &request);
                 }
@@ -496,4 +507,72 @@ fn d6_only_unexpired_grants_give_a_reservation() {
     node.run_for(SECOND + STEP);
     assert_eq!([2, 3].map(|peer| grant_round(&mut node, peer, 0)), [Height(0); 2]);
     assert_eq!([2, 3].map(|peer| grant_round(&mut node, peer, 1)), [Height(0), Height(1)]);
+}
+
+/// Every peer has acked number 1 of node 0, and no ack has arrived. Node 0 has then lost its disk,
+/// and announced its recovery.
+fn create_cluster_with_superseded_batch() -> Cluster {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    let drop_acks = |_, _, message: &PeerMessage| {
+        (!matches!(message, PeerMessage::Ack(_))).then_some(MILLISECOND)
+    };
+    cluster.run_with_network(STEP, drop_acks);
+    assert!(cluster.nodes.iter().all(|node| node.get_member(0).acked_height == Height(1)));
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.run_with_network(3 * SECOND, drop_acks);
+    assert!(cluster.nodes.iter().all(|node| node.get_member(0).incarnation > Incarnation(0)));
+    cluster
+}
+
+#[test]
+fn d6_superseded_batch_keeps_its_numbers_until_the_opening() {
+    let mut cluster = create_cluster_with_superseded_batch();
+    run_without(&mut cluster, 0, 10 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "other");
+    run_without(&mut cluster, 0, 3 * SECOND);
+    assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
+
+    cluster.run_for(20 * SECOND);
+    cluster.nodes[1].submit_numbers(2, 1..=1, "other");
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.nodes[1].take_events(2)[..], [SessionEvent::Compare(_)]));
+    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[1; 4], [0; 4]]);
+}
+
+#[test]
+fn d6_superseded_batch_that_the_opening_omits_releases_its_numbers() {
+    let mut cluster = create_cluster();
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_links(STEP, |source, destination| source.max(destination) == 1);
+    assert_eq!(cluster.nodes[1].get_member(0).acked_height, Height(1));
+    cluster.nodes[0].restore_disk(0, true);
+    run_without(&mut cluster, 1, 10 * SECOND);
+    assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
+
+    cluster.run_for(10 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "other");
+    cluster.run_for(SECOND);
+    assert!(has_receipt(&mut cluster.nodes[1], 1));
+    assert_eq!(cluster.list_sequences(0), [0; 7]);
+}
+
+#[test]
+fn d6_next_number_of_a_producer_is_the_one_that_a_publish_can_have() {
+    let get_next_number = |node: &Node| {
+        node.replica
+            .status_view()
+            .get_producer_progress(NodeId(0), &"p".parse().unwrap())
+            .next_number
+    };
+    assert_eq!(get_next_number(&create_cluster_with_superseded_batch().nodes[1]), 2);
+
+    let fixture = Fixture::with_firms(4, 2);
+    let mut node = Node::new(&fixture, 1);
+    node.receive_batches(&fixture.create_chain(0, 1, "a"));
+    assert_eq!(get_next_number(&node), 2);
+    node.receive_batches(&fixture.create_chain(0, 1, "b"));
+    assert_eq!(get_next_number(&node), 1);
+    node.submit_numbers(1, 1..=1, "c");
+    assert_eq!(node.get_member(1).stored_height, Height(1));
 }

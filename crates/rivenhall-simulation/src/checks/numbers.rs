@@ -1,9 +1,13 @@
-//! D6, D7: no honest node sends a message whose number had a receipt when it was first submitted.
+//! D6, D7: no honest node sends a message whose number had a receipt when it was first submitted,
+//! or that it has acked on an honest sibling's chain.
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Digest, NodeId, ProducerName, Receipt, VerifiedBatch};
+use rivenhall_protocol::{
+    Digest, NodeId, ProducerName, Receipt, Record, RecoveryRecord, VerifiedBatch,
+};
 
+use super::history::KnownBatch;
 use crate::machine::Machine;
 use crate::world::World;
 
@@ -59,6 +63,7 @@ pub(crate) fn record_submission(
 /// An honest node has created `batch`.
 pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
     let node = batch.header().sender;
+    check_acked_numbers(world, batch);
     for (message, &fingerprint) in batch.messages().zip(batch.fingerprints()) {
         let submission = world.history.used_numbers.submissions.get(&(node, fingerprint));
         let Some(Some(receipt)) = submission else { continue };
@@ -76,4 +81,34 @@ pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
             receipt.sender
         );
     }
+}
+
+fn check_acked_numbers(world: &World, batch: &VerifiedBatch) {
+    let node = batch.header().sender;
+    let siblings = world.committee.get_firm_of(node).iter().copied();
+    for sibling in siblings.filter(|&it| it != node && !world.config.is_faulty(it)) {
+        let Some(acked) = find_acked_batch(world, node, sibling) else { continue };
+        for message in batch.messages().filter(|it| !it.producer.starts_with('~')) {
+            let (producer, number) = (message.producer, message.producer_sequence);
+            assert!(
+                acked.numbers.get(producer).is_none_or(|&highest| highest < number),
+                "D6: node {node} sends number {number} of {producer}, which it has acked on chain \
+                 {sibling}"
+            );
+        }
+    }
+}
+
+/// The tip of `chain` in the newest ack of `node`, unless the node has left that branch since (B4).
+fn find_acked_batch(world: &World, node: NodeId, chain: NodeId) -> Option<&KnownBatch> {
+    let (history, log) = (&world.history, &world.machines[node.index()].log);
+    let tip = log.newest_own_ack.as_ref()?.tips[chain.index()];
+    let mut later_records = log.records.iter().rev().take_while(|it| !matches!(it, Record::Ack(_)));
+    let is_truncated = later_records.any(|record| {
+        matches!(record, Record::Recovery(RecoveryRecord::Truncation { chain: it, .. }) if *it == chain)
+    });
+    let height = log.delivered[chain.index()].min(tip.height);
+    let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
+    let is_on_branch = history.find_ancestor(tip, height) == delivered.unwrap_or_default();
+    history.batches.get(&tip.digest).filter(|_| is_on_branch && !is_truncated)
 }
