@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream;
 use rivenhall_api::proto::{GetProducerRequest, RefusalReason};
 use rivenhall_node::testing::{Cluster, run_with_timeout};
-use rivenhall_protocol::{Height, Limits, PeerMessage};
+use rivenhall_protocol::{Height, Limits, NodeId, PeerMessage};
 use tokio::time::timeout;
 use tonic::Code;
 
@@ -13,8 +13,10 @@ use crate::cluster::wait_for_status;
 use crate::interceptor::MessageFilter;
 use crate::streams::{PublishCall, create_request, publish_all};
 
+/// The other peer's report lets the node fetch the certificate, but is no quorum.
 fn is_second_report(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Ack(ack) if ack.progress.delivered[0] > Height(1))
+    matches!(message, PeerMessage::Ack(ack)
+        if ack.signer() == NodeId(2) && ack.progress.delivered[0] > Height(1))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -22,7 +24,6 @@ async fn b9_retry_waits_only_for_the_confirmation_of_its_own_number() {
     for unconfirmed in [create_request("other", 1..=1), create_request("orders", 2..=2)] {
         let mut cluster = Cluster::generate_with(1, Limits::default());
         let (node, filter) = MessageFilter::start_node(&cluster, 0, is_second_report).await;
-        // Each certificate needs both peers' acks, so neither reports a batch before it has acked it.
         cluster.start_nodes(1..3).await;
         run_with_timeout(node.wait_until_ready()).await;
         let client = cluster.connect_client(0).await;
