@@ -10,3 +10,5 @@ Found by a model tester of the protocol.
   confirmation. `GetProducer` asks the store after its timeout. The store has this information after a restart too.
 - **Test.** `b9_retry_waits_only_for_the_confirmation_of_its_own_number` failed before.
 - **Cost.** Each comparison scans the firm's unconfirmed deliveries.
+- **Failed attempt.** The first version overlooked an unconfirmed delivery that was archived and deleted, and reported
+  `TOO_OLD_TO_COMPARE`. The simulator found that. The store now refuses nothing until all that it has deleted is confirmed.

@@ -26,7 +26,9 @@ impl StoreReader {
     ) -> Result<(Vec<Receipt>, Option<Refusal>)> {
         let (producer, first_number) = (comparison.producer.clone(), comparison.first_number);
         // This precedes the search, which therefore finds every delivery that is not listed.
-        let unconfirmed = self.list_unconfirmed_runs(&producer, |it| it.is_own_firm)?;
+        let Some(unconfirmed) = self.list_unconfirmed_runs(&producer, |it| it.is_own_firm)? else {
+            return Ok((self.find_receipts(comparison)?, None));
+        };
         let find_unconfirmed = |numbers| find_lowest_number(&unconfirmed, numbers);
         if let Some(number) = find_unconfirmed(get_numbers(comparison)) {
             let confirmed_count = (number - first_number) as usize;
@@ -94,18 +96,19 @@ impl StoreReader {
         let is_listed = |delivery: &Delivery| last_ids.iter().any(|id| id.sender == delivery.chain);
         let unconfirmed = self.list_unconfirmed_runs(producer, is_listed)?;
         Ok(last_ids.iter().all(|&id| logged.covers(id))
-            && find_lowest_number(&unconfirmed, number..=number).is_none())
+            && unconfirmed.is_some_and(|runs| find_lowest_number(&runs, number..=number).is_none()))
     }
 
     /// B9: the runs of `producer` in the unconfirmed deliveries of the chains that pass `is_in_firm`.
+    /// `None` if the log has deleted an unconfirmed delivery.
     fn list_unconfirmed_runs(
         &self,
         producer: &ProducerName,
         is_in_firm: impl Fn(&Delivery) -> bool,
-    ) -> Result<Vec<ProducerRun>> {
+    ) -> Result<Option<Vec<ProducerRun>>> {
         let (key, mut runs) = (producer.to_key(), Vec::new());
-        let mut visited = self.get_delivered_cursor();
-        visited.merge(&self.get_floor_cursor());
+        let confirmed = self.get_delivered_cursor();
+        let mut visited = confirmed.clone();
         for last_id in self.get_logged_cursor().entries() {
             while !visited.covers(last_id) {
                 let sequence = visited.get(last_id.sender);
@@ -119,7 +122,7 @@ impl StoreReader {
                 visited.advance(get_last_id(&delivery));
             }
         }
-        Ok(runs)
+        Ok(confirmed.includes(&self.get_floor_cursor()).then_some(runs))
     }
 
     /// Whether every delivered message with `number` is retained. Two contents can share a number
