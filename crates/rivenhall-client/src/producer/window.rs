@@ -44,6 +44,8 @@ pub(super) struct Window {
     sent_count: usize,
     /// Numbers below this may be delivered whatever the current attempt is told.
     unknown_below: u64,
+    /// A node has refused numbers below this as used, without comparing their content.
+    uncompared_below: u64,
     /// The fingerprints of unknown messages, for the numbers that follow the last entry.
     reserved_fingerprints: VecDeque<Digest>,
     /// The contents of all messages that were reported as unknown. A repetition that lacks its
@@ -84,6 +86,7 @@ impl Window {
             congestion: CongestionWindow::new(),
             sent_count: 0,
             unknown_below: 0,
+            uncompared_below: 0,
             reserved_fingerprints: VecDeque::new(),
             unknown_contents: BTreeSet::new(),
             last_receipt_id: None,
@@ -255,7 +258,7 @@ impl Window {
         // The node knows that the numbers below its next one are used, perhaps by an earlier
         // process with the same content, and it refused without comparing them.
         if !matches!(refusal.reason(), InvalidInput | SequenceConflict) {
-            self.unknown_below = self.unknown_below.max(refusal.next_producer_sequence);
+            self.uncompared_below = self.uncompared_below.max(refusal.next_producer_sequence);
         }
         Ok(())
     }
@@ -270,6 +273,14 @@ impl Window {
     /// Gives up on all messages, between attempts, and stops the producer. `next_free_sequence` is
     /// the number that a node asked for instead of `first_sequence`.
     pub(super) fn fail_all(&mut self, reason: FailureReason, next_free_sequence: Option<u64>) {
+        let uncompared_below = std::mem::take(&mut self.uncompared_below);
+        // A conflict is the result of a comparison, so the messages do not repeat those numbers.
+        if !matches!(
+            reason,
+            FailureReason::NodeRefusal { reason: proto::RefusalReason::SequenceConflict, .. }
+        ) {
+            self.unknown_below = self.unknown_below.max(uncompared_below);
+        }
         let expected_sequence = next_free_sequence
             .filter(|_| self.unknown_below <= self.first_sequence)
             .unwrap_or(self.first_sequence);
@@ -325,11 +336,11 @@ impl Window {
     /// A node's expiry time never falls, so after a clock error it can be ahead of every clock.
     pub(super) fn replace_unused_name(&mut self, created_unix_ms: u64) -> bool {
         let is_unused = self.name_creation_time.is_some()
-            && self.unknown_below <= self.first_sequence
+            && self.unknown_below.max(self.uncompared_below) <= self.first_sequence
             && self.in_flight_count == 0;
         if is_unused {
             self.name = generate_name(Duration::from_millis(created_unix_ms), &self.client_name);
-            (self.first_sequence, self.unknown_below) = (1, 0);
+            (self.first_sequence, self.unknown_below, self.uncompared_below) = (1, 0, 0);
         }
         is_unused
     }
@@ -338,7 +349,7 @@ impl Window {
         self.name = generate_name(unix_time, &self.client_name);
         self.name_creation_time = Some(unix_time);
         self.first_sequence = 1;
-        self.unknown_below = 0;
+        (self.unknown_below, self.uncompared_below) = (0, 0);
         self.reserved_fingerprints.clear();
     }
 

@@ -145,6 +145,17 @@ async fn timeout_is_unknown_only_for_numbers_that_may_be_in_use() {
 }
 
 #[tokio::test]
+async fn conflict_after_a_temporary_refusal_of_a_used_number_is_refused() {
+    let mut firm = ScriptedFirm::start().await;
+    let producer = firm.client.create_producer(create_options(1)).unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    let first_call = firm.nodes[0].accept_publish(1..=1).await;
+    first_call.send_refusal(NoQuorum, 1, 4);
+    firm.nodes[1].accept_publish(1..=1).await.send_refusal(SequenceConflict, 1, 4);
+    assert_eq!(expect_refused(pending, "SEQUENCE_CONFLICT").await.expected_sequence, 4);
+}
+
+#[tokio::test]
 async fn message_that_reached_no_node_is_refused() {
     let mut firm = ScriptedFirm::start().await;
     firm.nodes[0].pause().await;
