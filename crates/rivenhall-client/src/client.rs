@@ -97,18 +97,17 @@ impl Client {
     }
 
     /// Returns the certificate of message `id`, verified against the committee, from the first
-    /// node that has delivered the message. A node that responds gets 48 s to read it from its archive.
+    /// node that has delivered the message. Each node that responds gets 48 s to read its archive.
     pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
         Cursor::from_iter([id]).validate(self.committee())?;
         let request_certificate = move |mut connection: GrpcClient| async move {
             connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await
         };
         let (node, response) = match self.call_any_node(Duration::MAX, request_certificate).await {
-            // A node sends nothing while it searches its archive, but it answers other calls.
-            Err(error) if error.is_temporary() => {
-                let availability = self.call_any_node(Duration::MAX, request_availability).await;
-                let mut selector =
-                    self.create_selector(Some(availability.map_err(|_| error)?.0))?;
+            // A node sends only PING responses while it searches its archive. The error of a node
+            // that lacks the message takes precedence over that timeout.
+            Err(Error::Unavailable(_) | Error::NotFound(_)) => {
+                let mut selector = self.create_selector(None)?;
                 let response = selector.call_with_max_timeout(&request_certificate).await?;
                 (selector.endpoint().node, response)
             }

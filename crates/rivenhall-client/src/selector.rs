@@ -159,7 +159,8 @@ impl NodeSelector {
         }))
     }
 
-    /// Like [`Self::call_any_node`], for a call on which the selected node may work for long.
+    /// Like [`Self::call_any_node`], for a call on which each node may work for long. A paused
+    /// node fails earlier, by the timeout of its handshake or its keepalive.
     pub(crate) async fn call_with_max_timeout<
         T,
         F: Future<Output = Result<Response<T>, Status>>,

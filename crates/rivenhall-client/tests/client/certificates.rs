@@ -88,3 +88,13 @@ async fn lookup_waits_for_a_node_that_reads_a_slow_archive() {
     );
     assert_contains(firm.client.get_certificate(id).await.unwrap_err(), "is not valid");
 }
+
+#[tokio::test]
+async fn lookup_waits_for_the_slow_archive_of_a_sibling() {
+    for sender in [1, 2] {
+        let firm = ScriptedFirm::start().await;
+        let id = parse_id(&format!("{sender}:{}", crate::scripted::ARCHIVED_SEQUENCE));
+        let error = firm.client.get_certificate(id).await.unwrap_err();
+        assert!(matches!(error, Error::InvalidResponse { node: NodeId(1), .. }), "{error:?}");
+    }
+}

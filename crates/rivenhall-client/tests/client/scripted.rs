@@ -20,6 +20,7 @@ const CHANNEL_CAPACITY: usize = 64;
 /// In the year 2096, as after a clock error.
 pub(crate) const EXPIRY_UNIX_MS: u64 = 4_000_000_000_000;
 /// The certificate of a message with this sequence takes longer than the timeout of a call.
+/// Node 0 fails at once if the sender is 1 or 2.
 pub(crate) const ARCHIVED_SEQUENCE: u64 = 1000;
 
 /// A client of a firm with two scripted nodes.
@@ -286,8 +287,12 @@ impl BroadcastService for Service {
         &self,
         request: Request<proto::GetCertificateRequest>,
     ) -> Result<Response<proto::GetCertificateResponse>, Status> {
-        if request.get_ref().id.is_some_and(|id| id.sequence == ARCHIVED_SEQUENCE) {
-            tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        if let Some(id) = request.get_ref().id.filter(|id| id.sequence == ARCHIVED_SEQUENCE) {
+            match (self.node, id.sender) {
+                (0, 1) => return Err(Status::not_found("not delivered")),
+                (0, 2) => return Err(Status::unavailable("no archive")),
+                _ => tokio::time::sleep(std::time::Duration::from_secs(4)).await,
+            }
         }
         let certificate = "not a certificate".into();
         Ok(Response::new(proto::GetCertificateResponse { certificate, ..Default::default() }))
