@@ -1,5 +1,6 @@
 //! What Rivenhall's nodes and clients share: the gRPC schema, the committee file, client profiles and TLS identities.
 
+mod activity;
 mod address;
 mod codec;
 mod committee_file;
@@ -15,6 +16,7 @@ mod status_report;
 pub mod tls;
 mod transport;
 
+pub use activity::get_send_queue_bytes;
 pub use address::{InvalidAddress, validate_address};
 pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};

@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 
+use crate::activity::ActivitySampler;
 use crate::input_monitor::{InputMonitor, SilenceTimer};
 
 const DEFAULT_CAPACITY_BYTES: usize = 64 << 10;
@@ -31,6 +32,7 @@ pub struct ReadAheadSocket {
     consumed_bytes: usize,
     monitor: Option<InputMonitor>,
     silence_timer: Option<SilenceTimer>,
+    activity: Option<ActivitySampler>,
 }
 
 impl ReadAheadSocket {
@@ -48,11 +50,25 @@ impl ReadAheadSocket {
             consumed_bytes: 0,
             monitor: None,
             silence_timer: None,
+            activity: None,
         }
     }
 
     pub fn set_monitor(&mut self, monitor: InputMonitor) {
         self.monitor = Some(monitor);
+    }
+
+    /// `monitor` gets the input and the acknowledged output, but only while the socket is polled.
+    pub fn set_activity_monitor(&mut self, monitor: InputMonitor) {
+        self.activity = Some(ActivitySampler::new(monitor));
+    }
+
+    fn record_write(&mut self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Some(activity) = &mut self.activity {
+            let size_bytes = if let Poll::Ready(Ok(size_bytes)) = result { size_bytes } else { 0 };
+            activity.record_io(&self.socket, size_bytes)?;
+        }
+        result
     }
 
     /// Makes a read fail once the monitor has seen no input for the keepalive timeout.
@@ -82,13 +98,24 @@ impl AsyncRead for ReadAheadSocket {
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.register_with_current_runtime()?;
-        let Self { socket, capacity_bytes, buffer, consumed_bytes, monitor, silence_timer, .. } =
-            self.get_mut();
+        let Self {
+            socket,
+            capacity_bytes,
+            buffer,
+            consumed_bytes,
+            monitor,
+            silence_timer,
+            activity,
+            ..
+        } = self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if buffer.is_empty() {
             *buffer = SPARE_BUFFER.take();
             buffer.reserve_exact(*capacity_bytes);
             result = pin!(socket.read_buf(buffer)).poll(context).map_ok(drop);
+            if let Some(activity) = activity {
+                activity.record_io(&*socket, buffer.len())?;
+            }
             match (monitor, silence_timer) {
                 (Some(monitor), _) if result.is_ready() => monitor.record_input(buffer.len()),
                 (Some(monitor), Some(timer)) => timer.check_silence(monitor, context)?,
@@ -113,7 +140,8 @@ impl AsyncWrite for ReadAheadSocket {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.register_with_current_runtime()?.poll_write(context, data)
+        let result = self.register_with_current_runtime()?.poll_write(context, data);
+        self.record_write(result)
     }
 
     fn poll_write_vectored(
@@ -121,7 +149,8 @@ impl AsyncWrite for ReadAheadSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.register_with_current_runtime()?.poll_write_vectored(context, slices)
+        let result = self.register_with_current_runtime()?.poll_write_vectored(context, slices);
+        self.record_write(result)
     }
 
     fn is_write_vectored(&self) -> bool {

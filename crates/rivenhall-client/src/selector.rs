@@ -108,6 +108,11 @@ impl NodeSelector {
         self.selected_index = (self.selected_index + 1) % self.nodes.len();
     }
 
+    /// Closes the connection to the selected node, which discards the responses in its buffers.
+    pub(crate) fn close_connection(&mut self) {
+        self.nodes[self.selected_index].connection = None;
+    }
+
     /// `node` must be in the profile.
     pub(crate) fn select_node(&mut self, node: NodeId) {
         let index = self.connector.endpoints().iter().position(|endpoint| endpoint.node == node);
@@ -168,7 +173,7 @@ impl NodeSelector {
         &mut self,
         call: &impl Fn(GrpcClient) -> F,
     ) -> Result<T, Error> {
-        self.nodes[self.selected_index].max_call_timeout = MAX_CALL_TIMEOUT;
+        self.nodes.iter_mut().for_each(|node| node.max_call_timeout = MAX_CALL_TIMEOUT);
         self.call_any_node(compute_deadline(Instant::now(), Duration::MAX), call).await
     }
 

@@ -3,7 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use rivenhall_api::{GrpcClient, InputMonitor, NodeEndpoint, PROGRESS_REPORTS_KEY, proto};
+use parking_lot::Mutex;
+use rivenhall_api::{
+    GrpcClient, InputMonitor, InputSample, NodeEndpoint, PROGRESS_REPORTS_KEY, proto,
+};
 use rivenhall_protocol::{CertificateVerifier, Cursor, NodeId, ProducerName, Receipt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -89,12 +92,16 @@ impl Attempt<'_> {
         let (shared, node, input) = (self.shared, self.endpoint.node, self.input);
         // The failover timeout starts again while a request or a response is crossing the link.
         let mut last_transfer = input.take_sample();
+        // So does the producer's timeout, but only for this attempt, so that retries are bounded.
+        // The responses to probes must not extend it.
+        let (mut extension_time, last_probe) = (self.progress.time, Mutex::new(last_transfer));
         let create_probe = |failover_timeout| {
             wait_until_unusable(
                 shared,
                 node,
                 &connection,
                 input,
+                &last_probe,
                 failover_timeout / PROBE_TIMEOUT_DIVISOR,
             )
         };
@@ -112,7 +119,7 @@ impl Attempt<'_> {
                 (window.is_empty(), refusal.is_none() && window.can_send())
             };
             let wait_start_time = last_transfer.time.max(self.progress.time);
-            let deadline = self.compute_stall_deadline(start_time, wait_start_time);
+            let deadline = self.compute_stall_deadline(start_time, wait_start_time, extension_time);
             let event = tokio::select! {
                 biased;
                 item = responses.message() => Event::Response(require_response(self.endpoint, item)),
@@ -130,6 +137,9 @@ impl Attempt<'_> {
             match event {
                 Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
                 Event::Response(response) => {
+                    if response.as_ref().is_ok_and(|response| response.result.is_none()) {
+                        extension_time = Instant::now();
+                    }
                     self.handle_response(response?, &name, &mut refusal, &mut unconfirmed).await?;
                     probe.set(create_probe(self.compute_failover_timeout()));
                     last_transfer = input.take_sample();
@@ -140,6 +150,12 @@ impl Attempt<'_> {
                         return Ok(AttemptEnd::Stalled(
                             start_time.max(self.progress.time).elapsed(),
                         ));
+                    }
+                    let probe_sample = *last_probe.lock();
+                    if probe_sample.time <= last_transfer.time
+                        || input.has_transfer_since(probe_sample)
+                    {
+                        extension_time = Instant::now();
                     }
                     last_transfer = input.take_sample();
                 }
@@ -177,9 +193,15 @@ impl Attempt<'_> {
         self.shared.options.compute_failover_timeout(self.node_count).saturating_mul(factor)
     }
 
-    fn compute_stall_deadline(&self, start_time: Instant, wait_start_time: Instant) -> Instant {
+    fn compute_stall_deadline(
+        &self,
+        start_time: Instant,
+        wait_start_time: Instant,
+        extension_time: Instant,
+    ) -> Instant {
         let options = &self.shared.options;
-        let deadline = self.progress.compute_deadline(options).max(start_time + MIN_CALL_TIMEOUT);
+        let deadline = compute_deadline(self.progress.time.max(extension_time), options.timeout)
+            .max(start_time + MIN_CALL_TIMEOUT);
         if self.node_count == 1 {
             return deadline;
         }
@@ -302,6 +324,7 @@ async fn wait_until_unusable(
     node: NodeId,
     connection: &GrpcClient,
     input: &InputMonitor,
+    last_probe: &Mutex<InputSample>,
     probe_timeout: Duration,
 ) {
     loop {
@@ -311,6 +334,7 @@ async fn wait_until_unusable(
             status = request_availability(connection.clone()) => status,
             () = input.wait_for_stall(probe_timeout) => return,
         };
+        *last_probe.lock() = input.take_sample();
         // Leaving before the node can refuse a missing dependency would make the outcome unknown.
         if status.is_ok_and(|it| !it.get_ref().current) && !shared.has_unproven_dependency() {
             let search = shared.client.wait_for_ready_node(node, Duration::ZERO, |_| true);

@@ -12,12 +12,13 @@ pub struct ProducerOptions {
     pub name: Option<ProducerName>,
     /// The number of the first message: the next free one, or a used one to repeat its content.
     pub first_sequence: u64,
-    /// How long the producer retries without receiving any receipt.
+    /// How long the producer retries without receiving any receipt. It does not interrupt a request
+    /// or a receipt that is crossing a slow link.
     /// The default is 30 s.
     pub timeout: Duration,
     /// How long each node waits for `after`, `requires` or the preceding number. It is shortened
     /// as needed for all of the profile's nodes to answer within `timeout`.
-    /// The default is 5 s.
+    /// The default is 5 s, and the maximum 600 s.
     pub dependency_timeout: Duration,
     /// How long a connected node may send no receipt before the producer tries another. A node
     /// that does not answer a status probe either is left after a third of it. It doubles with each

@@ -108,6 +108,8 @@ impl RetryLoop {
                 AttemptEnd::Stalled(duration) => {
                     progress.stall_count += 1;
                     let error = Error::new_unresponsive(endpoint, duration);
+                    // On a slow link, abandoned receipts would delay those of the next attempt.
+                    selector.close_connection();
                     (AttemptFailure::new(error), RetryPolicy::UntilTimeout(Duration::ZERO))
                 }
                 AttemptEnd::Failed(error) if error.is_temporary() => {

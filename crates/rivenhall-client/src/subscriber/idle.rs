@@ -63,7 +63,7 @@ async fn wait_for_cursor(
         let has_advanced = tokio::select! {
             biased;
             result = advance => result.is_ok(),
-            () = wait_for_stall(input) => false,
+            () = wait_for_stall(input, CATCH_UP_TIMEOUT) => false,
         };
         if !has_advanced {
             return Err(Error::Unavailable(format!(
@@ -74,13 +74,14 @@ async fn wait_for_cursor(
     }
 }
 
-/// Returns once no response has been arriving for `CATCH_UP_TIMEOUT`, on any connection in turn.
-async fn wait_for_stall(input: &ActiveInput) {
+/// Returns once no response has been arriving for `timeout`, on any connection in turn.
+pub(super) async fn wait_for_stall(input: &ActiveInput, timeout: Duration) {
     let mut stall_duration = Duration::ZERO;
-    while stall_duration < CATCH_UP_TIMEOUT {
+    while stall_duration < timeout {
         let monitor = input.lock().clone();
         let start = monitor.take_sample();
-        sleep(CATCH_UP_TIMEOUT / 4).await;
+        // Over a longer period, status probes would add up to a transfer.
+        sleep((timeout - stall_duration).min(CATCH_UP_TIMEOUT / 4)).await;
         stall_duration += start.time.elapsed();
         if monitor.has_transfer_since(start) {
             stall_duration = Duration::ZERO;

@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::message::DeliveredMessage;
 use self::stream::SubscriptionStream;
 use crate::observed::ObservedCursor;
+use crate::selector::ActiveInput;
 use crate::{Client, Error};
 
 #[derive(Clone, Debug)]
@@ -79,6 +80,7 @@ pub struct Subscriber {
     batch_ends: VecDeque<BatchEnd>,
     cursor: Cursor,
     observed: ObservedCursor,
+    input: ActiveInput,
     node_id: Option<NodeId>,
     failover_count: u64,
     error: Option<Error>,
@@ -109,7 +111,7 @@ impl Subscriber {
             return Err(InvalidInput::new("subjects count", options.subjects.len(), rule).into());
         }
         let selector = client.create_selector(options.preferred_node)?;
-        let cursor = options.cursor.clone();
+        let (cursor, input) = (options.cursor.clone(), selector.active_input.clone());
         client.observed.register_starting_cursor(&cursor);
         let (sender, updates) = mpsc::unbounded_channel();
         let stream = SubscriptionStream::new(client.clone(), selector, options, sender);
@@ -119,6 +121,7 @@ impl Subscriber {
             batch_ends: VecDeque::new(),
             cursor,
             observed: client.observed.clone(),
+            input,
             node_id: None,
             failover_count: 0,
             error: None,
@@ -146,6 +149,13 @@ impl Subscriber {
         let messages: Vec<_> = std::mem::take(&mut self.messages).collect();
         self.advance_cursor(&messages);
         Ok(messages)
+    }
+
+    /// Completes once no response has been arriving for `timeout`. Unlike a timeout on a read, it
+    /// does not expire while a large message is crossing a slow link.
+    pub fn wait_for_stall(&self, timeout: Duration) -> impl Future<Output = ()> + use<> {
+        let input = self.input.clone();
+        async move { idle::wait_for_stall(&input, timeout).await }
     }
 
     /// Resumes after the last message returned, on any node. Store it in the same transaction as

@@ -10,6 +10,7 @@ mod publishing;
 mod retries;
 mod scripted;
 mod slow_links;
+mod slow_proxy;
 mod subscriptions;
 mod timeouts;
 

@@ -189,7 +189,8 @@ impl ConnectionServer {
         client: Arc<ClientQuotas>,
         task: Arc<Task>,
     ) -> Result<(), ConnectionError> {
-        let input = InputMonitor::new(0);
+        let (input, activity) = (InputMonitor::new(0), InputMonitor::new(0));
+        stream.get_mut().0.set_activity_monitor(activity.clone());
         stream.get_mut().0.set_monitor(input.clone());
         let mut http2 = self.http2.clone();
         let large_frame_permit = self.large_frame_permits.try_acquire();
@@ -198,15 +199,14 @@ impl ConnectionServer {
             stream.get_mut().1.set_buffer_limit(Some(2 * MAX_HTTP2_FRAME_BYTES as usize));
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, http2.handshake(stream)).await??;
-        let mut keepalive = pin!(
-            send_pings(connection.ping_pong().expect("it is taken once"), input.clone()).fuse()
-        );
+        let mut keepalive =
+            pin!(send_pings(connection.ping_pong().expect("it is taken once"), activity).fuse());
         let close_token = CancellationToken::new();
         let mut closed = pin!(close_token.cancelled().fuse());
         let mut request_readers = FuturesUnordered::new();
         loop {
             // Unlike Tokio's macro, this one ignores the cooperative budget, so the readers always
-            // take what the connection has just received.
+            // take what the connection has just received. Polling it first also updates `activity`.
             futures::select_biased! {
                 call = connection.accept().fuse() => {
                     let Some((mut request, response)) = call.transpose()? else { return Ok(()) };
@@ -298,14 +298,15 @@ impl ConnectionServer {
     }
 }
 
-/// Returns only an error, once the client misses a PING. Its answer may wait behind its requests.
-async fn send_pings(mut pings: PingPong, input: InputMonitor) -> Result<(), ConnectionError> {
+/// Returns only an error, once the client misses a PING. The PING may wait behind responses, and
+/// its answer behind requests, so `activity` in either direction extends the timeout.
+async fn send_pings(mut pings: PingPong, activity: InputMonitor) -> Result<(), ConnectionError> {
     loop {
-        input.wait_for_stall(KEEPALIVE_INTERVAL).await;
+        activity.wait_for_stall(KEEPALIVE_INTERVAL).await;
         tokio::select! {
             biased;
             result = pings.ping(Ping::opaque()) => result?,
-            () = input.wait_for_stall(KEEPALIVE_TIMEOUT) => return Err("the client missed a PING".into()),
+            () = activity.wait_for_stall(KEEPALIVE_TIMEOUT) => return Err("the client missed a PING".into()),
         };
     }
 }
