@@ -7,7 +7,6 @@ use clap::Args;
 use rivenhall_client::{Error, SubscribeOptions, Subscriber};
 use rivenhall_protocol::{Cursor, Digest, SubjectPattern};
 use serde::Serialize;
-use tokio::time::timeout;
 
 use crate::arguments::{ProfileArgument, parse_timeout};
 use crate::output::print_line;
@@ -93,15 +92,23 @@ async fn hash_messages(
     let mut hash = MultisetHash::new();
     loop {
         let cursor = subscriber.cursor().clone();
-        match timeout(progress_timeout, subscriber.read_batch()).await {
-            Ok(Ok(batch)) => batch.iter().for_each(|it| hash.insert_fingerprint(it.fingerprint())),
-            Ok(Err(Error::EndOfSubscription)) => return Ok(hash),
-            Ok(Err(error @ Error::Deleted(_))) => {
+        let stall = subscriber.wait_for_stall(progress_timeout);
+        let result = tokio::select! {
+            biased;
+            result = subscriber.read_batch() => Some(result),
+            () = stall => None,
+        };
+        match result {
+            Some(Ok(batch)) => {
+                batch.iter().for_each(|it| hash.insert_fingerprint(it.fingerprint()))
+            }
+            Some(Err(Error::EndOfSubscription)) => return Ok(hash),
+            Some(Err(error @ Error::Deleted(_))) => {
                 bail!("{error}; agree with the other firm on a --since cursor that both retain")
             }
-            Ok(Err(error)) => return Err(error.into()),
-            Err(_) if *subscriber.cursor() != cursor => {}
-            Err(_) => {
+            Some(Err(error)) => return Err(error.into()),
+            None if *subscriber.cursor() != cursor => {}
+            None => {
                 if let Some(id) = end.entries().find(|&id| !cursor.covers(id)) {
                     bail!(
                         "timed out waiting for message {id} of --at; run `rivenhall cursor check`"

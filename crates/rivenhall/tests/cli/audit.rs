@@ -1,6 +1,6 @@
 //! `digest`, `subscribe --until`, `cursor check` and `producer show`.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rivenhall_protocol::ProducerName;
 use rustix::process::Signal;
@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
 use crate::process::{FAILED, get_column, send_signal, wait_until};
 use crate::script::{list_shell_blocks, run_script};
+use crate::slow_proxy::{CHUNK_DELAY, start_slow_proxies};
 
 async fn compute_digest(workspace: &Workspace, node: usize, flags: &str) -> Value {
     let command = format!("digest --profile node-{node}/client.toml {flags}");
@@ -142,4 +143,14 @@ async fn producer_show_answers_for_any_firm_on_each_node() {
     }
     show("firm-9/payments").await.expect_failure(FAILED, &["firm-9", "not in the committee"]);
     show("firm-0/").await.expect_failure(FAILED, &["producer name"]);
+}
+
+#[tokio::test]
+async fn digest_waits_for_a_response_that_is_arriving() {
+    let cluster = Cluster::start().await;
+    cluster.publish("node-0", "", &"x".repeat(1 << 20)).await.expect_success();
+    let delays = [Duration::ZERO, 2 * CHUNK_DELAY];
+    start_slow_proxies(&cluster.get_path("node-0/client.toml"), delays).await;
+    let flags = format!("--at {} --timeout 10s", cluster.create_cursor_token(&["0:1"]));
+    assert_eq!(compute_digest(&cluster, 0, &flags).await["message_count"], 1);
 }

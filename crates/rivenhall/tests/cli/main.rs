@@ -20,6 +20,8 @@ mod publish;
 mod retention;
 mod runbook;
 mod script;
+#[path = "../../../rivenhall-client/tests/client/slow_proxy.rs"]
+mod slow_proxy;
 mod snapshots;
 mod status;
 mod subscribe;
