@@ -2,6 +2,8 @@
 
 mod allocator;
 mod arguments;
+mod blocking_stream;
+mod closed_streams;
 mod commands;
 mod exit_status;
 mod input;

@@ -11,11 +11,9 @@ use rivenhall_client::{Error, NodeId};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+use crate::blocking_stream::write_blocking;
 use crate::output_file::prepare_output_file;
-use crate::output_pipe::LineOutput;
-
-/// The capacity of a Linux pipe.
-const BUFFER_BYTES: usize = 64 << 10;
+use crate::output_pipe::{LineOutput, PIPE_CAPACITY_BYTES};
 
 /// The reader of standard output has exited, as `head` does.
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +31,10 @@ pub(crate) struct JsonLineWriter {
 impl JsonLineWriter {
     pub(crate) fn new() -> Result<Self> {
         let _file_lock = prepare_output_file().context("cannot append to standard output")?;
-        let stdout =
-            BufWriter::with_capacity(BUFFER_BYTES, LineOutput::new().map_err(convert_write_error)?);
+        let stdout = BufWriter::with_capacity(
+            PIPE_CAPACITY_BYTES,
+            LineOutput::new().map_err(convert_write_error)?,
+        );
         Ok(Self { stdout, line: Vec::new(), _file_lock })
     }
 
@@ -65,7 +65,7 @@ impl JsonLineWriter {
 }
 
 pub(crate) fn print_line(line: impl Display) -> Result<()> {
-    io::stdout().write_all(format!("{line}\n").as_bytes()).map_err(convert_write_error)
+    write_blocking(io::stdout().lock(), format!("{line}\n").as_bytes()).map_err(convert_write_error)
 }
 
 /// Writes to standard error. A failure to do so cannot be reported anywhere.

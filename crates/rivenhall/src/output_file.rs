@@ -24,7 +24,7 @@ pub(crate) fn prepare_output_file() -> io::Result<Option<File>> {
     let (metadata, flags) = (output.metadata()?, fcntl_getfl(&output)?);
     // `Stdout` would report each write to it as a success.
     if flags & OFlags::RWMODE == OFlags::RDONLY {
-        return Err(io::Error::other("it is open only for reading"));
+        return Err(io::Error::other("it is closed, or open only for reading"));
     }
     // A loop or a supervisor passes one open file to each process, with the last one's offset.
     if !metadata.is_file()

@@ -10,12 +10,17 @@ use std::time::Duration;
 
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl, fstat};
 use rustix::io::ioctl_fionread;
+use rustix::param::page_size;
 use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 
+use crate::blocking_stream::write_blocking;
 use crate::output_sync::{DRAIN_POLL_INTERVAL, has_error};
 
 /// No shell sets this flag, and it has no effect on a file without an owner for `SIGIO`.
 const PARTIAL_LINE_FLAG: OFlags = OFlags::ASYNC;
+
+/// The default of Linux. This much output never waits for the reader.
+pub(crate) const PIPE_CAPACITY_BYTES: usize = 64 << 10;
 
 /// About what a reader needs to take a full pipe.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -42,7 +47,7 @@ impl LineOutput {
     fn write_with_flag(&mut self, lines: &[u8]) -> io::Result<usize> {
         let flags = fcntl_getfl(&self.stdout)?;
         fcntl_setfl(&self.stdout, flags | PARTIAL_LINE_FLAG)?;
-        self.stdout.write_all(lines)?;
+        write_blocking(&self.stdout, lines)?;
         fcntl_setfl(&self.stdout, flags - PARTIAL_LINE_FLAG)?;
         Ok(lines.len())
     }
@@ -50,13 +55,21 @@ impl LineOutput {
     fn write_to_pipe(&mut self, lines: &[u8]) -> io::Result<usize> {
         let first_line = lines.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
         let mut interval = FIRST_POLL_INTERVAL;
-        // The free space of a pipe is known only while it is empty.
         let max_bytes = loop {
-            if ioctl_fionread(&self.stdout)? == 0 {
-                break fcntl_getpipe_size(&self.stdout)?;
+            let unread_bytes = ioctl_fionread(&self.stdout)? as usize;
+            let used_bytes = compute_max_used_bytes(unread_bytes);
+            let free_bytes = fcntl_getpipe_size(&self.stdout)?.saturating_sub(used_bytes);
+            if first_line.len() <= free_bytes.max(PIPE_BUF) {
+                break free_bytes.max(PIPE_BUF);
             }
-            if first_line.len() <= PIPE_BUF {
-                break PIPE_BUF;
+            // `fs.pipe-max-size` limits the size.
+            if (unread_bytes == 0 || unread_bytes + first_line.len() <= PIPE_CAPACITY_BYTES)
+                && fcntl_setpipe_size(&self.stdout, used_bytes + first_line.len()).is_ok()
+            {
+                break first_line.len();
+            }
+            if unread_bytes == 0 {
+                return self.write_with_flag(first_line);
             }
             if has_error(&self.stdout)? {
                 return Err(io::ErrorKind::BrokenPipe.into());
@@ -64,16 +77,16 @@ impl LineOutput {
             sleep(interval);
             interval = DRAIN_POLL_INTERVAL.min(2 * interval);
         };
-        // `fs.pipe-max-size` limits the size.
-        if first_line.len() > max_bytes
-            && fcntl_setpipe_size(&self.stdout, first_line.len()).is_err()
-        {
-            return self.write_with_flag(first_line);
-        }
         let last_index = lines.iter().take(max_bytes).rposition(|&byte| byte == b'\n');
         let whole_lines = last_index.map_or(first_line, |index| &lines[..=index]);
-        self.stdout.write_all(whole_lines).map(|()| whole_lines.len())
+        write_blocking(&self.stdout, whole_lines).map(|()| whole_lines.len())
     }
+}
+
+/// An upper bound on the capacity that `unread_bytes` occupy. A pipe consists of pages, and a write
+/// fills up the last one if it can. So two adjacent pages after the first hold more than one page.
+fn compute_max_used_bytes(unread_bytes: usize) -> usize {
+    2 * unread_bytes.next_multiple_of(page_size())
 }
 
 impl Write for LineOutput {
@@ -81,7 +94,7 @@ impl Write for LineOutput {
         match self.file_type {
             FileType::Fifo => self.write_to_pipe(lines),
             FileType::Socket => self.write_with_flag(lines),
-            _ => self.stdout.write(lines),
+            _ => write_blocking(&self.stdout, lines).map(|()| lines.len()),
         }
     }
 

@@ -4,10 +4,10 @@ use std::io::{self, Stdout};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rivenhall_api::get_send_queue_bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat, fsync};
 use rustix::io::{ioctl_fionread, retry_on_intr};
-use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt::{socket_domain, socket_type};
 use rustix::net::{AddressFamily, SocketType};
 
@@ -72,10 +72,7 @@ fn is_pipe_drained(pipe: &Stdout) -> Result<bool> {
 }
 
 fn is_socket_drained(socket: &Stdout) -> Result<bool> {
-    const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
-    // SAFETY: SIOCOUTQ writes one `int`, and has no other effect.
-    #[expect(unsafe_code, reason = "rustix has no wrapper for SIOCOUTQ")]
-    let queued_bytes = unsafe { ioctl(socket, Getter::<SIOCOUTQ, libc::c_int>::new()) }?;
+    let queued_bytes = get_send_queue_bytes(socket)?;
     // Polled last: a reader that exits with unread lines sets the error, and then empties the queue.
     ensure!(!has_error(socket)?, OutputClosed);
     Ok(queued_bytes == 0)

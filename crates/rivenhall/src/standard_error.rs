@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::blocking_stream::{BlockingStream, write_blocking};
 use crate::output::print_diagnostic;
 
 /// About 5,000 lines. Further ones are dropped and counted.
@@ -25,7 +26,7 @@ impl Write for StandardError {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         match QUEUE.get() {
             Some(queue) => queue.push_line(line),
-            None => io::stderr().write_all(line)?,
+            None => write_blocking(io::stderr().lock(), line)?,
         }
         Ok(line.len())
     }
@@ -39,7 +40,7 @@ impl Write for StandardError {
 pub(crate) fn start_queue() -> io::Result<()> {
     std::thread::Builder::new().name("stderr".to_owned()).spawn(|| {
         loop {
-            let dropped_count = QUEUE.wait().write_lines(&mut io::stderr());
+            let dropped_count = QUEUE.wait().write_lines(&mut BlockingStream(io::stderr()));
             if dropped_count > 0 {
                 tracing::warn!(dropped_count, "dropped log lines while standard error was blocked");
             }

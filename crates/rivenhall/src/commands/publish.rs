@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,13 @@ use rivenhall_protocol::{
     Digest, InvalidInput, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
     validate_subject,
 };
+use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::arguments::{MIN_TIMEOUT, ProfileArgument, parse_timeout};
+use crate::blocking_stream::BlockingStream;
 use crate::exit_status;
 use crate::input::{Framing, PayloadReader};
 use crate::output::JsonLineWriter;
@@ -95,6 +98,10 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     for path in arguments.files.iter().filter(|path| !is_stdin(path)) {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     }
+    if arguments.files.iter().any(|path| is_stdin(path)) {
+        open_stdin().context("cannot read standard input")?;
+    }
+    let output = JsonLineWriter::new()?;
     let client = arguments.profile.connect_client().await?;
     let options = arguments.create_producer_options(client.node_ids().len());
     let producer = client.create_producer(options)?;
@@ -104,7 +111,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let (sender, receiver) = mpsc::channel(MAX_PENDING_MESSAGES);
     let queueing = queue_messages(arguments.clone(), producer, max_payload_bytes, sender);
     let reader = tokio::task::spawn_blocking(|| Handle::current().block_on(queueing));
-    print_receipts(&arguments, receiver).await?;
+    print_receipts(&arguments, receiver, output).await?;
     // An input error is reported after the receipts of the messages before it.
     reader.await?
 }
@@ -147,8 +154,8 @@ async fn queue_messages(
 async fn print_receipts(
     arguments: &Arguments,
     mut outcomes: mpsc::Receiver<(Position, PendingOutcome)>,
+    mut output: JsonLineWriter,
 ) -> Result<()> {
-    let mut output = JsonLineWriter::new()?;
     while let Some((position, outcome)) = output.flush_if_pending(outcomes.recv()).await? {
         let outcome = output.flush_if_pending(outcome).await?;
         let certified = outcome.into_result().map_err(|error| {
@@ -218,7 +225,16 @@ fn is_stdin(path: &Path) -> bool {
 
 fn open_input(path: &Path) -> io::Result<Box<dyn BufRead + Send>> {
     if is_stdin(path) {
-        return Ok(Box::new(BufReader::new(io::stdin())));
+        return Ok(Box::new(BufReader::new(BlockingStream(open_stdin()?))));
     }
     Ok(Box::new(BufReader::new(File::open(path)?)))
+}
+
+/// `Stdin` would report `EBADF` as the end of the input, which is an empty message.
+fn open_stdin() -> io::Result<File> {
+    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    if input.metadata()?.is_dir() || fcntl_getfl(&input)? & OFlags::RWMODE == OFlags::WRONLY {
+        return Err(io::Error::other("it is closed, a directory, or open only for writing"));
+    }
+    Ok(input)
 }

@@ -139,7 +139,11 @@ fn spawn_appending(workspace: &Workspace, arguments: &str) -> Child {
     spawn_with_output(workspace, arguments, output)
 }
 
-fn spawn_with_output(workspace: &Workspace, arguments: &str, output: impl Into<OwnedFd>) -> Child {
+pub(crate) fn spawn_with_output(
+    workspace: &Workspace,
+    arguments: &str,
+    output: impl Into<OwnedFd>,
+) -> Child {
     let mut command = Command::new(BINARY_PATH);
     command.args(arguments.split(' ')).current_dir(workspace.get_path(""));
     command.stdout(output.into()).kill_on_drop(true).spawn().unwrap()

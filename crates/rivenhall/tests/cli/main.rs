@@ -24,6 +24,7 @@ mod script;
 mod slow_proxy;
 mod snapshots;
 mod status;
+mod streams;
 mod subscribe;
 #[path = "../../../rivenhall-storage/tests/storage/sync_failure.rs"]
 mod sync_failure;
