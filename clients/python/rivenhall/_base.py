@@ -32,7 +32,7 @@ class ProducerOptions(TypedDict, total=False):
     timeout: float
     """How long to retry without receiving any receipt. `math.inf` never gives up."""
     dependency_timeout: float
-    """How long each node waits for `after`, `requires` or the preceding number."""
+    """How long each node waits for `after`, `requires` or the preceding number. At most 600."""
     failover_timeout: float
     """How long a connected node may send no receipt before another one is tried."""
     window_bytes: int
