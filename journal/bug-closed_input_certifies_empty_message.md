@@ -9,7 +9,7 @@ Found by a model tester of the clients.
 **Fix.** A closed input [stays unreadable](bug-closed_output_commits.md), also as `/dev/stdin`. `publish` checks standard input
 before it publishes any file, and reads it as a `File`.
 
-**Test.** `publish_with_an_unusable_stream_uses_no_producer_sequence`. The failure was seen with both variants of the tester's
+**Test.** `publish_with_an_unusable_stream_uses_no_producer_sequence` failed on the old code. So did both variants of the tester's
 script, which now pass.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ output then refuses it. `publish` makes that check before it publishes anything.
 
 **Rejected.** The runtime opens `/dev/null` with `O_RDWR` and a shell with `O_WRONLY`, but Python's `DEVNULL` is `O_RDWR` too.
 
-**Test.** `closed_output_is_refused_and_nothing_is_committed`. The failure was seen with the tester's script, which now passes.
+**Test.** `closed_output_is_refused_and_nothing_is_committed` failed on the old code. So did the tester's script, which now passes.
 
 **Cost.** `publish >&-` and `subscribe >&-` now exit 1. Other commands still ignore a closed output. One `unsafe` attribute.

@@ -10,6 +10,6 @@ content. The producer kept that doubt after a node had compared the content.
 
 **Fix.** The window keeps uncompared numbers apart from those that an attempt has left in flight, and a conflict clears only the former.
 
-**Test.** `conflict_after_a_temporary_refusal_of_a_used_number_is_refused`.
+**Test.** `conflict_after_a_temporary_refusal_of_a_used_number_is_refused` failed on the old code.
 
 **Cost.** None.

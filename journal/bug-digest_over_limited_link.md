@@ -8,6 +8,6 @@ Found by a model tester of the clients.
 
 **Fix.** It uses the stall detection of `idle_timeout`, which counts arriving bytes. That is now public as `Subscriber::wait_for_stall`.
 
-**Test.** `digest_waits_for_a_response_that_is_arriving`. The failure was seen with the tester's script, which now passes.
+**Test.** `digest_waits_for_a_response_that_is_arriving` failed on the old code. So did the tester's script, which now passes.
 
 **Cost.** None. A link below about 1.5 KB/s still counts as stalled.

@@ -11,8 +11,8 @@ prove nothing, because the send buffer can hold minutes of such a link.
 
 **Rejected.** A timeout that grows with the output would let a paused client hold its quotas for minutes.
 
-**Test.** `keepalive_that_waits_behind_a_response_ends_no_connection`. The tester's script failed in 1 of 2 runs before, since the
-send buffer can still deliver the message after the close, and passes now.
+**Test.** `keepalive_that_waits_behind_a_response_ends_no_connection` failed on the old code. The tester's script failed in 1 of 2
+runs before, since the send buffer can still deliver the message after the close, and passes now.
 
 **Cost.** A clock reading per read and write of a client's socket, and at most one `ioctl` a second. Not measured. A paused client
 keeps its connection while its receive buffer is filling.

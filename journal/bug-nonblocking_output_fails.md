@@ -8,7 +8,7 @@ Found by a model tester of the clients.
 
 **Fix.** `BlockingStream` polls and retries on all three. Clearing `O_NONBLOCK` would affect every process that shares the file.
 
-**Test.** `full_nonblocking_output_delays_the_command` and `empty_nonblocking_input_delays_publish`. The failure was seen with the
-three variants of the tester's script, which now pass.
+**Test.** `full_nonblocking_output_delays_the_command` and `empty_nonblocking_input_delays_publish` failed on the old code. So did
+the three variants of the tester's script, which now pass.
 
 **Cost.** None.

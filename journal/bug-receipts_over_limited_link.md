@@ -10,8 +10,9 @@ abandoned receipts still used the link. The node's [keepalive](bug-node_keepaliv
 **Fix.** Arriving bytes extend the producer's timeout, and so do the progress reports of an upload. Responses to probes do not. The
 extension ends with its attempt, so retries stay bounded. A producer closes the connection of a stalled attempt.
 
-**Test.** `producer_timeout_waits_for_receipts_that_are_arriving` and `producer_timeout_waits_for_a_request_that_the_node_is_receiving`.
-The failure was seen with both variants of the tester's script. They now get every receipt, in 108 s with one node and 190 s with two.
+**Test.** `producer_timeout_waits_for_receipts_that_are_arriving` and
+`producer_timeout_waits_for_a_request_that_the_node_is_receiving` failed on the old code. So did both variants of the tester's
+script. They now get every receipt, in 108 s with one node and 190 s with two.
 
 **Cost.** A handshake after each stall. A link that pauses for over 500 ms still looks like a paused node until the probe's timeout
 has doubled, so the run with two nodes transferred 927 KB instead of 533 KB.
