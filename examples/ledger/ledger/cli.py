@@ -5,6 +5,7 @@ import logging
 import sys
 import uuid
 from collections.abc import Callable
+from functools import partial
 
 import psycopg
 from rivenhall import Client, RivenhallError
@@ -12,15 +13,23 @@ from rivenhall import Client, RivenhallError
 from . import outbox
 from .consumer import FencedError, run_consumer
 from .database import Connection, LedgerError, check_payee, connect_database, create_schema
-from .instructions import InvalidInstruction
+from .instructions import LIMIT_SUBJECT, ORDER_SUBJECT, InvalidInstruction
 from .publisher import run_publisher
-from .requests import UnknownOutcomeError, check_restored_orders, submit_once
+from .questions import Answer
+from .requests import UnknownOutcomeError, check_restored_instructions, submit_once
 from .restore import restore_outbox
 
 # Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
 FENCED_EXIT_STATUS = 3
 UNKNOWN_OUTCOME_EXIT_STATUS = 4
 INTERRUPTED_EXIT_STATUS = 130
+
+
+def parse_answer(text: str) -> Answer:
+    key, separator, chosen_key = text.partition("=")
+    if not separator:
+        raise argparse.ArgumentTypeError(f"expected two keys joined by '=', but got {text!r}")
+    return key, chosen_key
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -56,8 +65,14 @@ def parse_arguments() -> argparse.Namespace:
     restore = commands.add_parser(
         "restore", parents=[profile], help="complete the outbox of a backup"
     )
-    restore.add_argument(
-        "--unpublished", nargs="*", metavar="KEY", help="only when the command asks for it"
+    answers = restore.add_argument_group("answers", "only when the command asks for them")
+    add_answer = partial(answers.add_argument, nargs="*", action="extend", default=[])
+    add_answer("--unpublished", metavar="ROW", help="a further instruction")
+    add_answer(
+        "--repeats", metavar="ROW=PUBLISHED", type=parse_answer, help="what the row is or repeats"
+    )
+    add_answer(
+        "--requires", metavar="ORDER=LIMIT", type=parse_answer, help="the order's limit change"
     )
     return parser.parse_args()
 
@@ -71,18 +86,21 @@ def run_single_command(connection: Connection, options: argparse.Namespace) -> N
         case "init":
             create_schema(connection, Client.connect(options.profile), outbox.PRODUCERS)
         case "limit":
-            submit_instruction(outbox.submit_limit_change, options.account, options.max_amount)
+            limit = options.account, options.max_amount
+            check_restored_instructions(connection, options.request_id, LIMIT_SUBJECT, *limit)
+            submit_instruction(outbox.submit_limit_change, *limit)
         case "order":
             check_payee(connection, options.payee)
             order = options.account, options.payee, options.amount
-            if options.request_id:
-                check_restored_orders(connection, options.request_id, *order)
+            check_restored_instructions(connection, options.request_id, ORDER_SUBJECT, *order)
             submit_instruction(outbox.submit_order, *order)
         case "cancel":
             submit_instruction(outbox.submit_cancellation, options.order_key)
         case "restore":
             client = Client.connect(options.profile)
-            row_count = restore_outbox(connection, client, options.unpublished)
+            row_count = restore_outbox(
+                connection, client, options.unpublished, options.repeats, options.requires
+            )
             print(f"added {row_count} rows to the outbox")
             for old_key, new_key in connection.execute("SELECT * FROM outbox_renumbered"):
                 print(f"the instruction that was submitted as {old_key} is now {new_key}")

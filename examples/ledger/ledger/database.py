@@ -61,13 +61,19 @@ def _get_schema_version(connection: Connection) -> int:
     if not has_version:
         return 1 if has_tables else 0
     [(version,)] = connection.execute("SELECT version FROM ledger_schema")
-    return int(version)
+    return 1 if version == SCHEMA_VERSION and not _has_current_outbox(connection) else int(version)
+
+
+def _has_current_outbox(connection: Connection) -> bool:
+    """`pg_restore --clean` of a version 1 dump replaces the outbox, but leaves ledger_schema."""
+    query = """SELECT true FROM pg_attribute
+               WHERE attrelid = to_regclass('outbox') AND attname = 'incarnation'"""
+    return connection.execute(query).fetchone() is not None
 
 
 def check_schema_version(connection: Connection) -> None:
     """For the application's own connection. The migration takes every row for one that was sent."""
-    [(has_version,)] = connection.execute("SELECT to_regclass('ledger_schema')")
-    if not has_version:
+    if not _has_current_outbox(connection):
         raise LedgerError(
             "the tables are missing or outdated; run `ledger init` or `ledger positions`"
         )

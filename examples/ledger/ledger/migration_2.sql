@@ -1,11 +1,15 @@
--- Migrates a database without the table ledger_schema to the version 2 of schema.sql.
+-- Migrates a database of version 1 to the version 2 of schema.sql.
+
+-- `pg_restore --clean` of a version 1 dump leaves these. They describe the outbox that it replaced.
+DROP TABLE IF EXISTS
+    ledger_schema, outbox_publishers, outbox_requests, outbox_renumbered, outbox_restored;
 
 CREATE TABLE ledger_schema (
     version integer NOT NULL
 );
 INSERT INTO ledger_schema VALUES (2);
 
-CREATE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION get_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
     SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), oid,
                      pg_relation_filenode('ledger_schema'))
     FROM pg_database WHERE datname = current_database()

@@ -37,8 +37,7 @@ def _publish_outbox(connection: Connection, client: Client, producer_name: str) 
     # An order would otherwise require a limit that a lost change has replaced.
     for name in PRODUCERS:
         _check_numbers(connection, client, name)
-    for name in PRODUCERS:
-        _mark_sent(connection, name, 0)
+    _mark_checked(connection)
     _recover_receipts(connection, client.firm, producer_name)
     producer, next_sequence = None, 0
     while True:
@@ -78,10 +77,18 @@ def _check_numbers(connection: Connection, client: Client, producer_name: str) -
         raise UnavailableError("; ".join([reason, *errors]))
 
 
+def _mark_checked(connection: Connection) -> None:
+    """Records that the database has lost nothing, so that all its rows precede any later loss."""
+    connection.execute(
+        """WITH checked AS (UPDATE outbox_publishers SET incarnation = get_incarnation())
+           UPDATE outbox SET incarnation = (SELECT get_incarnation())
+           WHERE message_id IS NULL AND incarnation <> (SELECT get_incarnation())"""
+    )
+
+
 def _mark_sent(connection: Connection, producer_name: str, sequence: int) -> None:
     connection.execute(
-        """UPDATE outbox_publishers
-           SET sent_sequence = greatest(sent_sequence, %s), incarnation = get_incarnation()
+        """UPDATE outbox_publishers SET sent_sequence = greatest(sent_sequence, %s)
            WHERE producer = %s""",
         (sequence, producer_name),
     )

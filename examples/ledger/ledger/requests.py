@@ -9,25 +9,28 @@ from collections.abc import Callable
 import psycopg
 
 from .database import Connection, LedgerError
+from .instructions import encode_payload
 
 
 class UnknownOutcomeError(LedgerError):
     """The instruction may have been submitted."""
 
 
-def check_restored_orders(
-    connection: Connection, request_id: str, account: str, payee: str, amount: int
+def check_restored_instructions(
+    connection: Connection, request_id: str | None, subject: str, *fields: str | int
 ) -> None:
-    """Refuses a `request_id` that may belong to an order which the database has lost and copied."""
+    """Refuses a `request_id` that may belong to an instruction which a restore has copied."""
+    if not request_id:
+        return
     if row := connection.execute(
-        """SELECT key FROM outbox_restored JOIN orders USING (key)
-           WHERE (account, payee, amount) = (%s, %s, %s)
+        """SELECT key FROM outbox_restored JOIN instructions USING (key)
+           WHERE (subject, payload) = (%s, %s)
              AND NOT EXISTS (SELECT FROM outbox_requests WHERE request_id = %s)""",
-        (account, payee, amount, request_id),
+        (subject, encode_payload(subject, *fields), request_id),
     ).fetchone():
         raise LedgerError(
-            f"the equal order {row[0]} is published, and a restore has lost its request ID; if "
-            "this is another order, delete that key from outbox_restored and repeat the command"
+            f"the equal instruction {row[0]} is published, and a restore has lost its request ID; "
+            "if this is another one, delete that key from outbox_restored and repeat the command"
         )
 
 

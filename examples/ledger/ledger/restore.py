@@ -7,12 +7,13 @@ import logging
 import time
 from collections.abc import Collection
 
-from rivenhall import Client, RivenhallError
+from rivenhall import Client, Requirement, RivenhallError
 
 from .database import Connection, LedgerError, check_firm
 from .instructions import LIMIT_SUBJECT, ORDER_SUBJECT, SUBJECT_PATTERN
 from .outbox import PRODUCERS, RISK_PRODUCER
-from .renumbering import compare_rows, create_question, renumber_rows
+from .questions import Answer, check_answers, describe_rows
+from .renumbering import compare_rows, renumber_rows, resolve_repetitions
 
 # A node keeps a stopped publisher's connection for 30 s, and a request then waits up to 5 s for its
 # requirements. Until then, a delayed request can still use a number.
@@ -20,11 +21,16 @@ DRAIN_SECONDS = 40
 
 
 def restore_outbox(
-    connection: Connection, client: Client, unpublished_keys: Collection[str] | None = None
+    connection: Connection,
+    client: Client,
+    unpublished_keys: Collection[str] = (),
+    repeated_keys: Collection[Answer] = (),
+    limit_keys: Collection[Answer] = (),
 ) -> int:
     """Returns the number of added rows. Fails without effect until the consumer has caught up.
 
-    `unpublished_keys` decides the rows that `compare_rows` cannot.
+    `unpublished_keys` and `repeated_keys` decide the rows that `compare_rows` cannot, and
+    `limit_keys` the orders that `_apply_lost_limits` cannot.
     """
     check_firm(connection, client)
     if missing_nodes := sorted(set(client.firm_node_ids) - set(client.node_ids)):
@@ -39,29 +45,37 @@ def restore_outbox(
         raise LedgerError("another instruction was published; stop the publishers and repeat this")
 
     row_count = 0
+    new_keys: dict[str, str] = {}
     with connection.transaction():
         connection.execute("LOCK TABLE outbox_accounts, outbox, outbox_producers")
         # Compares all rows first, because renumbering changes the other producer's `requires`.
         comparisons = {
-            name: compare_rows(connection, client.firm, name, used, unpublished_keys or ())
+            name: compare_rows(connection, client.firm, name, used)
             for name, used in used_sequences.items()
         }
-        undecided_keys = [key for it in comparisons.values() for key in it.undecided_keys]
-        if undecided_keys and unpublished_keys is None:
-            raise create_question(connection, undecided_keys)
+        answers = [*repeated_keys, *((key, None) for key in unpublished_keys)]
+        published_keys = resolve_repetitions(connection, comparisons.values(), answers)
         for producer, used_sequence in used_sequences.items():
-            comparison = comparisons[producer]
-            if comparison.first_sequence <= used_sequence:
-                renumber_rows(connection, client.firm, producer, comparison, used_sequence + 1)
-                row_count += _copy_instructions(connection, producer, comparison.first_sequence)
+            if (first_sequence := comparisons[producer].first_sequence) <= used_sequence:
+                new_keys |= renumber_rows(
+                    connection,
+                    client.firm,
+                    producer,
+                    first_sequence,
+                    used_sequence + 1,
+                    published_keys,
+                )
+                row_count += _copy_instructions(connection, producer, first_sequence)
             connection.execute(
                 """UPDATE outbox_publishers SET sent_sequence = greatest(sent_sequence, %s)
                    WHERE producer = %s""",
                 (used_sequence, producer),
             )
-        _apply_lost_limits(connection, comparisons[RISK_PRODUCER].first_sequence)
+        first_sequence = comparisons[RISK_PRODUCER].first_sequence
+        _apply_lost_limits(connection, first_sequence, new_keys, limit_keys)
         _select_newest_limits(connection)
-    return row_count
+    # A copy that replaces an equal row under the same key adds nothing.
+    return row_count - sum(key == it for key, it in published_keys.items())
 
 
 def _get_used_sequence(client: Client, producer: str) -> int:
@@ -98,7 +112,8 @@ def _check_consumer(connection: Connection, client: Client, used_sequences: dict
 def _copy_instructions(connection: Connection, producer: str, first_sequence: int) -> int:
     """Copies one content of a key that has several. The view `conflicts` lists those."""
     connection.execute(
-        """INSERT INTO outbox_restored SELECT key FROM orders
+        """INSERT INTO outbox_restored
+           SELECT key FROM (SELECT key FROM orders UNION SELECT key FROM limits) AS applied
            JOIN outbox_producers ON starts_with(key, firm || '/' || producer || '/')
            WHERE producer = %s AND split_part(key, '/', 3)::numeric >= %s""",
         (producer, first_sequence),
@@ -115,29 +130,60 @@ def _copy_instructions(connection: Connection, producer: str, first_sequence: in
     ).rowcount
 
 
-def _apply_lost_limits(connection: Connection, first_sequence: int) -> None:
-    """An order that was accepted after the loss must not require a limit that a copied one replaced."""
-    connection.execute(
+def _apply_lost_limits(
+    connection: Connection,
+    first_sequence: int,
+    new_keys: dict[str, str],
+    answers: Collection[Answer],
+) -> None:
+    """An order that was accepted after the loss must not require a limit that a copied one replaced.
+
+    An order of the last incarnation that a publisher checked precedes the loss, and one of the
+    current incarnation follows it. For any other, `answers` names the limit, by the order's old key.
+    """
+    rows = connection.execute(
         """WITH copied AS (
                SELECT DISTINCT ON (account)
                       split_part(convert_from(payload, 'UTF8'), ' ', 1) AS account,
-                      concat_ws('/', firm, producer, producer_sequence) AS limit_key
+                      concat_ws('/', firm, producer, producer_sequence) AS limit_key,
+                      producer_sequence AS limit_sequence
                FROM outbox JOIN outbox_producers USING (producer)
                WHERE subject = %(limit)s AND message_id NOTNULL AND producer_sequence >= %(first)s
                ORDER BY account, producer_sequence DESC)
-           UPDATE outbox SET requires = ARRAY[limit_key] FROM copied
+           SELECT concat_ws('/', firm, producer, producer_sequence), requires[1], limit_key,
+                  incarnation = get_incarnation()
+           FROM outbox JOIN outbox_producers USING (producer), copied
            WHERE CASE WHEN subject = %(order)s AND message_id IS NULL THEN
                split_part(convert_from(payload, 'UTF8'), ' ', 1) = account
-               AND split_part(requires[1], '/', 3)::bigint < %(first)s
+               AND split_part(requires[1], '/', 3)::bigint < limit_sequence
                AND incarnation <> (
-                   SELECT incarnation FROM outbox_publishers WHERE producer = %(risk)s) END""",
+                   SELECT incarnation FROM outbox_publishers WHERE producer = %(risk)s) END
+           ORDER BY producer_sequence""",
         {
             "limit": LIMIT_SUBJECT,
             "order": ORDER_SUBJECT,
             "first": first_sequence,
             "risk": RISK_PRODUCER,
         },
-    )
+    ).fetchall()
+    old_keys = {key: key for key, *_ in rows} | {new: old for old, new in new_keys.items()}
+    descriptions = describe_rows(connection, [key for key, *_ in rows])
+    choices: dict[str, list[str]] = {}
+    question = ""
+    for key, required_key, copied_key, is_after_loss in rows:
+        if not is_after_loss:
+            old_key = old_keys[key]
+            choices[old_key] = [required_key, copied_key]
+            question += (
+                f"the order {descriptions[key].replace(key, old_key, 1)} requires {required_key} "
+                f"if it was submitted before the loss, and otherwise {copied_key}; "
+            )
+    question += "repeat this with --requires ORDER=LIMIT for each order"
+    chosen_keys = check_answers(choices, answers, question)
+    statement = "UPDATE outbox SET requires = %s WHERE (producer, producer_sequence) = (%s, %s)"
+    for key, _, copied_key, _ in rows:
+        order, limit_key = Requirement.parse(key), chosen_keys.get(old_keys[key], copied_key)
+        connection.execute(statement, ([limit_key], order.producer, order.producer_sequence))
 
 
 def _select_newest_limits(connection: Connection) -> None:

@@ -47,6 +47,7 @@ CREATE TABLE outbox (
     -- Set once the instruction is certified. `rivenhall certificate get` takes it.
     message_id text,
     -- Tells a row from a backup apart from an equal one that was submitted after its restore.
+    -- A publisher that finds no loss sets it to the current one in all rows without a receipt.
     incarnation text NOT NULL DEFAULT get_incarnation(),
     PRIMARY KEY (producer, producer_sequence)
 );
@@ -71,7 +72,7 @@ CREATE TABLE outbox_renumbered (
     new_key text NOT NULL
 );
 
--- Orders that `ledger restore` has copied. Their request IDs are lost.
+-- Orders and limit changes that `ledger restore` has copied. Their request IDs are lost.
 CREATE TABLE outbox_restored (
     key text NOT NULL
 );

@@ -1,5 +1,6 @@
 """A database that the ledger of 7fc9b6a wrote."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -56,6 +57,28 @@ def test_application_role_submits_only_after_the_migration(firm: Firm) -> None:
         firm.run_command("positions")
         key = outbox.submit_order(connection, "fx", "firm-1", 100)
         assert outbox.submit_cancellation(connection, key).startswith("firm-0/risk/")
+
+
+def test_released_dump_that_replaces_migrated_tables_is_migrated(firm: Firm) -> None:
+    expected_schema = read_schema(firm)
+    firm.run_command("limit", "fx", "500", "--request-id=lost")
+    with psycopg.connect(firm.server.conninfo, autocommit=True) as connection:
+        connection.execute("UPDATE outbox_publishers SET sent_sequence = 1000")
+        # Like `pg_restore --clean`, which drops only the dump's own tables.
+        for table in re.findall(r"CREATE TABLE (\S+)", DUMP_PATH.read_text()):
+            connection.execute(f"DROP TABLE {table} CASCADE")
+        connection.execute(DUMP_PATH.read_bytes())
+        connection.execute("RESET search_path")
+        with pytest.raises(LedgerError, match="ledger positions"):
+            outbox.submit_order(connection, "fx", "firm-1", 100)
+
+    outputs = ThreadPoolExecutor(4).map(firm.run_command, ["positions"] * 4)
+    assert set(outputs) == {"firm-0 -100\nfirm-1 100"}
+    assert read_schema(firm) == expected_schema
+    assert firm.query_rows("SELECT * FROM outbox_requests") == []
+    assert firm.query_rows(
+        "SELECT sent_sequence = last_sequence FROM outbox_publishers JOIN outbox_producers USING (producer)"
+    ) == [(True,), (True,)]
 
 
 def test_database_of_a_later_release_is_refused(firm: Firm) -> None:

@@ -1,7 +1,7 @@
 """A database that has lost commits neither drops, repeats nor confuses an instruction."""
 
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -12,14 +12,20 @@ from deployment import HANG_TIMEOUT_SECONDS, Firm, publish_messages
 from ledger import publisher, restore
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.database import LedgerError
+from ledger.questions import Answer
 from rivenhall import Client, UnavailableError
 from rivenhall.testing import LocalCluster
 
 LIMIT_KEYS = ["firm-0/risk/1"]
+FIRST_ORDER_KEY, SECOND_ORDER_KEY = "firm-0/payments/1", "firm-0/payments/2"
 
 
 def restore_outbox(
-    firm: Firm, *unpublished_keys: list[str], on_wait: Callable[[], object] = lambda: None
+    firm: Firm,
+    unpublished_keys: Collection[str] = (),
+    repeated_keys: Collection[Answer] = (),
+    limit_keys: Collection[Answer] = (),
+    on_wait: Callable[[], object] = lambda: None,
 ) -> int:
     """Calls `on_wait` instead of waiting for delayed requests."""
     clock = SimpleNamespace(sleep=lambda _: on_wait())
@@ -27,16 +33,26 @@ def restore_outbox(
         firm.connect_database() as connection,
         mock.patch.object(restore, "time", clock, create=True),
     ):
-        return restore.restore_outbox(connection, Client.connect(firm.profile), *unpublished_keys)
+        client = Client.connect(firm.profile)
+        return restore.restore_outbox(
+            connection, client, unpublished_keys, repeated_keys, limit_keys
+        )
+
+
+def lose_commands(
+    firm: Firm, backup_directory: Path, instruction_count: int, *commands: str
+) -> None:
+    """Publishes `commands`, and then restores a backup from before them."""
+    firm.server.save_backup(backup_directory)
+    firm.run_services(instruction_count, *commands)
+    firm.server.load_backup(backup_directory)
 
 
 @pytest.fixture
 def restored_firm(firm: Firm, tmp_path: Path) -> Firm:
     """Its database has the limit, but lacks the published order payments/1 of 100 to firm-1."""
     firm.run_services(1, "limit fx 500")
-    firm.server.save_backup(tmp_path / "backup")
-    firm.run_services(2, "order fx firm-1 100")
-    firm.server.load_backup(tmp_path / "backup")
+    lose_commands(firm, tmp_path / "backup", 2, "order fx firm-1 100")
     return firm
 
 
@@ -114,7 +130,8 @@ def test_operator_decides_an_equal_row_of_unknown_origin(
     firm.run_consumer(2)
     with pytest.raises(LedgerError, match="firm-0/payments/1.*--unpublished"):
         restore_outbox(firm)
-    assert restore_outbox(firm, unpublished_keys) == len(unpublished_keys)
+    repeated_keys = [] if unpublished_keys else [(FIRST_ORDER_KEY, FIRST_ORDER_KEY)]
+    assert restore_outbox(firm, unpublished_keys, repeated_keys) == len(unpublished_keys)
     firm.run_services(2 + len(unpublished_keys))
 
 
@@ -133,7 +150,7 @@ def test_row_of_a_template_backup_is_not_paid_again(firm: Firm) -> None:
     firm.run_consumer(2)
     with pytest.raises(LedgerError, match="--unpublished"):
         restore_outbox(firm)
-    assert restore_outbox(firm, []) == 0
+    assert restore_outbox(firm, repeated_keys=[(FIRST_ORDER_KEY, FIRST_ORDER_KEY)]) == 0
 
 
 def test_references_to_a_reused_number_follow_their_instruction(restored_firm: Firm) -> None:
@@ -146,6 +163,13 @@ def test_references_to_a_reused_number_follow_their_instruction(restored_firm: F
     firm.run_consumer(2)
     assert restore_outbox(firm) == 1
     assert "two orders" in firm.run_command("cancel", reused_key, expected_status=1)
+    # risk/2 is the limit change. The cancellation risk/3 must wait for the receipt of its order.
+    firm.start_service("publish risk")
+    firm.wait_for_condition("sent_sequence > 1 FROM outbox_publishers WHERE producer = 'risk'")
+    assert firm.query_rows(
+        "SELECT sent_sequence FROM outbox_publishers WHERE producer = 'risk'"
+    ) == [(2,)]
+    firm.kill_service("publish risk")
     firm.run_services(6)
     orders = firm.query_rows("SELECT amount, state FROM orders ORDER BY key")
     assert orders == [(100, "accepted"), (7, "cancelled"), (9, "over_limit")]
@@ -178,7 +202,7 @@ def test_row_that_an_earlier_restore_renumbered_is_not_paid_again(
     firm.run_consumer(3)
     with pytest.raises(LedgerError, match=r"rows firm-0/payments/1 \(request ID a\) equal"):
         restore_outbox(firm)
-    assert restore_outbox(firm, []) == 2
+    assert restore_outbox(firm, repeated_keys=[(FIRST_ORDER_KEY, SECOND_ORDER_KEY)]) == 2
     assert firm.run_command("order", "fx", "firm-1", "7", "--request-id=a") == "firm-0/payments/2"
     firm.run_services(4)
     assert firm.run_command("positions") == "firm-0 -127\nfirm-1 127"
@@ -239,6 +263,8 @@ def test_equal_limit_after_a_failover_replaces_a_later_one(firm: Firm, tmp_path:
     firm.server.load_backup(tmp_path / "backup")
     firm.run_command("limit", "fx", "100")
     firm.run_consumer(2)
+    with pytest.raises(LedgerError, match=r"^the rows firm-0/risk/1 \(request ID \w+\) equal"):
+        restore_outbox(firm)
     restore_outbox(firm, ["firm-0/risk/1"])
     assert firm.query_rows("SELECT * FROM outbox_accounts") == [("fx", "firm-0/risk/3")]
 
@@ -250,3 +276,128 @@ def test_request_id_that_a_restore_may_have_lost_pays_nothing(restored_firm: Fir
     output = firm.run_command("order", "fx", "firm-1", "100", "--request-id=a", expected_status=1)
     assert "firm-0/payments/1" in output
     assert firm.run_command("order", "fx", "firm-1", "7", "--request-id=a") == "firm-0/payments/2"
+
+
+def test_restore_needs_one_listed_answer_for_each_row(restored_firm: Firm) -> None:
+    firm = restored_firm
+    firm.run_command("order", "fx", "firm-1", "100", "--request-id=invoice")
+    firm.run_command("order", "fx", "firm-1", "100")
+    firm.run_consumer(2)
+    keys = [FIRST_ORDER_KEY, SECOND_ORDER_KEY]
+    rows = firm.query_rows("SELECT * FROM outbox ORDER BY 1, 2")
+    for unknown_key in (f"{FIRST_ORDER_KEY},", "invoice", "firm-0/risk/1"):
+        with pytest.raises(LedgerError, match=f"'{unknown_key}' is not the key of a listed row"):
+            restore_outbox(firm, [*keys, unknown_key])
+    # The application may have submitted the second row after the question.
+    with pytest.raises(LedgerError, match=f"^the rows .*{SECOND_ORDER_KEY}"):
+        restore_outbox(firm, [FIRST_ORDER_KEY])
+    with pytest.raises(LedgerError, match="two different answers"):
+        restore_outbox(firm, keys, [(FIRST_ORDER_KEY, FIRST_ORDER_KEY)])
+    with pytest.raises(LedgerError, match="is not listed for"):
+        restore_outbox(firm, [FIRST_ORDER_KEY], [(SECOND_ORDER_KEY, SECOND_ORDER_KEY)])
+    assert firm.query_rows("SELECT * FROM outbox ORDER BY 1, 2") == rows
+    restore_outbox(firm, keys)
+    firm.run_services(4)
+    assert firm.run_command("positions") == "firm-0 -300\nfirm-1 300"
+
+
+def test_question_lists_the_last_limit_change_after_an_undecided_one(
+    firm: Firm, tmp_path: Path
+) -> None:
+    lose_commands(firm, tmp_path / "backup", 2, "limit fx 900", "limit fx 100")
+    keys = [firm.run_command("limit", "fx", max_amount) for max_amount in ("900", "100")]
+    firm.run_consumer(2)
+    with pytest.raises(LedgerError, match=f"rows {keys[0]} .* rows {keys[1]} "):
+        restore_outbox(firm)
+    restore_outbox(firm, keys)
+    firm.run_services(5, "order fx firm-1 800")
+    assert firm.query_rows("SELECT state FROM orders") == [("over_limit",)]
+
+
+def test_order_from_before_a_restart_and_the_backup_keeps_its_limit(
+    firm: Firm, tmp_path: Path
+) -> None:
+    firm.run_services(1, "limit fx 100")
+    firm.run_command("order", "fx", "firm-1", "800")
+    firm.server.kill_server()
+    firm.server.start_server()
+    firm.start_service("publish risk")
+    firm.wait_for_condition("bool_and(incarnation = get_incarnation()) FROM outbox_publishers")
+    firm.server.save_backup(tmp_path / "backup")
+    firm.run_command("limit", "fx", "900")
+    firm.run_consumer(2)
+    firm.kill_service("publish risk")
+    firm.server.load_backup(tmp_path / "backup")
+    firm.run_consumer(2)
+    restore_outbox(firm)
+    firm.run_services(3)
+    assert firm.query_rows("SELECT state FROM orders") == [("over_limit",)]
+
+
+@pytest.mark.parametrize(
+    ("limit_key", "expected_state"),
+    [("firm-0/risk/1", "accepted"), ("firm-0/risk/2", "over_limit")],
+)
+def test_operator_decides_the_limit_of_an_order_of_unknown_origin(
+    firm: Firm, tmp_path: Path, limit_key: str, expected_state: str
+) -> None:
+    firm.run_services(1, "limit fx 900")
+    lose_commands(firm, tmp_path / "backup", 3, "limit fx 100", "order fx firm-1 7")
+    key = firm.run_command("order", "fx", "firm-1", "800", "--request-id=a")
+    firm.server.kill_server()
+    firm.server.start_server()
+    firm.run_consumer(3)
+    with pytest.raises(
+        LedgerError, match=rf"{key} \(request ID a\) .*risk/1 .*risk/2; .*--requires"
+    ):
+        restore_outbox(firm)
+    restore_outbox(firm, limit_keys=[(key, limit_key)])
+    firm.run_services(4)
+    assert firm.query_rows("SELECT state FROM orders WHERE amount = 800") == [(expected_state,)]
+
+
+def test_request_id_that_a_restore_may_have_lost_changes_no_limit(
+    firm: Firm, tmp_path: Path
+) -> None:
+    command = "limit fx 900 --request-id=raise"
+    lose_commands(firm, tmp_path / "backup", 2, command, "limit fx 100")
+    firm.run_consumer(2)
+    restore_outbox(firm)
+    assert "firm-0/risk/1" in firm.run_command(*command.split(), expected_status=1)
+    assert firm.run_command("limit", "fx", "7", "--request-id=other") == "firm-0/risk/3"
+
+
+@pytest.mark.parametrize(
+    ("earlier_commands", "expected_limit_key"),
+    [([], "firm-0/risk/3"), (["limit fx 50"], "firm-0/risk/4")],
+)
+def test_repeated_limit_change_does_not_apply_to_a_later_order(
+    firm: Firm, tmp_path: Path, earlier_commands: list[str], expected_limit_key: str
+) -> None:
+    command = "limit fx 900 --request-id=raise"
+    lose_commands(firm, tmp_path / "backup", 3, "limit eq 5", command, "limit fx 100")
+    *_, key = [firm.run_command(*it.split()) for it in [*earlier_commands, command]]
+    firm.run_command("order", "fx", "firm-1", "800")
+    firm.run_consumer(3)
+    restore_outbox(firm, repeated_keys=[(key, "firm-0/risk/2")])
+    firm.run_services(4 + len(earlier_commands))
+    assert firm.query_rows("SELECT limit_key, state FROM orders") == [
+        (expected_limit_key, "over_limit")
+    ]
+
+
+def test_operator_names_the_order_that_a_row_repeats(firm: Firm, tmp_path: Path) -> None:
+    firm.run_services(1, "limit fx 500")
+    command = "order fx firm-1 100 --request-id=second"
+    lose_commands(
+        firm, tmp_path / "backup", 4, "order fx firm-1 100", f"cancel {FIRST_ORDER_KEY}", command
+    )
+    firm.run_command(*command.split())
+    firm.run_consumer(4)
+    with pytest.raises(LedgerError, match=f"instructions {FIRST_ORDER_KEY}, {SECOND_ORDER_KEY};"):
+        restore_outbox(firm, [])
+    answer = f"--repeats={FIRST_ORDER_KEY}={SECOND_ORDER_KEY}"
+    firm.run_command("restore", f"--profile={firm.profile}", answer)
+    assert firm.run_command(*command.split()) == SECOND_ORDER_KEY
+    firm.run_services(5, f"cancel {SECOND_ORDER_KEY}")
+    assert firm.run_command("positions") == ""
