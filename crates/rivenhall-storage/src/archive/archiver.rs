@@ -38,6 +38,8 @@ pub struct Archiver {
     saved: Option<LayoutFile>,
     /// See [`LayoutFile::is_provisional`].
     is_provisional: bool,
+    /// Whether the archive may be an incomplete copy, whose indexes prove nothing.
+    must_verify_parts: bool,
     /// The log is archived up to here. `None` until the archive is read, and again after an error.
     position: Option<LogProgress>,
     flush_at: Duration,
@@ -68,11 +70,14 @@ impl Archiver {
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
         // Without a layout file, an earlier start may have recovered while the archive was failing.
-        let is_provisional =
-            saved.as_ref().map_or(context.is_recovering || !context.archived.is_empty(), |it| {
-                it.is_provisional || (context.is_recovering && it.url != context.url)
-            });
+        let has_recovered =
+            !context.archived.is_empty() && store.catalog.read().progress.has_snapshot();
+        let is_moved = saved.as_ref().is_some_and(|it| it.url != context.url);
+        let is_provisional = saved.as_ref().map_or(context.is_recovering || has_recovered, |it| {
+            it.is_provisional || (context.is_recovering && is_moved)
+        });
         Ok(Self {
+            must_verify_parts: is_moved || context.is_adopting,
             is_provisional: is_provisional && !context.is_adopting,
             reader: reader.clone(),
             archive,
@@ -166,10 +171,9 @@ impl Archiver {
 
     /// Saves the layout before it allows the deletion of anything up to `position`.
     fn report_position(&mut self, position: &LogProgress) -> Result<()> {
-        let catalog = self.reader.store.catalog.read();
+        // Only a recovery can still take the snapshot that exposes a bare mount point.
         self.is_provisional &=
-            catalog.progress.has_snapshot() || catalog.retired.to_cursor() == Cursor::default();
-        drop(catalog);
+            self.context.is_recovering || !self.precedes_log(&*self.archive.get_layout()?);
         let file = LayoutFile {
             url: self.context.url.clone(),
             layout: self.archive.get_layout()?,
@@ -206,11 +210,24 @@ impl Archiver {
         Ok(())
     }
 
-    /// Peers delete only what this node has released, so a snapshot after a disk loss shows that
-    /// its archive should have what precedes it.
+    /// Whether `layout` has everything that precedes the log.
+    fn precedes_log(&self, layout: &Layout) -> bool {
+        layout.extend_floor(self.reader.get_floor_cursor()) == Cursor::default()
+    }
+
+    /// Whether the log has everything that `layout` has.
+    fn is_in_log(&self, layout: &Layout) -> bool {
+        let (floor, delivered) = (self.reader.get_floor_cursor(), self.reader.get_logged_cursor());
+        layout.generations.iter().all(|generation| {
+            generation.base.to_floor_cursor().includes(&floor)
+                && delivered.includes(&generation.end.to_cursor())
+        })
+    }
+
+    /// Nodes delete only what this node has released, so after a disk loss its archive should have
+    /// what precedes its snapshot or its backup's log.
     fn check_provisional(&self, layout: &Layout) -> Result<()> {
-        let skipped = self.reader.store.catalog.read().progress.get_snapshot_cursor();
-        if !self.is_provisional || layout.extend_floor(skipped) == Cursor::default() {
+        if !self.is_provisional || self.precedes_log(layout) {
             return Ok(());
         }
         *self.archive.layout.lock() = None;
@@ -288,6 +305,16 @@ impl Archiver {
             // The upload of the last chunk may have been interrupted.
             archive.mirror_index(generation.last_number)?;
         }
+        if self.must_verify_parts
+            && let Some(number) = archive.find_incomplete_chunk(&self.reader)?
+        {
+            if !self.context.is_adopting && !self.is_in_log(&layout) {
+                let reason = format!("chunk {number} lacks parts");
+                return Err(StorageError::WrongArchive { reason });
+            }
+            return Ok(self.clip_to_floor(LogProgress::default()));
+        }
+        self.must_verify_parts = false;
         if let Some(generation) = layout.find_continuation(&self.reader.get_floor_cursor()) {
             let progress = self.compute_progress(generation.end.last_index)?;
             if progress.has_same_heights(&generation.end) {
@@ -319,12 +346,7 @@ impl Archiver {
     /// At an unchanged URL it must have chunks, because a bare mount point looks like an empty one.
     fn find_replacement(&self) -> Result<Option<Layout>> {
         let Some(LayoutFile { url, layout: expected, .. }) = &self.saved else { return Ok(None) };
-        let (floor, delivered) = (self.reader.get_floor_cursor(), self.reader.get_logged_cursor());
-        let is_in_log = expected.generations.iter().all(|generation| {
-            generation.base.to_floor_cursor().includes(&floor)
-                && delivered.includes(&generation.end.to_cursor())
-        });
-        if !is_in_log && !self.is_provisional {
+        if !self.is_in_log(expected) && !self.is_provisional {
             return Ok(None);
         }
         let found = self.archive.discover_layout(false)?;

@@ -27,6 +27,13 @@ pub(super) struct Objects {
     expected_id: Mutex<Digest>,
 }
 
+/// The directory of parts that was listed last.
+#[derive(Default)]
+pub(super) struct PartListing {
+    directory: String,
+    names: BTreeSet<String>,
+}
+
 impl Objects {
     pub(super) fn new(
         backend: Arc<dyn ArchiveBackend>,
@@ -100,6 +107,29 @@ impl Objects {
             missing.extend(numbers.filter(|number| !digits.contains(&(number - first_number))));
         }
         Ok(missing)
+    }
+
+    /// Whether a listing shows each of these parts of chunk `number`.
+    pub(super) fn has_parts(
+        &self,
+        number: u64,
+        hashes: &[[u8; 32]],
+        listing: &mut PartListing,
+    ) -> Result<bool> {
+        for key in hashes.iter().map(|hash| self.get_part_key(number, hash)) {
+            let (directory, name) = key.rsplit_once('/').expect("every key is in a directory");
+            if listing.directory != directory {
+                let names = add_context("list", directory, self.backend.list_directory(directory))?;
+                *listing = PartListing {
+                    directory: directory.to_owned(),
+                    names: BTreeSet::from_iter(names),
+                };
+            }
+            if !listing.names.contains(name) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn list_digits(&self, directory: &str) -> Result<BTreeSet<u64>> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::Delivery;
 
+use super::objects::PartListing;
 use super::{Archive, ArchiveOptions, Chunk};
 use crate::error::Result;
 use crate::reader::{Extract, StoreReader};
@@ -83,6 +84,32 @@ impl Scrubber {
 }
 
 impl Archive {
+    /// The newest chunk that must serve a part of the log, and lacks records. It reads only the
+    /// indexes, unless a listing omits a part.
+    pub(super) fn find_incomplete_chunk(&self, reader: &StoreReader) -> Result<Option<u64>> {
+        let (layout, floor) = (self.get_layout()?, reader.get_floor_cursor());
+        let Some(last) = layout.generations.last() else { return Ok(None) };
+        let mut listing = PartListing::default();
+        for (generation, start, _) in layout.list_spans(last.end.to_cursor()) {
+            for number in (generation.first_number..=generation.last_number).rev() {
+                // The scrub reports a lost index.
+                let Some(chunk) = self.read_chunk(number)?.map(Arc::new) else { continue };
+                if floor.includes(&chunk.header.generation.end.to_cursor()) {
+                    break;
+                }
+                if !self.objects.has_parts(number, &chunk.records.part_hashes, &mut listing)?
+                    && !check_deliveries(reader, &chunk)?
+                {
+                    return Ok(Some(number));
+                }
+            }
+            if floor.includes(&start) {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
     /// Reads every object of the chunk, and returns the size of its records. Its damaged batches
     /// are then fetched again.
     fn scrub_chunk(&self, reader: &StoreReader, number: u64) -> Result<usize> {
@@ -107,6 +134,16 @@ impl Archive {
         }
         Ok(size_bytes.max(extract.size_bytes))
     }
+}
+
+/// Returns whether all deliveries of `chunk` are readable, and stops at the first that is not.
+fn check_deliveries(reader: &StoreReader, chunk: &Arc<Chunk>) -> Result<bool> {
+    for entry in chunk.deliveries().iter().filter(|entry| !entry.delivery.is_skip()) {
+        if !check_delivery(reader, chunk, &entry.delivery, &mut Extract::default())? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns whether every record of `delivery` is readable, or else its patch.

@@ -59,7 +59,7 @@ impl Archive {
                         result = Err(self.describe_damage(number))
                     }
                     Some(header) if !header.producers.may_contain(hash, numbers) => {
-                        number = get_parent_number(number);
+                        number = self.find_next_candidate(number)?;
                         continue;
                     }
                     Some(_) => {
@@ -78,6 +78,21 @@ impl Archive {
             number -= 1;
         }
         result
+    }
+
+    /// The chunk to search after those that the filter of chunk `number` covers. If a rebuild has
+    /// emptied that one, its deliveries are in a covered chunk, but not in that filter.
+    fn find_next_candidate(&self, number: u64) -> Result<u64> {
+        let parent_number = get_parent_number(number);
+        if parent_number > 0 {
+            for candidate in parent_number..number {
+                let header = self.load_header(candidate)?;
+                if header.is_none_or(|it| !it.start.has_same_heights(&it.generation.end)) {
+                    return Ok(candidate);
+                }
+            }
+        }
+        Ok(parent_number)
     }
 
     /// Whether a rebuild has moved the chunk's deliveries to an index that was replaced since.

@@ -12,7 +12,9 @@ use rivenhall_storage::{
 
 use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer, list_keys};
 use crate::cluster::{ArchiveSettings, Cluster, Node};
-use crate::fixture::{NODE, SMALL_OPTIONS, audit_messages, create_id, read_visible_ids};
+use crate::fixture::{
+    NODE, SMALL_OPTIONS, audit_messages, create_id, read_from_cursor, read_visible_ids,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Fault {
@@ -155,17 +157,27 @@ pub(super) fn start_faulty_archive(
 
 /// A retry of the first batch of node 0.
 pub(super) fn create_retry(cluster: &Cluster) -> Comparison {
+    list_retries(cluster).swap_remove(0)
+}
+
+/// A retry of each batch of node 0.
+fn list_retries(cluster: &Cluster) -> Vec<Comparison> {
     let mut subscription = cluster.reader().subscribe(Cursor::default()).unwrap().unwrap();
-    let batches = subscription.read_next(usize::MAX).unwrap();
-    let batch = &batches.iter().find(|it| it.delivery.chain == NODE).unwrap().batch;
     let firm = cluster.committee.firm_name(NODE);
-    let fingerprints = batch.messages().map(|it| it.compute_fingerprint(firm)).collect();
-    Comparison {
-        producer: "producer-0".parse().unwrap(),
-        first_number: 1,
-        fingerprints,
-        next_number: 4,
+    let (mut retries, mut next_number) = (Vec::new(), 1);
+    while let batches = subscription.read_next(usize::MAX).unwrap()
+        && !batches.is_empty()
+    {
+        for entry in batches.iter().filter(|it| it.delivery.chain == NODE) {
+            let fingerprints =
+                Vec::from_iter(entry.batch.messages().map(|it| it.compute_fingerprint(firm)));
+            let first_number = next_number;
+            next_number += fingerprints.len() as u64;
+            let producer = "producer-0".parse().unwrap();
+            retries.push(Comparison { producer, first_number, fingerprints, next_number });
+        }
     }
+    retries
 }
 
 /// Panics at a wrong or final answer, and returns how many requests were unavailable.
@@ -355,6 +367,74 @@ fn recovery_during_an_outage_does_not_make_a_bare_mount_point_the_archive() {
         cluster.run_idle_steps();
     }
     assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+}
+
+#[test]
+fn backup_with_deletions_does_not_take_a_bare_mount_point_for_its_archive() {
+    for has_old_archive in [false, true] {
+        let mut cluster = Cluster::new(OPTIONS);
+        cluster.reopen_node(NODE, has_old_archive.then(MemoryArchive::default).as_ref());
+        cluster.archive_rounds(4);
+        let floor = cluster.reader().get_floor_cursor();
+        let backup = cluster.nodes[0].file_system.copy_disk();
+        prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
+        cluster.nodes[0].file_system = backup;
+        let mount_point = ArchiveSettings::new(MemoryArchive::default());
+        cluster.restart_with_archive(ArchiveSettings { url: "new", ..mount_point });
+        cluster.publish_rounds(4);
+        cluster.run_idle_steps();
+        assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+        assert_eq!(cluster.reader().get_floor_cursor(), floor);
+    }
+}
+
+#[test]
+fn copy_without_parts_is_completed_before_the_log_is_deleted() {
+    for has_deletions in [false, true] {
+        let (mut cluster, archive) = create_cluster();
+        if has_deletions {
+            cluster.archive_rounds(4);
+        }
+        cluster.nodes[0].options = SMALL_OPTIONS;
+        cluster.reopen_node(NODE, Some(&archive));
+        cluster.publish_rounds(20);
+        cluster.run_until_archived();
+        let floor = cluster.reader().get_floor_cursor();
+        let copy = MemoryArchive::default();
+        copy.put_objects(&read_objects(&archive, "")).unwrap();
+        remove_objects(&copy, "/parts/");
+
+        cluster.nodes[0].options = OPTIONS;
+        let settings = || ArchiveSettings { url: "copy", ..ArchiveSettings::new(copy.clone()) };
+        if has_deletions {
+            cluster.restart_with_archive(settings());
+            cluster.run_idle_steps();
+            assert!(cluster.get_archive_status(0).error.unwrap().contains("lacks parts"));
+            assert_eq!(cluster.reader().get_floor_cursor(), floor);
+        }
+        cluster.restart_with_archive(ArchiveSettings { is_adopting: has_deletions, ..settings() });
+        cluster.archive_rounds(1);
+        let mut cursor = floor.clone();
+        read_from_cursor(cluster.reader(), floor).into_iter().for_each(|id| cursor.advance(id));
+        assert_eq!(cursor, cluster.published);
+    }
+}
+
+#[test]
+fn retry_is_found_whichever_adjacent_indexes_were_rebuilt() {
+    for first_number in 1..8 {
+        let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 40);
+        let retries = list_retries(&cluster);
+        for number in [first_number, first_number + 1] {
+            remove_objects(&archive.objects, &format!("/{number:03}."));
+        }
+        cluster.reopen_node(NODE, Some(&archive.objects));
+        cluster.run_until(|it| audit_messages(it.reader()).is_ok());
+        for retry in retries {
+            let (_, refusal) = cluster.reader().resolve_comparison(&retry).unwrap();
+            assert_eq!(refusal, None, "index {first_number}, number {}", retry.first_number);
+        }
+    }
 }
 
 #[test]
