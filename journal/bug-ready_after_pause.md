@@ -6,6 +6,7 @@ Found by a model tester of the protocol.
 - **Cause.** Freshness changed only in a step of the engine, and the requests were answered before that step.
 - **Fix.** Freshness and readiness carry the time at which the next tick would end them, and every reader compares it with the clock.
   The gRPC health service kept a copy of the readiness, and now reads it at each call.
-- **Tests.** `requests_during_a_pause_find_the_node_neither_ready_nor_current` and
-  `c1_freshness_expires_only_if_the_replica_stops_advancing`.
+- **Tests.** `c1_paused_engine_is_neither_ready_nor_current_before_its_next_step` fails without the expiry.
+  `requests_during_a_pause_find_the_node_neither_ready_nor_current` depends on a race, and passed before the fix too.
+  `c1_freshness_expires_only_if_the_replica_stops_advancing` shows that a running node never reaches the expiry.
 - **Cost.** One reading of the clock per answer. A health `Watch` ends when the engine stops.

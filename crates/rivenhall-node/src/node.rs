@@ -193,3 +193,21 @@ impl Node {
         self.supervisor.shutdown().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use crate::testing::Cluster;
+
+    /// The engines share this test's only thread, so the sleep pauses them.
+    #[tokio::test]
+    async fn c1_paused_engine_is_neither_ready_nor_current_before_its_next_step() {
+        let cluster = Cluster::start().await;
+        let engine = &cluster.get_node(0).engine;
+        std::thread::sleep(Duration::from_secs(6));
+        let is_ready = engine.watch_ready().borrow().is_ready();
+        let (staleness, _) = engine.get_freshness().await.unwrap();
+        assert_eq!((is_ready, staleness.is_none()), (false, false));
+    }
+}
