@@ -123,3 +123,13 @@ fn node_with_a_tenth_of_the_needed_disk_speed_delays_no_other() {
     (run.disk_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
     assert!(measure_end(&run).0 <= 500 + CONFIRMATION_MS);
 }
+
+#[test]
+#[should_panic(expected = "the cold start has not settled")]
+fn distant_sender_of_20_mb_per_second_settles_beside_a_slow_disk() {
+    let (mut run, node) =
+        (LatencyRun { payload_sizes: vec![200_000], ..create_run(7, 0.0) }, NodeId(5));
+    let limit = DiskLimit { node, starts_at: Duration::ZERO, bytes_per_second: 2_000_000 };
+    (run.disk_limits, run.unmeasured_nodes) = (vec![limit], vec![node]);
+    assert!(measure_end(&run).0 <= 500 + CONFIRMATION_MS, "the cold start has not settled");
+}

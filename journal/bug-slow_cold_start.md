@@ -1,0 +1,13 @@
+# Bug: slow_cold_start (open)
+
+Found by a model developer in the simulator; [packet-loss](packet-loss.md) has the first runs.
+
+**Symptom.** One sender of 20 MB/s among 12 nodes in 4 distant regions has a p99 of 1,495 ms in seconds 5 to 7 after a cold start, against
+a limit of 655 ms. Each batch then crosses regions 4.2 times. Nothing is lost.
+
+**Cause.** Not the slow disk of that test: the earlier runs without it took as long to settle. The load fills half of a connection's window.
+
+**Attempt.** The fix of [follower_never_catches_up](bug-follower_never_catches_up.md) came from this case. The figure above is with it.
+
+**Test.** `distant_sender_of_20_mb_per_second_settles_beside_a_slow_disk` is expected to fail. It has the workload that
+`node_with_a_tenth_of_the_needed_disk_speed_delays_no_other` had before it was spread over all senders.
