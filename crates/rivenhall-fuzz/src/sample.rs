@@ -171,7 +171,9 @@ impl Cluster {
 
     fn publish_message(&mut self, senders: &[NodeId], number: u64) {
         for &sender in senders {
-            let (producer, after) = ("orders".parse().unwrap(), Cursor::default());
+            // D6: the liar would otherwise leave these numbers to its sibling, and send no batch.
+            let producer = if sender == LIAR { "payments" } else { "orders" };
+            let (producer, after) = (producer.parse().unwrap(), Cursor::default());
             let timeout = Duration::from_secs(60);
             let mut builder =
                 SubmissionBuilder::new(&COMMITTEE, sender, producer, number, after, timeout)
