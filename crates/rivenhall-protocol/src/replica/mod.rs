@@ -63,6 +63,7 @@ use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 use crate::wire::number_check::NumberCheck;
+use crate::wire::recovery_message::RecoveryMessage;
 
 /// A node that signs nothing may have no work until its next input.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -189,6 +190,13 @@ impl Replica {
                 forwarder.handle_request(peer, request, intake, tally, state, outbox);
             }
             PeerMessage::Recovery(message) => {
+                // R2: a recovering peer signs no ack, and may have the only certificate of a batch.
+                // B9 counts only acks, so this claim is no report.
+                if let RecoveryMessage::Release(proof) = &message
+                    && proof.statement.signer == peer
+                {
+                    self.tally.insert_delivered(peer, &proof.progress.delivered);
+                }
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
             // D6: a node that cannot sign yet may have forgotten acks (S2).

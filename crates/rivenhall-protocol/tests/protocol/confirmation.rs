@@ -180,3 +180,50 @@ fn b9_recovery_fetches_a_shown_message_from_its_only_honest_holder() {
     assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
     assert_eq!(cluster.list_sequences(0), [1; 4]);
 }
+
+/// Node 0 alone has the certificate of its batch, and its announcement voids the votes. It cannot get
+/// the batch of node 1, like a full node whose consumer waits for the confirmation.
+#[test]
+fn b9_recovering_node_confirms_a_delivery_that_only_it_has() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_links(20 * MILLISECOND, |source, destination| source != 0 && destination != 0);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "b");
+    let get_delay = |is_announced: bool, source, destination, message: &PeerMessage| {
+        let is_sent = match message {
+            PeerMessage::Batch(batch) => batch.header().sender == NodeId(0),
+            PeerMessage::RangeResponse(_) => false,
+            PeerMessage::Ack(ack) if ack.signer() == NodeId(0) => false,
+            _ => true,
+        };
+        (is_sent && (is_announced || source == 0 || destination == 0)).then_some(MILLISECOND)
+    };
+    let run_cluster = |cluster: &mut Cluster, duration, is_announced| {
+        cluster.run_with_network(duration, |source, destination, message| {
+            get_delay(is_announced, source, destination, message)
+        })
+    };
+    run_cluster(&mut cluster, 20 * MILLISECOND, false);
+    assert_eq!(cluster.list_sequences(0), [1, 0, 0, 0]);
+    cluster.nodes[0].restore_disk(usize::MAX, true);
+    run_cluster(&mut cluster, 5 * SECOND, false);
+    run_cluster(&mut cluster, 20 * SECOND, true);
+    assert!(matches!(cluster.nodes[0].replica.phase(), Phase::Recovering { .. }));
+    assert_eq!(list_confirmed(&cluster.nodes[0]), [(0, 1)]);
+}
+
+#[test]
+fn b9_release_of_a_recovering_node_is_no_report() {
+    let fixture = Fixture::new();
+    let (mut node, batch) = deliver_own_batch(&fixture);
+    send_report(&fixture, &mut node, 1, 2, &[&batch]);
+    for signer in 2..4 {
+        let Ack { statement, progress, .. } = fixture.sign_ack(signer, 0, &[], &[&batch]);
+        let release = RecoveryMessage::Release(ReleaseProof { statement, progress }.into());
+        node.receive_frame(signer, &PeerMessage::Recovery(release));
+    }
+    node.run_for(SECOND);
+    assert_eq!(list_confirmed(&node), []);
+    send_report(&fixture, &mut node, 2, 2, &[&batch]);
+    assert_eq!(list_confirmed(&node), [(0, 1)]);
+}
