@@ -300,3 +300,17 @@ fn forked_chain_without_a_majority_stops_firm() {
     publish_on_sibling(&mut cluster);
     assert_eq!(cluster.list_sequences(1), [100; 7], "the sibling stops");
 }
+
+#[test]
+fn s6_node_with_a_closed_chain_refuses_an_unnamed_producer_as_equivocated() {
+    let mut cluster = create_forked_cluster(&create_sibling_fixture(), ["a", "a", "a", "b"]);
+    cluster.nodes.iter_mut().for_each(|node| node.sent.clear());
+    restart_node(&mut cluster.nodes[0]);
+    cluster.run_for(30 * SECOND);
+    let producer = ProducerName::new_unnamed(60_000, [0; 16]);
+    let node = &mut cluster.nodes[0];
+    node.submit_messages(7, &[create_message(producer.as_str(), 1, "a")], Cursor::default());
+    let events = node.take_events(7);
+    let [SessionEvent::Refused(refusal)] = &events[..] else { panic!("{events:?}") };
+    assert_eq!(refusal.reason, RefusalReason::Equivocated);
+}

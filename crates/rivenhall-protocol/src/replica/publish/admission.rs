@@ -129,6 +129,10 @@ impl<'a> Draft<'a> {
             return if is_delivered { Decision::Compare } else { Decision::AwaitOriginal };
         }
         let expiry_unix_ms = self.state.producer_expiry_unix_ms();
+        // S6: this value marks a closed chain. A client would adopt it as its producer's creation time.
+        if expiry_unix_ms == HeaderFields::CLOSING_EXPIRY_UNIX_MS {
+            return Decision::Refuse(self.outage.clone().unwrap_or(RefusalReason::Equivocated));
+        }
         if producer.created_unix_ms().is_some_and(|time| time < expiry_unix_ms) {
             return Decision::Refuse(RefusalReason::ProducerExpired { expiry_unix_ms });
         }
