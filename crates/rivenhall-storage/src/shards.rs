@@ -3,7 +3,7 @@
 //! A file is immutable: its entries in an envelope, the shards with their proofs, the envelope
 //! again, and the offset of that copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi;
@@ -75,6 +75,8 @@ struct Table {
     files: BTreeMap<u64, Vec<RangeId>>,
     /// G6: by chain, the size of the shards in `locations`.
     chain_bytes: Vec<u64>,
+    /// The files whose entries the start could not read. Their ranges are unknown.
+    unread_files: BTreeSet<u64>,
     next_file_number: u64,
     /// Whether a shard has been found damaged since [`ShardFiles::take_damage_flag`].
     has_new_damage: bool,
@@ -128,9 +130,11 @@ impl ShardFiles {
                 let (body, has_failed) =
                     directory.detect_read_failure(|| files.read_entries(&file))?;
                 if body.is_none() && has_failed {
-                    // The table would list it as empty, and maintenance would remove it.
-                    tracing::warn!(%name, "cannot read a shard file; keeping it for the next start");
-                    files.table.write().next_file_number = number + 1;
+                    // The next start may be able to read it.
+                    tracing::warn!(%name, "cannot read a shard file; keeping it until it is stable");
+                    let mut table = files.table.write();
+                    table.unread_files.insert(number);
+                    table.next_file_number = number + 1;
                     continue;
                 }
                 let body = body.unwrap_or_default();
@@ -253,12 +257,19 @@ impl ShardFiles {
         numbers
     }
 
+    /// The first `max_count` files whose entries the start could not read.
+    pub(crate) fn list_unread_files(&self, max_count: usize) -> Vec<u64> {
+        self.table.read().unread_files.iter().copied().take(max_count).collect()
+    }
+
     pub(crate) fn remove_file(&self, directory: &Directory, number: u64) -> Result<()> {
         let mut table = self.table.write();
-        for entry in Vec::from_iter(table.list_entries(number)) {
-            table.remove_location(entry.id);
+        if !table.unread_files.remove(&number) {
+            for entry in Vec::from_iter(table.list_entries(number)) {
+                table.remove_location(entry.id);
+            }
+            table.files.remove(&number);
         }
-        table.files.remove(&number);
         drop(table);
         directory.remove_file(FileName::Shards(number))
     }

@@ -237,6 +237,11 @@ impl DurableState {
         self.delivered_heights().collect()
     }
 
+    /// By chain, the highest delivered height whose batch may have a message.
+    pub fn list_last_message_heights(&self) -> Vec<Height> {
+        self.chains.iter().map(|chain| chain.last_message_height).collect()
+    }
+
     /// The snapshot at [`Self::get_position`].
     pub fn to_snapshot(&self) -> Snapshot {
         let parts =

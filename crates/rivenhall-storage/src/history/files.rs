@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rivenhall_protocol::position::is_within;
 use rivenhall_protocol::{
-    Committee, Digest, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, SignedHeader,
-    SnapshotHeaders,
+    Committee, Digest, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet,
+    SignedHeader, SnapshotHeaders,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -94,8 +95,33 @@ impl OutlineFile {
     }
 }
 
+/// The outline files whose summaries the start could not read, and upper bounds of their content.
+pub(super) struct UnreadFiles {
+    numbers: Vec<u64>,
+    /// Both are those of the state at the start.
+    position: Vec<Height>,
+    message_heights: Vec<Height>,
+}
+
+impl UnreadFiles {
+    /// Returns `None` if `numbers` is empty.
+    pub(super) fn new(numbers: Vec<u64>, state: &DurableState) -> Option<Self> {
+        let (position, message_heights) = (state.get_position(), state.list_last_message_heights());
+        (!numbers.is_empty()).then_some(Self { numbers, position, message_heights })
+    }
+
+    /// Whether a base with `headers` needs none of their headers and outlines. A horizon never passes
+    /// the last empty batches of an idle firm, so it is compared with `message_heights`.
+    fn is_obsolete(&self, headers: &SnapshotHeaders, committee: &Committee) -> bool {
+        is_within(&self.position, &headers.get_position())
+            && is_within(&self.message_heights, &headers.get_horizon(committee))
+    }
+}
+
 impl Store {
-    pub(super) fn recover_outline_files(&self) -> Result<()> {
+    /// Returns the numbers of the files that have had a read error.
+    pub(super) fn recover_outline_files(&self) -> Result<Vec<u64>> {
+        let mut unread_numbers = Vec::new();
         for name in self.directory.list_files()? {
             let FileName::Outlines(number) = name else { continue };
             let (summary, has_failed) = (self.directory)
@@ -103,11 +129,27 @@ impl Store {
             match summary.filter(|it| it.is_well_formed(&self.committee)) {
                 Some(summary) => self.publish_outline_file(number, summary),
                 // The next start may be able to read it.
-                None if has_failed => self.history.catalog.write().last_file_number = number,
+                None if has_failed => {
+                    self.history.catalog.write().last_file_number = number;
+                    unread_numbers.push(number);
+                }
                 None => self.remove_outline_file(number)?,
             }
         }
-        Ok(())
+        Ok(unread_numbers)
+    }
+
+    /// Whether a base with `headers` allows the deletion of the [`UnreadFiles`].
+    pub(super) fn has_obsolete_unread_files(&self, headers: &SnapshotHeaders) -> bool {
+        let unread_files = &self.history.catalog.read().unread_files;
+        unread_files.as_ref().is_some_and(|it| it.is_obsolete(headers, &self.committee))
+    }
+
+    /// The caller holds the write lock.
+    pub(super) fn remove_unread_files(&self) -> Result<()> {
+        let unread_files = self.history.catalog.write().unread_files.take();
+        let mut numbers = unread_files.into_iter().flat_map(|it| it.numbers);
+        numbers.try_for_each(|number| self.remove_outline_file(number))
     }
 
     /// The number of each file that covers the batch, with the last height of that range.

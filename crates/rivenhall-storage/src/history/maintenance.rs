@@ -38,17 +38,26 @@ impl HistoryMaintainer {
         // A later base would free little, and shorten the replay history of a recovering node.
         let retired = store.catalog.read().retired.to_position(&store.committee);
         let limit = compute_intersection(&find_boundary_after(store, &retired), step.stable);
-        if store.history.catalog.read().files.is_empty() || self.checked_limit == limit {
+        let catalog = store.history.catalog.read();
+        let has_files = !catalog.files.is_empty() || catalog.unread_files.is_some();
+        drop(catalog);
+        if !has_files || self.checked_limit == limit {
             return Ok(false);
         }
         let _guard = store.history.write_lock.lock();
         let headers = store.history.catalog.read().headers.clone();
+        if store.has_obsolete_unread_files(&headers) {
+            return store.remove_unread_files().map(|()| true);
+        }
         if let Some(number) = store.find_reducible_file(&headers) {
             store.reduce_outline_file(number, &headers.get_horizon(&store.committee))?;
             return Ok(true);
         }
         let headers = ignore_lost(headers.advance_to(&limit, &step.reader.open_local_history()))?;
-        let is_useful = headers.is_none_or(|headers| store.find_reducible_file(&headers).is_some());
+        let is_useful = headers.is_none_or(|headers| {
+            store.find_reducible_file(&headers).is_some()
+                || store.has_obsolete_unread_files(&headers)
+        });
         let has_moved = is_useful && advance_base(step, &find_next_boundary(store, &limit))?;
         if !has_moved {
             self.checked_limit = limit;

@@ -21,7 +21,7 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::archived::ArchiveTask;
-use self::files::{FileSummary, OutlineFile};
+use self::files::{FileSummary, OutlineFile, UnreadFiles};
 pub(crate) use self::maintenance::{
     HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
 };
@@ -62,6 +62,7 @@ struct HistoryCatalog {
     /// By file number.
     files: BTreeMap<u64, FileSummary>,
     chain_spaces: BTreeMap<NodeId, ChainSpace>,
+    unread_files: Option<UnreadFiles>,
     last_file_number: u64,
     /// A file that is known to be too large to merge, without loading it.
     large_file_number: Option<u64>,
@@ -81,7 +82,7 @@ pub(crate) fn recover_history(
     state: &mut DurableState,
     writer: &mut StoreWriter,
 ) -> Result<()> {
-    store.recover_outline_files()?;
+    let unread_numbers = store.recover_outline_files()?;
     store.repair_base()?;
     let base = store.read_base()?;
     match base.snapshot.create_skip_records(&base.skips, &state.get_position()) {
@@ -91,11 +92,13 @@ pub(crate) fn recover_history(
                 (state.last_index(), record)
             };
             writer.commit(records.into_iter().map(apply_record).collect())?;
-            store.publish_base(&base.snapshot)
+            store.publish_base(&base.snapshot)?;
         }
         // The log has lost deliveries that the base covers.
-        None => store.write_base(state.to_snapshot(), Vec::new()),
+        None => store.write_base(state.to_snapshot(), Vec::new())?,
     }
+    store.history.catalog.write().unread_files = UnreadFiles::new(unread_numbers, state);
+    Ok(())
 }
 
 impl Store {

@@ -299,10 +299,20 @@ impl Maintainer {
         Ok(missing)
     }
 
+    /// G1: at most `max_count` shard files that hold nothing unstable. A file that the start could not
+    /// read holds only what was delivered before that start.
+    pub(super) fn list_stable_shard_files(&self, step: &Step, max_count: usize) -> Vec<u64> {
+        let mut numbers = self.store.shards.list_stable_files(step.stable, max_count);
+        if covers_heights(step.stable, &self.initial_position) {
+            numbers.extend(self.store.shards.list_unread_files(max_count - numbers.len()));
+        }
+        numbers
+    }
+
     /// G1: deletes shard files that are stable. Returns whether there was one.
     pub(super) fn delete_stable_shards(&mut self, step: &Step) -> Result<bool> {
         let store = &self.store;
-        let numbers = store.shards.list_stable_files(step.stable, MAX_DELETED_FILES);
+        let numbers = self.list_stable_shard_files(step, MAX_DELETED_FILES);
         if numbers.is_empty() {
             return Ok(false);
         }

@@ -72,6 +72,8 @@ pub(crate) struct Step<'a> {
 pub struct Maintainer {
     store: Arc<Store>,
     stable: Vec<Height>,
+    /// The delivered heights at the start.
+    initial_position: Vec<Height>,
     /// Shared with steps and reports, because it has n² heights.
     peer_releases: Arc<Vec<PeerRelease>>,
     /// The minimum of `peer_releases` over the peers that are not abandoned.
@@ -104,8 +106,10 @@ impl Maintainer {
         let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
         let heights = vec![Height(0); stable.len()];
         peer_releases.resize(stable.len(), PeerRelease { heights, proof: None });
+        let initial_position = store.catalog.read().progress.to_position(&store.committee);
         Ok(Self {
             stable,
+            initial_position,
             peer_releases: peer_releases.into(),
             released_by_peers: Vec::new(),
             spares: SparePool::default(),

@@ -68,7 +68,7 @@ impl Maintainer {
         let freed = (sealed[..unheld_count].iter())
             .take_while(|it| Some(it.progress.to_heights()) != last_heights);
         freed.map(|it| it.segment_bytes).sum::<u64>() >= self.store.get_segment_bytes()
-            || !self.store.shards.list_stable_files(step.stable, 1).is_empty()
+            || !self.list_stable_shard_files(step, 1).is_empty()
     }
 
     /// Whether this node's consumers and archive have passed `heights`.

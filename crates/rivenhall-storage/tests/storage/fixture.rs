@@ -270,3 +270,10 @@ pub(crate) fn write_file(file_system: &MemoryFileSystem, name: &str, content: &[
     file.sync_data().unwrap();
     file_system.sync_directory().unwrap();
 }
+
+/// Makes every read of the file `name` fail with `EIO`.
+pub(crate) fn fail_all_reads(file_system: &MemoryFileSystem, name: &str) {
+    for offset in (0..read_file(file_system, name).len() as u64).step_by(512) {
+        file_system.fail_reads_at(name, offset).unwrap();
+    }
+}

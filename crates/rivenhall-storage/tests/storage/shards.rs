@@ -10,7 +10,7 @@ use rivenhall_protocol::{
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{Cluster, Node, create_committee};
-use crate::fixture::{SMALL_OPTIONS, list_files, read_file, read_from_cursor};
+use crate::fixture::{SMALL_OPTIONS, fail_all_reads, list_files, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 2 << 20;
 const OPTIONS: StoreOptions = StoreOptions {
@@ -243,14 +243,22 @@ fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
     let names = [".shards", ".outlines"].map(|suffix| list_files(&file_system, suffix).remove(0));
-    for name in &names {
-        for offset in (0..read_file(&file_system, name).len() as u64).step_by(512) {
-            file_system.fail_reads_at(name, offset).unwrap();
-        }
-    }
+    names.iter().for_each(|name| fail_all_reads(&file_system, name));
     restart_node(&mut cluster, HOLDER, file_system.clone());
     cluster.run_idle_steps();
     for name in &names {
         assert!(file_system.open_file(name).is_ok(), "{name} is removed");
     }
+}
+
+#[test]
+fn unreadable_shard_files_are_deleted_once_they_are_stable() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    list_shard_files(&cluster, HOLDER).iter().for_each(|name| fail_all_reads(&file_system, name));
+    restart_node(&mut cluster, HOLDER, file_system);
+    cluster.run_idle_steps();
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    cluster.run_until(|cluster| list_shard_files(cluster, HOLDER).is_empty());
 }

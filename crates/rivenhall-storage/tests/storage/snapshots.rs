@@ -341,6 +341,30 @@ fn d4_outline_files_are_deleted_once_their_digests_are_released() {
 }
 
 #[test]
+fn d4_unreadable_outline_files_are_deleted_once_their_digests_are_released() {
+    let mut cluster = create_cluster_with_late_copy();
+    let file_system = cluster.nodes[0].file_system.clone();
+    let names = list_files(&file_system, ".outlines");
+    assert!(!names.is_empty());
+    names.iter().for_each(|name| fail_all_reads(&file_system, name));
+    let count_remaining = || names.iter().filter(|it| file_system.open_file(it).is_ok()).count();
+    cluster.restart_node(NodeId(0), file_system.clone(), Settings::default());
+    run_for(&mut cluster, 4);
+    assert_eq!(count_remaining(), names.len());
+
+    cluster.reconnect_node();
+    let settings = Settings { is_rejoining: true, ..Settings::default() };
+    cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
+    run_for(&mut cluster, 10);
+    for number in 1..=20 {
+        cluster.publish(BROKER, "quotes", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    run_for(&mut cluster, 4);
+    assert_eq!(count_remaining(), 0);
+}
+
+#[test]
 fn d4_archive_replaces_the_outline_files() {
     let mut cluster = Cluster::new(OPTIONS);
     let archives = [0, 1, 3].map(|node| (NodeId(node), MemoryArchive::default()));
