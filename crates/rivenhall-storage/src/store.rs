@@ -1,6 +1,6 @@
 //! Formatting and opening a store, and the state that its writer and readers share.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -131,6 +131,7 @@ pub fn open_store(
         files,
         segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
         active_index: active_index.0.into(),
+        is_log_blocked: false.into(),
         spares: Mutex::default(),
         write_failure: Mutex::default(),
         catalog: RwLock::new(catalog),
@@ -167,6 +168,8 @@ pub(crate) struct Store {
     pub(crate) segment_bytes: AtomicU64,
     /// The first index of the segment that the writer appends to.
     pub(crate) active_index: AtomicU64,
+    /// Whether the last commit has failed for lack of space.
+    pub(crate) is_log_blocked: AtomicBool,
     /// Held throughout a commit, and while maintenance seals a segment.
     pub(crate) sync_mark: Mutex<SyncMark>,
     /// A reader's failed write or sync, which the next step of maintenance returns.

@@ -36,7 +36,10 @@ impl StoreWriter {
             return Err(StorageError::WriterFailed);
         }
         self.unwritten.append(&mut records);
-        self.commit_unwritten().inspect_err(|error| self.has_failed = !error.is_disk_full())
+        let result = self.commit_unwritten();
+        let is_blocked = result.as_ref().is_err_and(StorageError::is_disk_full);
+        self.store.is_log_blocked.store(is_blocked, Ordering::Relaxed);
+        result.inspect_err(|error| self.has_failed = !error.is_disk_full())
     }
 
     /// After a full disk, this may be in the middle of the last commit.

@@ -25,6 +25,7 @@ mod spares;
 mod startup;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rivenhall_protocol::position::{is_within, raise_heights};
@@ -167,14 +168,7 @@ impl Maintainer {
         self.expiry.advance_time(request.now, unheld_index.min(request.last_index), &self.store);
         let mut report = MaintenanceReport::default();
         let is_reclaiming = match self.run_tasks(&step, &mut report) {
-            Err(error) if error.is_disk_full() => {
-                if self.is_deletion_due(&step) {
-                    self.spares.remove_spare(&self.store)?
-                } else {
-                    let disk = self.measure_disk()?;
-                    self.spares.remove_unreserved_spare(&self.store, disk)?
-                }
-            }
+            Err(error) if error.is_disk_full() => self.release_spare(&step)?,
             result => result?,
         };
         report.has_more_work |= is_reclaiming && !self.compaction.pace.is_waiting();
@@ -209,7 +203,11 @@ impl Maintainer {
     /// back the next request, so a driver calls this when none arrives.
     pub fn free_space(&mut self, last_request: &MaintenanceRequest) -> Result<()> {
         let disk = self.measure_disk()?;
-        if disk.used_bytes <= disk.capacity_bytes || self.spares.remove_spare(&self.store)? {
+        // A request is also late after a pause of the process. Only a blocked log needs the last spare.
+        let is_log_blocked = self.store.is_log_blocked.load(Ordering::Relaxed);
+        if disk.used_bytes <= disk.capacity_bytes
+            || (is_log_blocked && self.spares.remove_spare(&self.store)?)
+        {
             return Ok(());
         }
         let (reader, stable) = (&StoreReader::new(self.store.clone()), &self.stable.clone());
@@ -222,10 +220,22 @@ impl Maintainer {
             dispensable: &self.compute_dispensable_heights(),
             is_under_pressure: true,
         };
+        if self.release_spare(&step)? {
+            return Ok(());
+        }
         match self.reclaim_space(&step) {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Removes a spare, and the reserved one only for a deletion. Returns whether it removed one.
+    fn release_spare(&mut self, step: &Step) -> Result<bool> {
+        if self.is_deletion_due(step) {
+            return self.spares.remove_spare(&self.store);
+        }
+        let disk = self.measure_disk()?;
+        self.spares.remove_unreserved_spare(&self.store, disk)
     }
 
     /// The report that a replica needs before its first input.

@@ -92,6 +92,18 @@ fn removal_of_a_spare_is_durable_when_reported() {
 }
 
 #[test]
+fn late_request_on_a_full_file_system_keeps_the_last_spare() {
+    let (file_system, mut store) = create_store(SMALL_OPTIONS);
+    store.commit_groups(HISTORY.len() / 4).unwrap();
+    // Another program takes whatever the node frees.
+    for _ in 0..=list_files(&file_system, ".spare").len() {
+        file_system.set_capacity_bytes(file_system.get_used_bytes());
+        store.maintainer.free_space(&MaintenanceRequest::default()).unwrap();
+    }
+    assert_eq!(list_files(&file_system, ".spare").len(), 1);
+}
+
+#[test]
 fn shards_and_their_deletion_are_durable_when_reported() {
     // Four ranges, in segments of mostly control records.
     let mut cluster = Cluster::new(SMALL_OPTIONS);
