@@ -160,6 +160,11 @@ impl Replica {
         if let PeerMessage::Probe(probe) = message {
             return self.freshness.prober.handle_probe(now, peer, probe);
         }
+        // The same holds for this periodic notice.
+        if let PeerMessage::DiskCapacity(capacity_bytes) = message {
+            self.retention.producer_quota.handle_notice(peer, capacity_bytes);
+            return self.update_producer_limit();
+        }
         self.fetcher.handle_message(now, &message, &self.tally);
         self.snapshots.activate(now);
         self.freshness.handle_message(peer, &message, &self.tally);
@@ -204,7 +209,7 @@ impl Replica {
             PeerMessage::NumberCheck(check) => {
                 self.batcher.handle_check(now, peer, check, state, outbox)
             }
-            PeerMessage::Probe(_) => {}
+            PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
             }
@@ -268,6 +273,8 @@ impl Replica {
     /// peer fetches anything else.
     pub fn handle_connected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = true;
+        self.retention.producer_quota.handle_connected(peer, &mut self.outbox);
+        self.update_producer_limit();
         self.freshness.handle_connected(peer);
         self.router.handle_connected(peer);
         self.forwarder.handle_connected(peer);
@@ -285,6 +292,12 @@ impl Replica {
         self.freshness.handle_disconnected(peer);
         self.batcher.handle_disconnected(peer);
         self.forwarder.handle_disconnected(peer);
+        self.update_producer_limit();
+    }
+
+    fn update_producer_limit(&mut self) {
+        let Self { retention, peers, outbox, state, .. } = self;
+        retention.producer_quota.update_limit(peers, &outbox.space, state);
     }
 
     pub fn handle_round_trip(&mut self, peer: NodeId, round_trip: Duration) {
@@ -385,7 +398,10 @@ impl Replica {
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
         self.fetcher.handle_maintenance(&report);
-        self.retention.handle_report(now, report, &mut self.state, &mut self.outbox);
+        let Self { retention, peers, state, outbox, .. } = self;
+        retention.handle_report(now, report, state, outbox);
+        retention.producer_quota.handle_measurement(now, peers, state, outbox);
+        self.update_producer_limit();
     }
 
     /// Reports whether the log waits for space on the file system.

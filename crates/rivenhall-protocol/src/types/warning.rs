@@ -64,7 +64,7 @@ pub enum LimitKind {
     /// A part of the sender's own disk budget, which its peers do not enforce.
     DigestBytes,
     Producers,
-    /// Like `DigestBytes`, a part of the sender's own disk budget.
+    /// A part of the smallest disk budget in a quorum that includes the sender.
     StoredProducers,
 }
 
@@ -74,7 +74,9 @@ impl fmt::Display for LimitUsage {
         let unit = match kind {
             LimitKind::NeededDigests => "duplicate digests (limits.max_needed_digests)",
             LimitKind::DigestBytes => "bytes of duplicate digests (part of storage.disk_budget)",
-            LimitKind::StoredProducers => "producers (part of storage.disk_budget)",
+            LimitKind::StoredProducers => {
+                "producers (part of the smallest storage.disk_budget in a quorum)"
+            }
             LimitKind::Producers => "producers (limits.max_producers)",
         };
         write!(formatter, "node {chain} uses {count} of its {limit} {unit}; ")?;

@@ -62,6 +62,8 @@ pub enum PeerMessage {
     },
     /// G6: whether the receiver's firm exceeds its share of the sender's disk.
     ShareExceeded(bool),
+    /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
+    DiskCapacity(u64),
     RelayRequest(RelayRequest),
     NumberCheck(NumberCheck),
     Probe(Probe),
@@ -134,6 +136,7 @@ enum Frame<'a> {
     LagReport(u16),
     Probe(Probe),
     ReportRequest(NodeId, Height),
+    DiskCapacity(u64),
 }
 
 impl Frame<'_> {
@@ -179,6 +182,7 @@ impl PeerMessage {
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::ReportRequest { chain, height } => Frame::ReportRequest(*chain, *height).encode(),
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
+            Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
@@ -267,6 +271,7 @@ impl PeerMessage {
             }
             Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
+            Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
             Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),

@@ -113,6 +113,7 @@ fn arbitrary_frames_are_rejected_or_harmless() {
                     | PeerMessage::FetchDone(_)
                     | PeerMessage::Snapshot(_)
                     | PeerMessage::ShareExceeded(_)
+                    | PeerMessage::DiskCapacity(_)
                     | PeerMessage::RangeRequest(_)
                     | PeerMessage::RangeResponse(RangeResponse::Absent(_))
             ));

@@ -242,3 +242,80 @@ fn d1_clock_that_is_ahead_of_its_peers_moves_no_expiry_time_into_the_future() {
     report_clock(&mut cluster, &[0], &[5000; 3]);
     assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(108, 0)), None);
 }
+
+/// With this capacity, a chain may have 1,024 producers, and peers ack new ones up to 2,048.
+const SMALL_CAPACITY_BYTES: u64 = 1 << 20;
+const LARGE_CAPACITY_BYTES: u64 = 1 << 30;
+
+/// Reports each node's capacity, and runs the cluster for a second.
+fn report_capacities(cluster: &mut Cluster, capacities: [u64; 4]) {
+    for (node, capacity_bytes) in cluster.nodes.iter_mut().zip(capacities) {
+        let disk = DiskUsage { capacity_bytes, free_bytes: 20 << 30, ..DiskUsage::default() };
+        node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+        node.advance_replica();
+    }
+    cluster.run_for(SECOND);
+}
+
+/// Node 0 publishes as `p`, and then as 2,400 unnamed producers. Returns how many it has accepted.
+fn publish_with_new_producers(cluster: &mut Cluster, capacities: [u64; 4]) -> u64 {
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    for first_session in (2..2402).step_by(300) {
+        report_capacities(cluster, capacities);
+        for session in first_session..first_session + 300 {
+            let producer = create_unnamed(session, 0);
+            let messages = [create_message(producer.as_str(), 1, "a")];
+            cluster.nodes[0].queue_messages(session, &messages, Cursor::default());
+        }
+        cluster.nodes[0].advance_replica();
+        cluster.run_for(SECOND);
+    }
+    report_capacities(cluster, capacities);
+    cluster.list_sequences(0)[0] - 1
+}
+
+/// Node 0 refuses a new producer at a limit of 1,024, and delivers the next message of `p`.
+fn assert_only_new_producer_is_refused(cluster: &mut Cluster) {
+    let sequence = cluster.list_sequences(0)[0];
+    let refusal = submit_first(&mut cluster.nodes[0], &create_unnamed(9000, 0));
+    cluster.nodes[0].submit_numbers(9000, 2..=2, "a");
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.list_sequences(0)[0], sequence + 1, "refusal: {refusal:?}");
+    let Some(RefusalReason::LimitReached(usage)) = refusal else { panic!("{refusal:?}") };
+    assert_eq!((usage.kind, usage.limit), (LimitKind::StoredProducers, 1024));
+}
+
+#[test]
+fn d4_sender_refuses_new_producers_that_no_quorum_has_capacity_for() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    publish_with_new_producers(&mut cluster, [large, large, small, small]);
+    assert_only_new_producer_is_refused(&mut cluster);
+}
+
+#[test]
+fn d4_small_capacity_of_one_peer_limits_producers_only_while_a_quorum_needs_that_peer() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    assert_eq!(publish_with_new_producers(&mut cluster, [large, large, large, small]), 2400);
+    cluster.nodes[0].replica.handle_disconnected(NodeId(1));
+    assert_only_new_producer_is_refused(&mut cluster);
+    cluster.nodes[0].replica.handle_connected(NodeId(1));
+    assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(9001, 0)), None);
+}
+
+#[test]
+fn d4_capacity_notice_ends_only_after_a_reconnection_without_one() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    // A node with this capacity sends no notice.
+    let capacities = [20 << 30; 4];
+    assert_eq!(publish_with_new_producers(&mut cluster, capacities), 2400);
+    for peer in [2, 3] {
+        cluster.nodes[0].receive_frame(peer, &PeerMessage::DiskCapacity(SMALL_CAPACITY_BYTES));
+    }
+    (0..25).for_each(|_| report_capacities(&mut cluster, capacities));
+    cluster.nodes[0].replica.handle_connected(NodeId(2));
+    assert_only_new_producer_is_refused(&mut cluster);
+    (0..25).for_each(|_| report_capacities(&mut cluster, capacities));
+    assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(9001, 0)), None);
+}

@@ -3,6 +3,7 @@
 
 mod cursors;
 pub(super) mod holders;
+mod producers;
 mod releases;
 pub(super) mod shares;
 pub(super) mod space;
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::cursors::UnloggedCursors;
+use self::producers::ProducerQuota;
 use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
@@ -50,6 +52,7 @@ pub(super) struct Retention {
     queued_reinstatements: Vec<CommitId>,
     running_reinstatements: Vec<CommitId>,
     pub(super) shares: Shares,
+    pub(super) producer_quota: ProducerQuota,
     /// The delivered heights at the last two samples, the older first.
     delivery_samples: [Vec<Height>; 2],
     next_sample_at: Duration,

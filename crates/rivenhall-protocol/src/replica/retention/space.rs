@@ -161,6 +161,25 @@ fn list_limits(sizes: &[u64], quota: u64, reserve: u64) -> impl Iterator<Item = 
     sizes.iter().map(move |&size| (size, quota.saturating_sub(total - size).max(share)))
 }
 
+/// D4: each chain's producer count, and `factor` times its sender's limit on `disk`.
+fn list_producer_limits(
+    counts: &[u64],
+    disk: DiskUsage,
+    factor: u64,
+) -> impl Iterator<Item = (u64, u64)> {
+    let unit = factor * (disk.get_unit_bytes() / PRODUCER_BYTES);
+    list_limits(counts, unit * PRODUCER_QUOTA, unit * PRODUCER_RESERVE)
+        .map(move |(count, limit)| (count, limit.max(factor * MIN_PRODUCER_LIMIT)))
+}
+
+/// D4: how many producers this node's chain may have on a disk of `capacity_bytes`.
+pub(super) fn compute_own_producer_limit(capacity_bytes: u64, state: &DurableState) -> Option<u64> {
+    let disk = DiskUsage { capacity_bytes, ..DiskUsage::default() };
+    list_producer_limits(&state.list_producer_counts(), disk, 1)
+        .nth(state.node().index())
+        .map(|it| it.1)
+}
+
 /// A lower bound of the free space: the last measurement, less every record since. The budget
 /// therefore holds however late the next measurement is.
 #[derive(Clone, Debug)]
@@ -226,17 +245,23 @@ impl DiskSpace {
     }
 
     /// D4: keeps one firm's producers from filling the disk for all firms.
-    pub(crate) fn limit_producers(&mut self, state: &mut DurableState) {
-        let (counts, unit) =
-            (state.list_producer_counts(), self.usage.get_unit_bytes() / PRODUCER_BYTES);
-        let list_scaled = |factor: u64| {
-            list_limits(&counts, factor * unit * PRODUCER_QUOTA, factor * unit * PRODUCER_RESERVE)
-                .map(move |(count, limit)| (count, limit.max(factor * MIN_PRODUCER_LIMIT)))
-        };
-        state.set_max_stored_producers(list_scaled(1).nth(state.node().index()).map(|it| it.1));
-        self.producer_limited_chains = (state.committee().node_ids().zip(list_scaled(2)))
+    pub(crate) fn limit_producers(&mut self, state: &DurableState) {
+        let counts = state.list_producer_counts();
+        let limits = list_producer_limits(&counts, self.usage, 2);
+        self.producer_limited_chains = (state.committee().node_ids().zip(limits))
             .filter_map(|(chain, (count, limit))| (count > limit).then_some(chain))
             .collect();
+    }
+
+    /// D4: whether the capacity has space for fewer producers than `limits.max_producers`.
+    pub(super) fn can_limit_producers(&self, committee: &Committee) -> bool {
+        self.usage.get_unit_bytes() / PRODUCER_BYTES * PRODUCER_QUOTA
+            < committee.limits().max_producers as u64
+    }
+
+    /// `None` before the first measurement.
+    pub(super) fn get_capacity_bytes(&self) -> Option<u64> {
+        Some(self.usage.capacity_bytes).filter(|&it| it != u64::MAX)
     }
 
     /// Whether a batch of the largest size might be more than this node may publish.
