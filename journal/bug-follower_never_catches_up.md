@@ -33,3 +33,6 @@ first change alone, the command above has a p99 of 363 ms from second 19 on.
 batches instead of 13. Both were seen failing. The second passes without the first change, which only the first test covers.
 
 **Cost.** Such a start downloads the uncertified batches again. A follower with a short lag uses more of its existing window for ranges.
+
+**Still open.** A model found that the simulator test depends on its seed, 0. With the seeds 1 to 5, the backlog after 28 s is 235, 273, 145, 223
+and 12 batches, against a limit of 50. No fix was attempted. `distant_followers_catch_up_with_other_seeds` is expected to fail.

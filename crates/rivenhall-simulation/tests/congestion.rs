@@ -93,10 +93,21 @@ fn burst_above_the_capacity_of_all_nodes_drains_with_few_duplicates() {
 /// R5: a fetch gets 4 MiB per round trip, which is 12.7 MB/s here. The only busy sender has 16 MB/s.
 #[test]
 fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
+    assert_distant_followers_catch_up(0);
+}
+
+/// The known issue `follower_never_catches_up`.
+#[test]
+#[should_panic(expected = "the backlog exceeds one second of the load")]
+fn distant_followers_catch_up_with_other_seeds() {
+    (1..=12).for_each(assert_distant_followers_catch_up);
+}
+
+fn assert_distant_followers_catch_up(seed: u64) {
     let (regions, interval) = ([0, 0, 0, 0, 0, 1, 1], Duration::from_millis(20));
     let links =
         [5, 6].into_iter().flat_map(|it| (0..5).map(move |peer| (NodeId(it), NodeId(peer))));
-    let run = LatencyRun {
+    let mut run = LatencyRun {
         payload_sizes: vec![320_000],
         outage: Outage { links: links.collect(), period: Duration::ZERO..Duration::from_secs(4) },
         tcp_model: Some(TcpModel {
@@ -111,6 +122,7 @@ fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
             interval,
         )
     };
+    run.coalition.seed = seed;
     let Measurement { max_backlogs, .. } = run.measure_load();
     println!("backlogs {max_backlogs:?}");
     assert!(max_backlogs[3] > 150, "the outage caused no backlog");
