@@ -14,5 +14,13 @@ log again as a new generation. That needs an adoption if the archive also has ol
 
 **Cost.** One index read per chunk of the log, before the first upload at such a start. Not measured.
 
-**What remains.** Truncated parts, parts of older chunks, and a copy behind an unchanged `url` without an adoption are left to the scrub. So are all
-parts, if the node stops between saving the new `url` and its first upload.
+**What remains.** Truncated parts, parts of older chunks, and a copy behind an unchanged `url` without an adoption are left to the scrub.
+
+## Two gaps in that fix
+
+A model tester of the fix lost the log's messages in two more ways.
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| `archive_copy_without_indexes` | The check skipped a chunk without an index. | Such a chunk counts as incomplete. | `copy_without_older_indexes_is_completed_before_the_log_is_deleted` |
+| `restart_skips_part_check` | The new `url` was saved before the first upload, and a restart then checked nothing. | The layout file marks the archive as mismatched until that upload, and such a start checks again. | `restart_before_the_first_upload_checks_the_copy_again` |

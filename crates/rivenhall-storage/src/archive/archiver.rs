@@ -77,7 +77,9 @@ impl Archiver {
             it.is_provisional || (context.is_recovering && is_moved)
         });
         Ok(Self {
-            must_verify_parts: is_moved || context.is_adopting,
+            must_verify_parts: is_moved
+                || context.is_adopting
+                || saved.as_ref().is_some_and(|it| it.is_mismatched),
             is_provisional: is_provisional && !context.is_adopting,
             reader: reader.clone(),
             archive,
@@ -164,6 +166,8 @@ impl Archiver {
         self.report_position(&start)?;
         let is_due = self.is_upload_due(&start, now);
         let position = if is_due { self.upload_deliveries(start, now)? } else { start };
+        // The new generation now replaces what was incomplete.
+        self.must_verify_parts &= !is_due;
         self.report_position(&position)?;
         self.position = Some(position);
         Ok(is_due)
@@ -178,7 +182,7 @@ impl Archiver {
             url: self.context.url.clone(),
             layout: self.archive.get_layout()?,
             is_provisional: self.is_provisional,
-            is_mismatched: false,
+            is_mismatched: self.must_verify_parts,
         };
         let get_version =
             |LayoutFile { url, layout, is_provisional, is_mismatched }: &LayoutFile| {
@@ -309,7 +313,7 @@ impl Archiver {
             && let Some(number) = archive.find_incomplete_chunk(&self.reader)?
         {
             if !self.context.is_adopting && !self.is_in_log(&layout) {
-                let reason = format!("chunk {number} lacks parts");
+                let reason = format!("chunk {number} lacks parts or its index");
                 return Err(StorageError::WrongArchive { reason });
             }
             return Ok(self.clip_to_floor(LogProgress::default()));

@@ -84,19 +84,23 @@ impl Scrubber {
 }
 
 impl Archive {
-    /// The newest chunk that must serve a part of the log, and lacks records. It reads only the
-    /// indexes, unless a listing omits a part.
+    /// The newest chunk that must serve a part of the log, and lacks its index or records. It reads
+    /// only the indexes, unless a listing omits a part.
     pub(super) fn find_incomplete_chunk(&self, reader: &StoreReader) -> Result<Option<u64>> {
         let (layout, floor) = (self.get_layout()?, reader.get_floor_cursor());
         let Some(last) = layout.generations.last() else { return Ok(None) };
         let mut listing = PartListing::default();
         for (generation, start, _) in layout.list_spans(last.end.to_cursor()) {
+            let mut end = generation.end.to_cursor();
             for number in (generation.first_number..=generation.last_number).rev() {
-                // The scrub reports a lost index.
-                let Some(chunk) = self.read_chunk(number)?.map(Arc::new) else { continue };
-                if floor.includes(&chunk.header.generation.end.to_cursor()) {
+                if floor.includes(&end) {
                     break;
                 }
+                let Some(chunk) = self.read_chunk(number)?.map(Arc::new) else {
+                    self.report_lost_index(number);
+                    return Ok(Some(number));
+                };
+                end = chunk.header.start.to_cursor();
                 if !self.objects.has_parts(number, &chunk.records.part_hashes, &mut listing)?
                     && !check_deliveries(reader, &chunk)?
                 {

@@ -420,6 +420,39 @@ fn copy_without_parts_is_completed_before_the_log_is_deleted() {
     }
 }
 
+/// Moves to a copy without the objects that match `pattern`, with a restart after `request_count`
+/// requests, while no peer can supply a batch.
+fn check_incomplete_copy(pattern: &str, request_count: u64) {
+    let (mut cluster, archive) = create_cluster();
+    cluster.nodes[0].options = SMALL_OPTIONS;
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(24);
+    cluster.run_until_archived();
+    let copy = MemoryArchive::default();
+    copy.put_objects(&read_objects(&archive, "")).unwrap();
+    remove_objects(&copy, pattern);
+    let settings = || ArchiveSettings { url: "copy", ..ArchiveSettings::new(copy.clone()) };
+    copy.fail_after_requests(request_count);
+    cluster.restart_with_archive(settings());
+    cluster.run_idle_steps();
+
+    copy.clear_faults();
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn copy_without_older_indexes_is_completed_before_the_log_is_deleted() {
+    check_incomplete_copy("/chunks/000/000/00", 0);
+}
+
+#[test]
+fn restart_before_the_first_upload_checks_the_copy_again() {
+    (0..40).step_by(2).for_each(|request_count| check_incomplete_copy("/parts/", request_count));
+}
+
 #[test]
 fn retry_is_found_whichever_adjacent_indexes_were_rebuilt() {
     for first_number in 1..8 {
