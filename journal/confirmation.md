@@ -56,3 +56,15 @@ before it in the log.
 
 The limits of `wide_area` rose by 155 ms, and those of `starvation` by 80 ms, or 185 ms for the worst second. The goals in `scenarios`
 did not change.
+
+## Measured on one machine
+
+7fc9b6a against 82749e8, which has all fixes up to there, alternating on 8 cores of a quiet AMD EPYC machine. Each cell has the three runs.
+
+| Scenario | 7fc9b6a | 82749e8 |
+|---|---|---|
+| `idle-latency`, completion p50 in ms | 5.4; 5.4; 5.6 | 7.2; 6.8; 6.8 |
+| Its p99 | 7.8; 7.4; 7.5 | 12.2; 11.9; 12.7 |
+| `local-throughput`, messages/s | 69,945; 116,808; 89,778 | 101,979; 105,094; 104,705 |
+
+The throughput is within the earlier range.
