@@ -1,4 +1,4 @@
-# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait (fixed for `--rejoin`, open after a disk loss)
+# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait (open)
 
 Found by simulator seed 137, after the fix of [`successive_disk_losses`](bug-successive_disk_losses.md).
 
@@ -59,3 +59,9 @@ run on real processes.
 
 Another complete design needs no signatures. The node takes the late, attested snapshot, but also fetches and keeps the batches from the
 early floor on, which its headers authenticate. That needs storage and serving of batches below a skip.
+
+## The second attempt is reverted
+
+A model tester of that fix paused an honest peer for 38 s, without any liar. The rejoining node skipped 14,958 of 20,000 messages that the
+peer still had (`rejoin_skips_paused_holder`). Before the fix, it waited and fetched them all. That loss is worse than the wait, so the rule
+and its two tests are removed, and a rejoin can be held again.

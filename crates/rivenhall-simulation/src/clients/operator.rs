@@ -39,13 +39,11 @@ fn commit_cursor(world: &mut World, name: ConsumerName) {
 /// Once the faults have ended, only a faulty node is abandoned, and only if a status asks for that.
 fn inspect_nodes(world: &mut World) {
     for id in list_processes(world) {
-        let replica = &world.get_process(id).replica;
-        let is_recovering = replica.durable_state().is_recovering();
-        let Status { retention: status, warnings, .. } = replica.status_view().get_status();
+        let Status { retention: status, warnings, .. } =
+            world.get_process(id).replica.status_view().get_status();
         for warning in warnings {
             // `journal/bug-liar_holds_snapshot.md`. A liar that nobody has abandoned may block nothing.
             if let Warning::SnapshotHeld(node) = warning
-                && is_recovering
                 && world.history.abandoned_liars.contains(&node)
             {
                 set_abandoned(world, id, Holder::Node(node), true);

@@ -450,64 +450,6 @@ fn g5_release_proof_with_altered_heights_allows_no_skip() {
     }));
 }
 
-/// All peers have abandoned `ABSENT`, which rejoins. `holders` release only the first 30 of 60
-/// messages, and only node 0 has abandoned them. `LIAR` sends `ABSENT` nothing.
-fn rejoin_beside_holders(holders: &[NodeId]) -> Cluster {
-    let mut cluster = Cluster::new(OPTIONS);
-    cluster.isolate_node(ABSENT);
-    abandon_absent_node(&mut cluster);
-    publish_batches(&mut cluster, 1..=30);
-    let settings =
-        Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
-    for &holder in holders {
-        let file_system = cluster.nodes[holder.index()].file_system.clone();
-        cluster.restart_node(holder, file_system, settings.clone());
-        cluster.nodes[0].replica.set_abandoned(CommitId(0), &Holder::Node(holder), true).unwrap();
-    }
-    run_for(&mut cluster, 4);
-    publish_batches(&mut cluster, 31..=60);
-    cluster.blocked_link = Some((LIAR, ABSENT));
-    cluster.reconnect_node();
-    restart_with_rejoin(&mut cluster, ABSENT);
-    cluster
-}
-
-#[test]
-fn g5_intact_disk_rejoins_although_only_one_peer_has_abandoned_a_liar() {
-    let mut cluster = rejoin_beside_holders(&[LIAR]);
-    run_for(&mut cluster, 25);
-    assert_eq!(list_warnings(&cluster, ABSENT), [Warning::SnapshotHeld(LIAR)]);
-    cluster.run_until_delivered();
-    assert!(!cluster.nodes[ABSENT.index()].replica.durable_state().is_abandoned(LIAR));
-}
-
-#[test]
-fn g5_rejoin_skips_no_unstable_batch_that_fewer_than_a_quorum_have_released() {
-    let mut cluster = rejoin_beside_holders(&[NodeId(1), LIAR]);
-    run_for(&mut cluster, 65);
-    let delivered = cluster.nodes[ABSENT.index()].reader.get_delivered_cursor();
-    assert!(!delivered.covers(create_id(0, 31)), "{delivered:?}");
-}
-
-/// The liar and the lost disk are the `f` faults.
-#[test]
-fn g5_empty_disk_recovers_however_many_peers_have_abandoned_a_silent_liar() {
-    for abandoning_count in 1..=4 {
-        let mut cluster = create_seven_nodes(OPTIONS);
-        publish_batches(&mut cluster, 1..=15);
-        cluster.isolate_node(LIAR);
-        for &index in &[0, 4, 5, 6][..abandoning_count] {
-            let replica = &mut cluster.nodes[index].replica;
-            replica.set_abandoned(CommitId(0), &Holder::Node(LIAR), true).unwrap();
-        }
-        publish_batches(&mut cluster, 16..=30);
-        replace_disk(&mut cluster, RECOVERING);
-        let reader = &cluster.nodes[RECOVERING.index()].reader;
-        assert!(reader.get_earliest_cursor().covers(create_id(0, 5)), "expected a snapshot");
-        assert_eq!(reader.get_delivered_cursor(), cluster.published, "{abandoning_count} peers");
-    }
-}
-
 /// An open bug: `journal/bug-liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
 /// With the lost disk, there are `f + 1` faults.
 #[test]

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | Delivered by an honest peer | The transfer, which peers must attest | Never |
 //! | Released by this node | Its named consumers | By `--rejoin`, once catch-up has failed |
-//! | Stable | An absent node's batches (P1) | By abandoning that node, or by `--rejoin` with an intact disk |
+//! | Stable | An absent node's batches (P1) | By abandoning that node |
 //!
 //! With `2f + 1` honest floors, a false one adds no more batches than those differ by. If at most
 //! `f` peers lie, are stopped or lag, the floors of the other `2f` decide how the selection ends:
@@ -16,8 +16,6 @@
 //! - `f + 1` are within its release and stable, which their peers prove. Then `f + 1` of the
 //!   earliest floors belong to peers that attest the position.
 //! - Otherwise the status asks for `--rejoin`, or names the member that has not released a floor.
-//!   A rejoining node with an intact disk then accepts what `q - 1` peers have released, which
-//!   includes those `2f` floors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -174,13 +172,7 @@ impl Selection {
             floor_count = committee.max_faulty() + 1;
         }
         self.member_releases.insert_acks(tally, committee);
-        let mut stable = compute_union(&self.find_proven_stable(target, state), &delivered);
-        let is_unattested = blocked_duration >= ATTESTATION_TIMEOUT;
-        // An intact disk never had the skipped batches, so an absent node loses no copy. The
-        // releases confirm them (B9).
-        if is_unattested && self.may_skip_unreleased(&delivered) && !state.is_recovering() {
-            raise_heights(&mut stable, &self.member_releases.compute_quorum_release(state));
-        }
+        let stable = compute_union(&self.find_proven_stable(target, state), &delivered);
         for (&peer, SnapshotOffer { floor, .. }) in &self.offers {
             if is_within(floor, &limit) && !is_within(floor, &stable) {
                 self.floor_holders.insert(peer, self.member_releases.list_holders(floor, state));
@@ -190,6 +182,7 @@ impl Selection {
         let position = unite_earliest_floors(floors, floor_count, committee)
             .filter(|position| !is_within(position, &delivered));
 
+        let is_unattested = blocked_duration >= ATTESTATION_TIMEOUT;
         if failure_duration.is_some() && (position.is_none() || is_unattested) {
             let holders = self.floor_holders.values().min_by_key(|holders| holders.len());
             self.warnings.extend(holders.into_iter().flatten().copied().map(Warning::SnapshotHeld));

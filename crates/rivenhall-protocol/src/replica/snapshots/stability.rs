@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::replica::broadcast::tally::{Tally, select_height};
+use crate::replica::broadcast::tally::Tally;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
 use crate::types::committee::Committee;
@@ -48,17 +48,6 @@ impl MemberReleases {
             Some(released) => compute_intersection(&heights, released),
             None => vec![Height(0); heights.len()],
         })
-    }
-
-    /// For each chain, the height that `q - 1` peers have released.
-    pub(super) fn compute_quorum_release(&self, state: &DurableState) -> Vec<Height> {
-        let committee = state.committee();
-        let peers = || committee.node_ids().filter(|&peer| peer != state.node());
-        let compute_height = |index: usize| {
-            let get_height = |peer| self.get_heights(peer).get(index).copied().unwrap_or_default();
-            select_height(peers().map(get_height), committee.quorum() - 1)
-        };
-        (0..committee.size()).map(compute_height).collect()
     }
 
     /// The members that may need a batch within `position`.
