@@ -10,3 +10,6 @@ returns. The refusal blames the healthy node.
 **Fix.** None was attempted.
 
 **Test.** `tests/known_bugs/scripts/recovering_sibling_blocks_producer.py` is expected to fail.
+
+Simulator seed 205 fails too, and `scripts/test` expects that. A lying sibling announces an incarnation, and its seven acked batches are never
+delivered. All three honest siblings still refuse the producer with `NumberUnconfirmed` 600 s later.
