@@ -72,7 +72,10 @@ def parse_arguments() -> argparse.Namespace:
         "--repeats", metavar="ROW=PUBLISHED", type=parse_answer, help="what the row is or repeats"
     )
     add_answer(
-        "--requires", metavar="ORDER=LIMIT", type=parse_answer, help="the order's limit change"
+        "--requires",
+        metavar="ROW=KEY",
+        type=parse_answer,
+        help="an order's limit change, or a cancellation's order",
     )
     return parser.parse_args()
 

@@ -6,11 +6,12 @@ Without them the outbox would reuse numbers, and an equal instruction would coun
 import logging
 import time
 from collections.abc import Collection
+from typing import NamedTuple
 
 from rivenhall import Client, Requirement, RivenhallError
 
 from .database import Connection, LedgerError, check_firm
-from .instructions import LIMIT_SUBJECT, ORDER_SUBJECT, SUBJECT_PATTERN
+from .instructions import CANCEL_SUBJECT, LIMIT_SUBJECT, ORDER_SUBJECT, SUBJECT_PATTERN
 from .outbox import PRODUCERS, RISK_PRODUCER
 from .questions import Answer, check_answers, describe_rows
 from .renumbering import compare_rows, renumber_rows, resolve_repetitions
@@ -20,17 +21,26 @@ from .renumbering import compare_rows, renumber_rows, resolve_repetitions
 DRAIN_SECONDS = 40
 
 
+class AmbiguousRow(NamedTuple):
+    """An unsent row that may require either of two instructions. All keys are the new ones."""
+
+    kind: str
+    key: str
+    # For each instruction's key, the condition under which the row requires it.
+    candidates: dict[str, str]
+
+
 def restore_outbox(
     connection: Connection,
     client: Client,
     unpublished_keys: Collection[str] = (),
     repeated_keys: Collection[Answer] = (),
-    limit_keys: Collection[Answer] = (),
+    required_keys: Collection[Answer] = (),
 ) -> int:
     """Returns the number of added rows. Fails without effect until the consumer has caught up.
 
     `unpublished_keys` and `repeated_keys` decide the rows that `compare_rows` cannot, and
-    `limit_keys` the orders that `_apply_lost_limits` cannot.
+    `required_keys` each `AmbiguousRow`.
     """
     check_firm(connection, client)
     if missing_nodes := sorted(set(client.firm_node_ids) - set(client.node_ids)):
@@ -55,6 +65,7 @@ def restore_outbox(
         }
         answers = [*repeated_keys, *((key, None) for key in unpublished_keys)]
         published_keys = resolve_repetitions(connection, comparisons.values(), answers)
+        cancelled_keys = _load_cancelled_keys(connection)
         for producer, used_sequence in used_sequences.items():
             if (first_sequence := comparisons[producer].first_sequence) <= used_sequence:
                 new_keys |= renumber_rows(
@@ -72,7 +83,9 @@ def restore_outbox(
                 (used_sequence, producer),
             )
         first_sequence = comparisons[RISK_PRODUCER].first_sequence
-        _apply_lost_limits(connection, first_sequence, new_keys, limit_keys)
+        ambiguous_rows = _apply_lost_limits(connection, first_sequence)
+        ambiguous_rows += _find_ambiguous_cancellations(connection, cancelled_keys, new_keys)
+        _resolve_requirements(connection, ambiguous_rows, new_keys, required_keys)
         _select_newest_limits(connection)
     # A copy that replaces an equal row under the same key adds nothing.
     return row_count - sum(key == it for key, it in published_keys.items())
@@ -130,16 +143,42 @@ def _copy_instructions(connection: Connection, producer: str, first_sequence: in
     ).rowcount
 
 
-def _apply_lost_limits(
-    connection: Connection,
-    first_sequence: int,
-    new_keys: dict[str, str],
-    answers: Collection[Answer],
-) -> None:
+def _load_cancelled_keys(connection: Connection) -> dict[str, str]:
+    """By unsent cancellation, the key that it names, if a published order has that key."""
+    query = """SELECT concat_ws('/', firm, producer, producer_sequence), requires[1]
+               FROM outbox JOIN outbox_producers USING (producer)
+               WHERE subject = %s AND message_id IS NULL AND requires[1] IN (SELECT key FROM orders)
+               ORDER BY producer_sequence"""
+    return dict(connection.execute(query, [CANCEL_SUBJECT]).fetchall())
+
+
+def _find_ambiguous_cancellations(
+    connection: Connection, cancelled_keys: dict[str, str], new_keys: dict[str, str]
+) -> list[AmbiguousRow]:
+    """The application may hold a reused key for the published order or for the renumbered one."""
+
+    def describe_condition(order_key: str) -> str:
+        order = Requirement.parse(order_key)
+        query = "SELECT payload FROM outbox WHERE (producer, producer_sequence) = (%s, %s)"
+        [(payload,)] = connection.execute(query, (order.producer, order.producer_sequence))
+        return f"if it is for the order {payload.decode()!r}"
+
+    rows = []
+    for key, order_key in cancelled_keys.items():
+        if (new_order_key := new_keys.get(order_key, order_key)) != order_key:
+            candidates = {
+                order_key: f"{describe_condition(order_key)} that is published under that key",
+                new_order_key: f"{describe_condition(new_order_key)} that reused the key",
+            }
+            rows.append(AmbiguousRow("cancellation", new_keys.get(key, key), candidates))
+    return rows
+
+
+def _apply_lost_limits(connection: Connection, first_sequence: int) -> list[AmbiguousRow]:
     """An order that was accepted after the loss must not require a limit that a copied one replaced.
 
     An order of the last incarnation that a publisher checked precedes the loss, and one of the
-    current incarnation follows it. For any other, `answers` names the limit, by the order's old key.
+    current incarnation follows it. Returns the other orders, unchanged.
     """
     rows = connection.execute(
         """WITH copied AS (
@@ -166,24 +205,44 @@ def _apply_lost_limits(
             "risk": RISK_PRODUCER,
         },
     ).fetchall()
-    old_keys = {key: key for key, *_ in rows} | {new: old for old, new in new_keys.items()}
-    descriptions = describe_rows(connection, [key for key, *_ in rows])
-    choices: dict[str, list[str]] = {}
-    question = ""
+    ambiguous_rows = []
     for key, required_key, copied_key, is_after_loss in rows:
-        if not is_after_loss:
-            old_key = old_keys[key]
-            choices[old_key] = [required_key, copied_key]
-            question += (
-                f"the order {descriptions[key].replace(key, old_key, 1)} requires {required_key} "
-                f"if it was submitted before the loss, and otherwise {copied_key}; "
-            )
-    question += "repeat this with --requires ORDER=LIMIT for each order"
+        if is_after_loss:
+            _set_requirement(connection, key, copied_key)
+        else:
+            candidates = {
+                required_key: "if it was submitted before the loss",
+                copied_key: "otherwise",
+            }
+            ambiguous_rows.append(AmbiguousRow("order", key, candidates))
+    return ambiguous_rows
+
+
+def _resolve_requirements(
+    connection: Connection,
+    rows: Collection[AmbiguousRow],
+    new_keys: dict[str, str],
+    answers: Collection[Answer],
+) -> None:
+    """The question and `answers` name each row by its old key, because a question rolls back."""
+    old_keys = {row.key: row.key for row in rows} | {new: old for old, new in new_keys.items()}
+    descriptions = describe_rows(connection, [row.key for row in rows])
+    question = ""
+    for kind, key, candidates in rows:
+        description = descriptions[key].replace(key, old_keys[key], 1)
+        alternatives = ", and ".join(map(" ".join, candidates.items()))
+        question += f"the {kind} {description} requires {alternatives}; "
+    question += "repeat this with --requires ROW=KEY for each of these rows"
+    choices = {old_keys[row.key]: row.candidates for row in rows}
     chosen_keys = check_answers(choices, answers, question)
+    for row in rows:
+        _set_requirement(connection, row.key, str(chosen_keys[old_keys[row.key]]))
+
+
+def _set_requirement(connection: Connection, key: str, required_key: str) -> None:
+    row = Requirement.parse(key)
     statement = "UPDATE outbox SET requires = %s WHERE (producer, producer_sequence) = (%s, %s)"
-    for key, _, copied_key, _ in rows:
-        order, limit_key = Requirement.parse(key), chosen_keys.get(old_keys[key], copied_key)
-        connection.execute(statement, ([limit_key], order.producer, order.producer_sequence))
+    connection.execute(statement, ([required_key], row.producer, row.producer_sequence))
 
 
 def _select_newest_limits(connection: Connection) -> None:

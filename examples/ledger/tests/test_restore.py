@@ -24,7 +24,7 @@ def restore_outbox(
     firm: Firm,
     unpublished_keys: Collection[str] = (),
     repeated_keys: Collection[Answer] = (),
-    limit_keys: Collection[Answer] = (),
+    required_keys: Collection[Answer] = (),
     on_wait: Callable[[], object] = lambda: None,
 ) -> int:
     """Calls `on_wait` instead of waiting for delayed requests."""
@@ -35,7 +35,7 @@ def restore_outbox(
     ):
         client = Client.connect(firm.profile)
         return restore.restore_outbox(
-            connection, client, unpublished_keys, repeated_keys, limit_keys
+            connection, client, unpublished_keys, repeated_keys, required_keys
         )
 
 
@@ -157,11 +157,11 @@ def test_references_to_a_reused_number_follow_their_instruction(restored_firm: F
     firm = restored_firm
     reused_key = firm.run_command("order", "fx", "firm-2", "7")
     firm.run_command("limit", "fx", "8")
-    firm.run_command("cancel", reused_key)
+    cancellation_key = firm.run_command("cancel", reused_key)
     firm.run_command("order", "fx", "firm-3", "9")
     assert_publisher_refuses(firm, "risk")
     firm.run_consumer(2)
-    assert restore_outbox(firm) == 1
+    assert restore_outbox(firm, required_keys=[(cancellation_key, SECOND_ORDER_KEY)]) == 1
     assert "two orders" in firm.run_command("cancel", reused_key, expected_status=1)
     # risk/2 is the limit change. The cancellation risk/3 must wait for the receipt of its order.
     firm.start_service("publish risk")
@@ -351,7 +351,7 @@ def test_operator_decides_the_limit_of_an_order_of_unknown_origin(
         LedgerError, match=rf"{key} \(request ID a\) .*risk/1 .*risk/2; .*--requires"
     ):
         restore_outbox(firm)
-    restore_outbox(firm, limit_keys=[(key, limit_key)])
+    restore_outbox(firm, required_keys=[(key, limit_key)])
     firm.run_services(4)
     assert firm.query_rows("SELECT state FROM orders WHERE amount = 800") == [(expected_state,)]
 
@@ -401,3 +401,41 @@ def test_operator_names_the_order_that_a_row_repeats(firm: Firm, tmp_path: Path)
     assert firm.run_command(*command.split()) == SECOND_ORDER_KEY
     firm.run_services(5, f"cancel {SECOND_ORDER_KEY}")
     assert firm.run_command("positions") == ""
+
+
+@pytest.mark.parametrize(
+    ("order_key", "cancelled_amount"), [(FIRST_ORDER_KEY, 100), (SECOND_ORDER_KEY, 70)]
+)
+def test_operator_decides_the_order_that_a_cancellation_names(
+    restored_firm: Firm, order_key: str, cancelled_amount: int
+) -> None:
+    firm = restored_firm
+    # Only the first of the two keys is also that of a published order.
+    key, _ = [
+        firm.run_command("cancel", firm.run_command("order", "fx", "firm-2", amount))
+        for amount in ("70", "5")
+    ]
+    firm.run_consumer(2)
+    rows = firm.query_rows("SELECT * FROM outbox ORDER BY 1, 2")
+    question = f"{key} .*{FIRST_ORDER_KEY} .*fx firm-1 100.*{SECOND_ORDER_KEY} .*fx firm-2 70"
+    with pytest.raises(LedgerError, match=question):
+        restore_outbox(firm)
+    assert firm.query_rows("SELECT * FROM outbox ORDER BY 1, 2") == rows
+    restore_outbox(firm, required_keys=[(key, order_key)])
+    firm.run_services(6)
+    amounts = firm.query_rows("SELECT amount FROM orders WHERE state = 'cancelled' ORDER BY key")
+    assert amounts == [(cancelled_amount,), (5,)]
+
+
+def test_repeated_cancellation_does_not_cancel_another_order(firm: Firm, tmp_path: Path) -> None:
+    firm.run_services(1, "limit fx 500")
+    command = f"cancel {FIRST_ORDER_KEY} --request-id=a"
+    lose_commands(firm, tmp_path / "backup", 3, "order fx firm-1 100", command)
+    firm.run_command("order", "fx", "firm-2", "70")
+    key = firm.run_command(*command.split())
+    firm.run_consumer(3)
+    with pytest.raises(LedgerError, match=rf"cancellation {key} \(request ID a\)"):
+        restore_outbox(firm)
+    restore_outbox(firm, required_keys=[(key, FIRST_ORDER_KEY)])
+    firm.run_services(5)
+    assert firm.run_command("positions") == "firm-0 -70\nfirm-2 70"
