@@ -183,11 +183,10 @@ def _apply_lost_limits(connection: Connection, first_sequence: int) -> list[Ambi
     rows = connection.execute(
         """WITH copied AS (
                SELECT DISTINCT ON (account)
-                      split_part(convert_from(payload, 'UTF8'), ' ', 1) AS account,
-                      concat_ws('/', firm, producer, producer_sequence) AS limit_key,
-                      producer_sequence AS limit_sequence
+                      account, key AS limit_key, producer_sequence AS limit_sequence
                FROM outbox JOIN outbox_producers USING (producer)
-               WHERE subject = %(limit)s AND message_id NOTNULL AND producer_sequence >= %(first)s
+               JOIN limits ON key = concat_ws('/', firm, producer, producer_sequence)
+               WHERE producer = %(risk)s AND producer_sequence >= %(first)s
                ORDER BY account, producer_sequence DESC)
            SELECT concat_ws('/', firm, producer, producer_sequence), requires[1], limit_key,
                   incarnation = get_incarnation()
@@ -198,12 +197,7 @@ def _apply_lost_limits(connection: Connection, first_sequence: int) -> list[Ambi
                AND incarnation <> (
                    SELECT incarnation FROM outbox_publishers WHERE producer = %(risk)s) END
            ORDER BY producer_sequence""",
-        {
-            "limit": LIMIT_SUBJECT,
-            "order": ORDER_SUBJECT,
-            "first": first_sequence,
-            "risk": RISK_PRODUCER,
-        },
+        {"order": ORDER_SUBJECT, "first": first_sequence, "risk": RISK_PRODUCER},
     ).fetchall()
     ambiguous_rows = []
     for key, required_key, copied_key, is_after_loss in rows:
@@ -246,13 +240,19 @@ def _set_requirement(connection: Connection, key: str, required_key: str) -> Non
 
 
 def _select_newest_limits(connection: Connection) -> None:
+    """Reads applied changes from `limits`: the outbox may lack some, and contain rejected ones."""
     connection.execute(
         """INSERT INTO outbox_accounts
-           SELECT DISTINCT ON (account)
-                  split_part(convert_from(payload, 'UTF8'), ' ', 1) AS account,
-                  concat_ws('/', firm, producer, producer_sequence)
-           FROM outbox JOIN outbox_producers USING (producer) WHERE subject = %s
-           ORDER BY account, producer_sequence DESC
+           SELECT DISTINCT ON (account) account, key FROM (
+               SELECT account, key
+               FROM limits JOIN outbox_producers ON starts_with(key, firm || '/' || producer || '/')
+               WHERE producer = %s
+               UNION ALL
+               SELECT split_part(convert_from(payload, 'UTF8'), ' ', 1),
+                      concat_ws('/', firm, producer, producer_sequence)
+               FROM outbox JOIN outbox_producers USING (producer)
+               WHERE subject = %s AND message_id IS NULL) AS changes
+           ORDER BY account, split_part(key, '/', 3)::numeric DESC
            ON CONFLICT (account) DO UPDATE SET limit_key = excluded.limit_key""",
-        [LIMIT_SUBJECT],
+        (RISK_PRODUCER, LIMIT_SUBJECT),
     )

@@ -439,3 +439,25 @@ def test_repeated_cancellation_does_not_cancel_another_order(firm: Firm, tmp_pat
     restore_outbox(firm, required_keys=[(key, FIRST_ORDER_KEY)])
     firm.run_services(5)
     assert firm.run_command("positions") == "firm-0 -70\nfirm-2 70"
+
+
+def test_restore_keeps_a_limit_whose_row_is_deleted(firm: Firm) -> None:
+    firm.run_services(2, "limit fx 900", "limit fx 100")
+    firm.query_rows("DELETE FROM outbox WHERE producer_sequence = 2 RETURNING true")
+    restore_outbox(firm)
+    firm.run_services(3, "order fx firm-1 800")
+    assert firm.query_rows("SELECT state FROM orders") == [("over_limit",)]
+
+
+@pytest.mark.parametrize("payload", [b"fx 1,000", b"\xff 1000"])
+def test_restore_ignores_a_rejected_limit_change(firm: Firm, payload: bytes) -> None:
+    firm.run_services(1, "limit fx 500")
+    producer = Client.connect(firm.profile).create_producer("risk", first_sequence=2)
+    producer.publish("ledger.limit", payload).wait()
+    firm.server.kill_server()
+    firm.server.start_server()
+    firm.run_command("order", "fx", "firm-1", "100")
+    firm.run_consumer(2)
+    assert restore_outbox(firm) == 1
+    firm.run_services(4, "order fx firm-1 7")
+    assert firm.run_command("positions") == "firm-0 -107\nfirm-1 107"
