@@ -11,6 +11,6 @@ had migrated the tables. `ledger restore` took it for the published order, so it
 need `ledger restore`. The migration also gives the outbox's privileges to its new tables, without which other roles could not connect
 or cancel (`migration_locks_out_roles`, from the same tester).
 
-**Test.** `test_application_role_submits_only_after_the_migration`.
+**Test.** `test_application_role_submits_only_after_the_migration` and `test_submission_to_outdated_tables_has_no_effect`.
 
-**Cost.** One more query per submitted instruction.
+**Cost.** At first one more query per submitted instruction. Now none: the `INSERT` names a column that the old outbox lacks.

@@ -12,4 +12,5 @@ migration first drops the tables that version 2 adds.
 
 **Test.** `test_released_dump_that_replaces_migrated_tables_is_migrated`.
 
-**Cost.** Each submission reads `pg_attribute`; not measured.
+**Cost.** Each connection of a `ledger` command reads `pg_attribute`; not measured. At first each submission did too. Now its `INSERT`
+names the column, and so fails on version 1.

@@ -71,14 +71,6 @@ def _has_current_outbox(connection: Connection) -> bool:
     return connection.execute(query).fetchone() is not None
 
 
-def check_schema_version(connection: Connection) -> None:
-    """For the application's own connection. The migration takes every row for one that was sent."""
-    if not _has_current_outbox(connection):
-        raise LedgerError(
-            "the tables are missing or outdated; run `ledger init` or `ledger positions`"
-        )
-
-
 def _migrate_schema(connection: Connection) -> None:
     version = _get_schema_version(connection)
     if version > SCHEMA_VERSION:

@@ -7,9 +7,10 @@ of the new instruction.
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from psycopg.errors import UndefinedColumn, UndefinedTable
 from rivenhall import Requirement
 
-from .database import Connection, LedgerError, check_schema_version, require_durable_commit
+from .database import Connection, LedgerError, require_durable_commit
 from .instructions import CANCEL_SUBJECT, LIMIT_SUBJECT, ORDER_SUBJECT, encode_payload
 
 # Two departments of the firm, whose publishers run independently.
@@ -61,10 +62,14 @@ def _join_transaction(connection: Connection) -> Iterator[None]:
     if not connection.autocommit:
         # Opens the caller's transaction. Otherwise the block below would commit by itself.
         connection.execute("SELECT")
-    with connection.transaction():
-        require_durable_commit(connection, is_local=True)
-        check_schema_version(connection)
-        yield
+    try:
+        with connection.transaction():
+            require_durable_commit(connection, is_local=True)
+            yield
+    except (UndefinedColumn, UndefinedTable) as error:
+        raise LedgerError(
+            "the tables are missing or outdated; run `ledger init` or `ledger positions`"
+        ) from error
 
 
 def _append_instruction(
@@ -75,11 +80,13 @@ def _append_instruction(
            WHERE producer = %s RETURNING firm, last_sequence""",
         [producer],
     )
+    # Naming `incarnation` fails on version 1, whose migration would take this row for a sent one.
+    connection.execute(
+        """INSERT INTO outbox (producer, producer_sequence, subject, requires, payload, incarnation)
+           VALUES (%s, %s, %s, %s, %s, DEFAULT)""",
+        (producer, sequence, subject, requires, payload),
+    )
     key = str(Requirement(firm, producer, sequence))
     if connection.execute("SELECT true FROM instructions WHERE key = %s", [key]).fetchone():
         raise LedgerError(f"{key} is published, but the outbox lacks it; run `ledger restore`")
-    connection.execute(
-        "INSERT INTO outbox VALUES (%s, %s, %s, %s, %s)",
-        (producer, sequence, subject, requires, payload),
-    )
     return key

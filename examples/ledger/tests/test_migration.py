@@ -59,6 +59,25 @@ def test_application_role_submits_only_after_the_migration(firm: Firm) -> None:
         assert outbox.submit_cancellation(connection, key).startswith("firm-0/risk/")
 
 
+@pytest.mark.parametrize("has_tables", [False, True])
+def test_submission_to_outdated_tables_has_no_effect(firm: Firm, has_tables: bool) -> None:
+    switch_database(firm, "UTF8")
+    with psycopg.connect(firm.server.conninfo) as connection:
+        if has_tables:
+            connection.execute(DUMP_PATH.read_bytes())
+            connection.execute("RESET search_path")
+        tables = ["outbox", "outbox_producers", "outbox_accounts"] if has_tables else []
+        expected_rows = [connection.execute(f"TABLE {it}").fetchall() for it in tables]
+        with pytest.raises(LedgerError, match="missing or outdated"):
+            outbox.submit_limit_change(connection, "fx", 1)
+        with pytest.raises(LedgerError, match="missing or outdated"):
+            outbox.submit_order(connection, "fx", "firm-1", 100)
+        with pytest.raises(LedgerError, match="missing or outdated"):
+            outbox.submit_cancellation(connection, "firm-0/payments/1")
+        assert connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS
+        assert [connection.execute(f"TABLE {it}").fetchall() for it in tables] == expected_rows
+
+
 def test_released_dump_that_replaces_migrated_tables_is_migrated(firm: Firm) -> None:
     expected_schema = read_schema(firm)
     firm.run_command("limit", "fx", "500", "--request-id=lost")
