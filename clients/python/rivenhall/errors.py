@@ -60,7 +60,10 @@ class PublishError(RivenhallError):
 
 
 class RefusedError(PublishError):
-    """No attempt by this producer was or will be delivered. The number is not consumed."""
+    """No attempt by this producer was or will be delivered, or has consumed the number.
+
+    An earlier process may have sent the same number. In that case, treat the outcome as unknown.
+    """
 
 
 class UnknownOutcomeError(PublishError):
