@@ -26,8 +26,9 @@ class AmbiguousRow(NamedTuple):
 
     kind: str
     key: str
-    # For each instruction's key, the condition under which the row requires it.
-    candidates: dict[str, str]
+    candidate_keys: list[str]
+    # Follows "requires" in the question.
+    explanation: str
 
 
 def restore_outbox(
@@ -157,20 +158,21 @@ def _find_ambiguous_cancellations(
 ) -> list[AmbiguousRow]:
     """The application may hold a reused key for the published order or for the renumbered one."""
 
-    def describe_condition(order_key: str) -> str:
+    def describe_order(order_key: str) -> str:
         order = Requirement.parse(order_key)
         query = "SELECT payload FROM outbox WHERE (producer, producer_sequence) = (%s, %s)"
         [(payload,)] = connection.execute(query, (order.producer, order.producer_sequence))
-        return f"if it is for the order {payload.decode()!r}"
+        return f"{order_key} if it is for the order {payload.decode()!r}"
 
     rows = []
     for key, order_key in cancelled_keys.items():
         if (new_order_key := new_keys.get(order_key, order_key)) != order_key:
-            candidates = {
-                order_key: f"{describe_condition(order_key)} that is published under that key",
-                new_order_key: f"{describe_condition(new_order_key)} that reused the key",
-            }
-            rows.append(AmbiguousRow("cancellation", new_keys.get(key, key), candidates))
+            explanation = (
+                f"{describe_order(order_key)} that is published under that key, and "
+                f"{describe_order(new_order_key)} that reused the key"
+            )
+            new_key, candidate_keys = new_keys.get(key, key), [order_key, new_order_key]
+            rows.append(AmbiguousRow("cancellation", new_key, candidate_keys, explanation))
     return rows
 
 
@@ -204,11 +206,11 @@ def _apply_lost_limits(connection: Connection, first_sequence: int) -> list[Ambi
         if is_after_loss:
             _set_requirement(connection, key, copied_key)
         else:
-            candidates = {
-                required_key: "if it was submitted before the loss",
-                copied_key: "otherwise",
-            }
-            ambiguous_rows.append(AmbiguousRow("order", key, candidates))
+            explanation = (
+                f"{required_key} if it was submitted before the loss, and otherwise {copied_key}"
+            )
+            candidate_keys = [required_key, copied_key]
+            ambiguous_rows.append(AmbiguousRow("order", key, candidate_keys, explanation))
     return ambiguous_rows
 
 
@@ -222,12 +224,11 @@ def _resolve_requirements(
     old_keys = {row.key: row.key for row in rows} | {new: old for old, new in new_keys.items()}
     descriptions = describe_rows(connection, [row.key for row in rows])
     question = ""
-    for kind, key, candidates in rows:
+    for kind, key, _, explanation in rows:
         description = descriptions[key].replace(key, old_keys[key], 1)
-        alternatives = ", and ".join(map(" ".join, candidates.items()))
-        question += f"the {kind} {description} requires {alternatives}; "
+        question += f"the {kind} {description} requires {explanation}; "
     question += "repeat this with --requires ROW=KEY for each of these rows"
-    choices = {old_keys[row.key]: row.candidates for row in rows}
+    choices = {old_keys[row.key]: row.candidate_keys for row in rows}
     chosen_keys = check_answers(choices, answers, question)
     for row in rows:
         _set_requirement(connection, row.key, str(chosen_keys[old_keys[row.key]]))
