@@ -11,7 +11,8 @@ Found by a model tester of the protocol.
   `d6_superseded_batch_that_the_opening_omits_releases_its_numbers` covers progress. The simulator asserts that no node sends a number
   that it has acked on an honest sibling's chain.
 - **Cost.** The producers of such a batch get `RECOVERING` until the opening. A sibling that stops after its announcement, or a lying
-  one that withholds its opening, blocks them until the firm starts an honest node with that key.
+  one that withholds its opening, blocks them until the firm starts an honest node with that key. The last option below
+  has since [removed that cost](bug-recovering_sibling_blocks_producer.md).
 
 | Option | Why it was not built |
 |---|---|

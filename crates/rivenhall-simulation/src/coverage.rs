@@ -36,6 +36,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "D4: refusal, limit reached",
     "D5: refusal, `after` not delivered",
     "D5: refusal, requirement not delivered",
+    "D6: copy of a superseded message",
     "D6: publish of a number that has a receipt",
     "D6: refusal, number unconfirmed",
     "D7: old stream sends a number that has a receipt",

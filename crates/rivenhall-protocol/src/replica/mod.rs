@@ -325,6 +325,9 @@ impl Replica {
         match answer {
             Answer::FindCopies(search, Some(copies)) => self.state.insert_copies(*search, copies),
             Answer::FindCopies(search, None) => snapshots.handle_failed_search(now, *search),
+            Answer::LoadBatch(index, batch) => {
+                self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
+            }
             Answer::Attest(attestation) => snapshots.handle_attestation(now, attestation, outbox),
             Answer::StoreOutlines { is_stored } => {
                 snapshots.handle_outlines_stored(is_stored, create_view!(self, now), outbox);
@@ -473,7 +476,8 @@ impl Replica {
             self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
         }
-        self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
+        let lineages = self.intake.lineages();
+        self.batcher.flush_outputs(now, &self.tally, lineages, &self.state, &mut self.outbox);
         self.confirm_deliveries();
         self.report_fetcher.advance(now, &self.peers, &self.tally, &mut self.outbox);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use super::DurableState;
 use crate::state::copies::{Copies, CopySearch, Overlap, find_overlaps};
 use crate::state::producers::Horizon;
-use crate::types::header::get_producer_expiry;
-use crate::types::ids::{Height, NodeId, Sequence};
+use crate::types::header::{Slot, get_producer_expiry};
+use crate::types::ids::{Height, LogIndex, NodeId, Sequence};
 use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::outline::Outline;
 use crate::types::summary::ProducerRun;
@@ -47,8 +47,53 @@ impl DurableState {
 
     /// D6: the producer's highest used number on the chains of the siblings of `node`.
     pub(crate) fn get_sibling_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
-        let siblings = self.committee.list_siblings(node);
-        siblings.map(|sibling| self.get_used_number(sibling, producer)).fold(0, u64::max)
+        self.compute_sibling_number(node, producer, |_| false)
+    }
+
+    /// D6: the number in this node's response to `peer`. It omits the undelivered batches of a chain
+    /// whose acked tip is within `known_slots`, because `peer` gives their numbers no other content.
+    pub(crate) fn get_claimed_number(
+        &self,
+        peer: NodeId,
+        producer: ProducerKey,
+        known_slots: &[(NodeId, Slot)],
+    ) -> u64 {
+        self.compute_sibling_number(peer, producer, |sibling| {
+            let acked_slot = self.get_chain(sibling).acked_tip().slot();
+            known_slots.iter().any(|&(chain, slot)| chain == sibling && acked_slot <= slot)
+        })
+    }
+
+    /// Like [`Self::get_sibling_number`], without the undelivered batches of a chain that `is_omitted`.
+    pub(crate) fn compute_sibling_number(
+        &self,
+        node: NodeId,
+        producer: ProducerKey,
+        is_omitted: impl Fn(NodeId) -> bool,
+    ) -> u64 {
+        let get_number = |sibling| {
+            if is_omitted(sibling) {
+                self.get_chain(sibling).get_delivered_number(producer)
+            } else {
+                self.get_used_number(sibling, producer)
+            }
+        };
+        self.committee.list_siblings(node).map(get_number).fold(0, u64::max)
+    }
+
+    /// D6: a sibling's acked and superseded batch that uses this node's next number of `producer`.
+    pub(crate) fn find_superseded_batch(&self, producer: ProducerKey) -> Option<LogIndex> {
+        let siblings = self.committee.list_siblings(self.node);
+        siblings.filter(|&sibling| self.is_superseded(sibling)).find_map(|sibling| {
+            let reached_number = self.get_reached_number(self.node, self.node, producer);
+            if self.get_used_number(sibling, producer) <= reached_number {
+                return None;
+            }
+            let has_next_number =
+                |run: &ProducerRun| run.producer == producer && run.last_number() > reached_number;
+            let mut batches = self.get_chain(sibling).pending_batches();
+            batches.find(|it| it.summary.runs.iter().any(has_next_number)).map(|it| it.index)
+        })
     }
 
     /// D6: the producer's highest number that this node has acked on the chain of `sender`. A forked

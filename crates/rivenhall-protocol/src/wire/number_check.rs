@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::error::{PeerFault, ensure};
+use crate::types::header::Slot;
+use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;
 
@@ -27,7 +29,13 @@ pub enum CheckKind {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NumberCheck {
     /// Asks for each producer's highest number on the chains of the requester's siblings.
-    Request { round: CheckRound, kind: CheckKind, producers: Vec<(SessionId, ProducerKey)> },
+    Request {
+        round: CheckRound,
+        kind: CheckKind,
+        producers: Vec<(SessionId, ProducerKey)>,
+        /// The requester's superseded siblings, and up to which slot it knows their batches itself.
+        known_slots: Vec<(NodeId, Slot)>,
+    },
     /// Grants what the request has asked for.
     Response { round: CheckRound, numbers: Vec<(SessionId, u64)> },
     /// The part of a response that grants nothing.
@@ -54,7 +62,7 @@ impl NumberCheck {
 
     pub(crate) fn validate(self) -> Result<Self, PeerFault> {
         let entry_count = match &self {
-            Self::Request { producers, .. } => producers.len(),
+            Self::Request { producers, known_slots, .. } => producers.len().max(known_slots.len()),
             Self::Response { numbers, .. } | Self::Denied { numbers, .. } => numbers.len(),
         };
         ensure(entry_count <= Self::MAX_ENTRIES, postcard::Error::DeserializeBadEncoding)?;

@@ -38,7 +38,7 @@ fn assert_unconfirmed(node: &mut Node, session: u64, number: u64) {
 
 fn create_request(kind: CheckKind) -> NumberCheck {
     let producers = vec![(SessionId(1), "p".parse::<ProducerName>().unwrap().to_key())];
-    NumberCheck::Request { round: CheckRound::default(), kind, producers }
+    NumberCheck::Request { round: CheckRound::default(), kind, producers, known_slots: Vec::new() }
 }
 
 /// Submits number 1 on a new session after each refusal, as a client does.
@@ -531,13 +531,126 @@ fn d6_superseded_batch_keeps_its_numbers_until_the_opening() {
     run_without(&mut cluster, 0, 10 * SECOND);
     cluster.nodes[1].submit_numbers(1, 1..=1, "other");
     run_without(&mut cluster, 0, 3 * SECOND);
-    assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
+    assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Compare(_)]));
 
     cluster.run_for(20 * SECOND);
-    cluster.nodes[1].submit_numbers(2, 1..=1, "other");
-    cluster.run_for(SECOND);
-    assert!(matches!(cluster.nodes[1].take_events(2)[..], [SessionEvent::Compare(_)]));
-    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[1; 4], [0; 4]]);
+    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[1; 4], [1; 4]]);
+    assert_eq!(list_own_messages(&cluster.nodes[1]), ["p/1/a"]);
+    for node in &cluster.nodes {
+        assert_eq!(node.log.list_deliveries().flat_map(|it| &it.duplicates).count(), 1);
+    }
+}
+
+/// The messages in the chain of `node`, as `PRODUCER/NUMBER/PAYLOAD`.
+fn list_own_messages(node: &Node) -> Vec<String> {
+    let batches = node.log.records.iter().filter_map(|record| match record {
+        Record::Batch(batch) if batch.header().sender == node.id => Some(batch),
+        _ => None,
+    });
+    (batches.flat_map(|batch| batch.messages()))
+        .map(|it| format!("{}/{}/{}", it.producer, it.producer_sequence, it.payload.escape_ascii()))
+        .collect()
+}
+
+#[test]
+fn d6_sibling_that_never_opens_its_incarnation_blocks_no_producer() {
+    let fixture = Fixture::with_firms(7, 3);
+    let requirement = "firm-0/required/1".parse().unwrap();
+    let first = (fixture.draft_first(0).add_message(create_message("required", 1, "a")))
+        .add_message(create_message("unused", 1, "a"))
+        .sign();
+    let second = (fixture.draft_child(&first))
+        .add_message(Message { requires: vec![requirement].into(), ..create_message("p", 1, "a") })
+        .add_message(create_message("unused", 2, "a"))
+        .add_message(create_message("p", 2, "a"))
+        .sign();
+    let third = fixture.draft_child(&second).add_message(create_message("p", 3, "a")).sign();
+    let mut cluster = Cluster::new(&fixture);
+    for node in &mut cluster.nodes[1..] {
+        node.receive_frame(0, &fixture.sign_announcement(0, 1));
+        node.receive_batches([&first, &second, &third]);
+    }
+    cluster.nodes[1].submit_numbers(1, 4..=4, "b");
+    run_without(&mut cluster, 0, 2 * SECOND);
+    assert!(has_receipt(&mut cluster.nodes[1], 1));
+    let expected = ["required/1/a", "p/1/a", "p/2/a", "p/3/a", "p/4/b"];
+    assert_eq!(list_own_messages(&cluster.nodes[1]), expected);
+    assert_eq!(cluster.list_sequences(0), [0; 7]);
+}
+
+/// Node 0 is absent, and node 1 gets nothing but number checks.
+fn run_with_lagging_sibling(cluster: &mut Cluster, duration: Duration) {
+    cluster.run_with_network(duration, |source, destination, message| {
+        let is_received = destination != 1 || matches!(message, PeerMessage::NumberCheck(_));
+        (is_received && source != 0 && destination != 0).then_some(MILLISECOND)
+    });
+}
+
+/// Nodes 0 to 2 form a firm. Node 1 has acked the first `acked_count` of the two returned batches of
+/// node 0, and the other peers both. An announcement has superseded them.
+fn create_cluster_with_superseded_chain(
+    fixture: &Fixture,
+    acked_count: usize,
+) -> (Cluster, Vec<Batch>) {
+    let first = fixture.draft_first(0).add_message(create_message("unused", 1, "a")).sign();
+    let second = fixture.draft_child(&first).add_message(create_message("p", 1, "a")).sign();
+    let (mut cluster, chain) = (Cluster::new(fixture), vec![first, second]);
+    for node in &mut cluster.nodes[1..] {
+        node.receive_frame(0, &fixture.sign_announcement(0, 1));
+        node.receive_batches(&chain[..if node.id == NodeId(1) { acked_count } else { 2 }]);
+    }
+    (cluster, chain)
+}
+
+#[test]
+fn d6_node_that_lacks_a_superseded_batch_sends_no_other_content() {
+    let (mut cluster, _) = create_cluster_with_superseded_chain(&Fixture::with_firms(4, 3), 1);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "other");
+    run_with_lagging_sibling(&mut cluster, 3 * SECOND);
+    assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
+}
+
+#[test]
+fn d6_opening_that_only_the_sibling_receives_blocks_no_producer() {
+    let fixture = Fixture::with_firms(4, 3);
+    let (mut cluster, chain) = create_cluster_with_superseded_chain(&fixture, 2);
+    // Node 1 drops the second batch, but cannot store and forward an opening with an unknown parent.
+    let opening = fixture.create_opening(1, &chain[0], [&chain[0]; 3]);
+    cluster.nodes[1]
+        .receive_frame(0, &fixture.sign_opening(&opening, &fixture.draft_first(0).sign()));
+    cluster.nodes[1].submit_numbers(1, 1..=1, "other");
+    run_without(&mut cluster, 0, 2 * SECOND);
+    assert!(has_receipt(&mut cluster.nodes[1], 1));
+    assert_eq!(cluster.nodes[2].get_member(0).acked_height, Height(2));
+}
+
+#[test]
+fn d6_lagging_node_sends_no_copy_under_a_number_that_has_a_receipt() {
+    let fixture = Fixture::with_firms(7, 3);
+    let mut cluster = Cluster::new(&fixture);
+    cluster.nodes[2].submit_numbers(1, 1..=1, "other");
+    cluster.run_with_links(10 * SECOND, |source, destination| source.min(destination) >= 2);
+    assert!(has_receipt(&mut cluster.nodes[2], 1));
+    for sibling in [0, 2] {
+        cluster.nodes[1].receive_frame(sibling, &fixture.sign_announcement(sibling, 1));
+    }
+    cluster.nodes[1].receive_batches(&fixture.create_chain(0, 1, "a"));
+    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_network(10 * SECOND, |source, _, message| {
+        (source != 0 && matches!(message, PeerMessage::NumberCheck(_))).then_some(MILLISECOND)
+    });
+    assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
+    assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
+}
+
+#[test]
+fn d6_batch_that_is_dropped_during_the_check_is_not_copied() {
+    let fixture = Fixture::with_firms(4, 3);
+    let (mut cluster, chain) = create_cluster_with_superseded_chain(&fixture, 2);
+    cluster.nodes[1].submit_numbers(1, 2..=2, "b");
+    cluster.nodes[1].receive_frame(0, &fixture.open_incarnation(1, &chain[0]));
+    run_without(&mut cluster, 0, 2 * SECOND);
+    assert_eq!(cluster.list_sequences(1), [0; 4]);
 }
 
 #[test]

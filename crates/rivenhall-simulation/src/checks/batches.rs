@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Header, Message, VerifiedBatch};
+use rivenhall_protocol::{Digest, Header, Message, VerifiedBatch};
 
 use super::history::History;
 use super::log_model::{LogModel, is_at_most};
 use crate::describe::{describe_batch, describe_heights};
 
-/// B1, B2, D1 and `after`.
-pub(super) fn check_own_batch(history: &History, log: &LogModel, batch: &VerifiedBatch) {
+/// B1, B2, D1 and `after`. A message that `is_from_liar` is a copy (D6), and may be forged.
+pub(super) fn check_own_batch(
+    history: &History,
+    log: &LogModel,
+    batch: &VerifiedBatch,
+    is_from_liar: impl Fn(&Digest) -> bool,
+) {
     let (header, firm) = (batch.header(), history.committee.firm_name(log.node()));
     let description = || describe_batch(header);
     assert!(
@@ -27,7 +32,7 @@ pub(super) fn check_own_batch(history: &History, log: &LogModel, batch: &Verifie
         description()
     );
     let delivered = history.to_cursor(&log.delivered);
-    for fingerprint in batch.fingerprints() {
+    for fingerprint in batch.fingerprints().iter().filter(|it| !is_from_liar(it)) {
         let after = history.after_cursors.get(fingerprint);
         assert!(
             after.is_some_and(|after| delivered.includes(after)),

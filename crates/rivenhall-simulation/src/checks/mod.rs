@@ -150,9 +150,13 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         Record::Batch(batch) => {
             history.insert_batch(batch);
             if batch.header().sender == log.node() && !log.replayed_state.is_recovering() {
-                batches::check_own_batch(history, log, batch);
+                let copies = numbers::list_superseded_messages(history, log);
+                let is_from_liar = |it: &_| copies.get(it).is_some_and(|&it| config.is_faulty(it));
+                batches::check_own_batch(history, log, batch, is_from_liar);
+                let has_copy = batch.fingerprints().iter().any(|it| copies.contains_key(it));
+                coverage.add_events("D6: copy of a superseded message", has_copy.into());
                 coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
-                numbers::check_sent_numbers(world, batch);
+                numbers::check_sent_numbers(world, batch, &copies);
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {

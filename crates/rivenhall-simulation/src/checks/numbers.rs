@@ -1,5 +1,5 @@
 //! D6, D7: no honest node sends a message whose number had a receipt when it was first submitted,
-//! or that it has acked on an honest sibling's chain.
+//! or that it has acked with other content on an honest sibling's chain.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,8 @@ use rivenhall_protocol::{
     Digest, NodeId, ProducerName, Receipt, Record, RecoveryRecord, VerifiedBatch,
 };
 
-use super::history::KnownBatch;
+use super::history::{History, KnownBatch};
+use super::log_model::LogModel;
 use crate::machine::Machine;
 use crate::world::World;
 
@@ -61,9 +62,13 @@ pub(crate) fn record_submission(
 }
 
 /// An honest node has created `batch`.
-pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
+pub(super) fn check_sent_numbers(
+    world: &World,
+    batch: &VerifiedBatch,
+    copies: &SupersededMessages,
+) {
     let node = batch.header().sender;
-    check_acked_numbers(world, batch);
+    check_acked_numbers(world, batch, copies);
     for (message, &fingerprint) in batch.messages().zip(batch.fingerprints()) {
         let submission = world.history.used_numbers.submissions.get(&(node, fingerprint));
         let Some(Some(receipt)) = submission else { continue };
@@ -83,15 +88,39 @@ pub(super) fn check_sent_numbers(world: &World, batch: &VerifiedBatch) {
     }
 }
 
-fn check_acked_numbers(world: &World, batch: &VerifiedBatch) {
+/// D6: by fingerprint, the senders of the superseded messages that the node with `log` may copy.
+pub(super) type SupersededMessages = BTreeMap<Digest, NodeId>;
+
+/// The messages of siblings' batches that are in `log`, undelivered and superseded.
+pub(super) fn list_superseded_messages(history: &History, log: &LogModel) -> SupersededMessages {
+    let get_incarnation = |node| log.replayed_state.get_incarnation(node);
+    let firm = history.committee.get_firm_of(log.node()).iter().copied();
+    let siblings = Vec::from_iter(firm.filter(|&it| it != log.node() && get_incarnation(it).0 > 0));
+    let mut messages = SupersededMessages::new();
+    for (digest, known) in history.batches.iter().take_while(|_| !siblings.is_empty()) {
+        let header = known.header();
+        if siblings.contains(&header.sender)
+            && header.incarnation < get_incarnation(header.sender)
+            && header.height > log.delivered[header.sender.index()]
+            && log.digests.contains(digest)
+        {
+            messages.extend(known.batch.fingerprints().iter().map(|&it| (it, header.sender)));
+        }
+    }
+    messages
+}
+
+fn check_acked_numbers(world: &World, batch: &VerifiedBatch, copies: &SupersededMessages) {
     let node = batch.header().sender;
     let siblings = world.committee.get_firm_of(node).iter().copied();
     for sibling in siblings.filter(|&it| it != node && !world.config.is_faulty(it)) {
         let Some(acked) = find_acked_batch(world, node, sibling) else { continue };
-        for message in batch.messages().filter(|it| !it.producer.starts_with('~')) {
+        let messages = batch.messages().zip(batch.fingerprints());
+        for (message, fingerprint) in messages.filter(|(it, _)| !it.producer.starts_with('~')) {
             let (producer, number) = (message.producer, message.producer_sequence);
             assert!(
-                acked.numbers.get(producer).is_none_or(|&highest| highest < number),
+                acked.numbers.get(producer).is_none_or(|&highest| highest < number)
+                    || copies.contains_key(fingerprint),
                 "D6: node {node} sends number {number} of {producer}, which it has acked on chain \
                  {sibling}"
             );

@@ -10,15 +10,18 @@ use std::time::Duration;
 use super::admission::Draft;
 use super::clearance::{CheckSender, Claim, Clearance};
 use super::handover::Handovers;
+use super::republisher::Republisher;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
-use super::wait_list::WaitList;
+use super::wait_list::{WaitList, Watermark};
 use crate::crypto::SigningKey;
+use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::broadcast::pacer::Pacer;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
-use crate::types::ids::{Height, NodeId};
+use crate::types::batch::VerifiedBatch;
+use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::output::{ClientId, Outgoing, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
@@ -85,6 +88,7 @@ pub(crate) struct Batcher {
     has_siblings: bool,
     check_sender: CheckSender,
     handovers: Handovers,
+    republisher: Republisher,
     had_outage: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
@@ -119,9 +123,31 @@ impl Batcher {
     }
 
     pub(crate) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
-        let has_capacity = self.queued_bytes < self.max_queued_bytes;
+        self.queue_submission(id, submission, false);
+    }
+
+    /// D6: takes the answer to the republisher's query.
+    pub(crate) fn handle_loaded_batch(
+        &mut self,
+        index: LogIndex,
+        batch: Option<&VerifiedBatch>,
+        state: &DurableState,
+    ) {
+        for (id, submission) in self.republisher.create_submissions(index, batch, state) {
+            self.queue_submission(id, submission, true);
+        }
+    }
+
+    fn has_queue_capacity(&self) -> bool {
+        self.queued_bytes < self.max_queued_bytes
+    }
+
+    fn queue_submission(&mut self, id: SessionId, submission: Submission, is_republishing: bool) {
+        // Copies had capacity at their query. The sessions that wait for them must not displace them.
+        let has_capacity = is_republishing || self.has_queue_capacity();
         self.sessions.entry(id).or_insert_with(|| {
-            let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
+            let mut clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
+            clearance.iter_mut().for_each(|it| it.is_republishing = is_republishing);
             self.sessions_by_producer.extend(clearance.as_ref().map(|it| (it.producer(), id)));
             (submission.client, Session::new(clearance))
         });
@@ -171,11 +197,11 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         let (round, numbers, has_yielded, is_granted) = match check {
-            NumberCheck::Request { round, kind, producers } => {
+            NumberCheck::Request { round, kind, producers, known_slots } => {
                 let mut parts = BTreeMap::<_, Vec<_>>::new();
                 for (id, producer) in producers {
                     let answer = self.answer_request(now, peer, producer, kind, state);
-                    let number = state.get_sibling_number(peer, producer);
+                    let number = state.get_claimed_number(peer, producer, &known_slots);
                     parts.entry(answer).or_default().push((id, number));
                 }
                 for (answer, numbers) in parts {
@@ -367,10 +393,14 @@ impl Batcher {
         &mut self,
         now: Duration,
         tally: &Tally,
+        lineages: &[Lineage],
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        self.check_sender.send_requests(now, state, outbox);
+        self.check_sender.send_requests(now, lineages, state, outbox);
+        if self.has_queue_capacity() {
+            self.republisher.submit_query(outbox);
+        }
         let has_lease =
             |id| self.sessions[&id].1.clearance.as_ref().is_some_and(|it| it.has_lease(now));
         self.handovers.release_events(now, has_lease, tally, state, outbox);
@@ -510,7 +540,21 @@ impl Batcher {
         let Turn { session: id, client, .. } = turn;
         let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
+        let (state, producer) =
+            (draft.state(), session.clearance.as_ref().map(Clearance::producer));
+        let republished = producer.and_then(|it| Some((it, self.republisher.get_source(it, id)?)));
+        // D6: an opening may have dropped the batch, or a sibling may have copied it.
+        if let Some((producer, source)) = republished
+            && state.find_superseded_batch(producer) != Some(source)
+        {
+            self.close_republication(id, producer);
+            return self.republisher.request_copies(producer, client, state);
+        }
+        let mut needs_copies = true;
         match session.fill_draft(now, draft, &mut receipts) {
+            Some(Pause::Event(event)) if republished.is_some() => {
+                needs_copies = matches!(event, SessionEvent::Compare(_));
+            }
             Some(Pause::Event(event)) => {
                 if let (SessionEvent::Compare(_), Some(clearance)) =
                     (&event, &mut session.clearance)
@@ -520,7 +564,15 @@ impl Batcher {
                 let clearance = session.clearance.as_ref();
                 self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
             }
-            Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
+            Some(Pause::Wait(wait)) => {
+                if let Watermark::ProducerSequence(node, required) = wait.watermark
+                    && state.committee().get_firm_of(state.node()).contains(&node)
+                    && required.is_named()
+                {
+                    self.republisher.request_copies(required, client, state);
+                }
+                self.wait_list.insert(id, wait);
+            }
             None => {}
         }
         if let Some(clearance) = &mut session.clearance {
@@ -543,7 +595,17 @@ impl Batcher {
         }
         if session.is_runnable() {
             self.run_queue.push(turn);
+        } else if let Some((producer, _)) = republished.filter(|_| !session.is_waiting()) {
+            self.close_republication(id, producer);
         }
+        if let Some(producer) = producer.filter(|_| needs_copies) {
+            self.republisher.request_copies(producer, client, state);
+        }
+    }
+
+    fn close_republication(&mut self, id: SessionId, producer: ProducerKey) {
+        self.close_session(id);
+        self.republisher.remove(producer);
     }
 
     fn get_in_flight_bytes(&self, client: ClientId) -> usize {

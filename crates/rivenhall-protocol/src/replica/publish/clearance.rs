@@ -10,7 +10,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::republisher::list_known_slots;
 use super::reservations::Reservations;
+use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::committee::Committee;
@@ -136,6 +138,8 @@ pub(super) struct Claim {
 #[derive(Clone, Debug)]
 pub(super) struct Clearance {
     producer: ProducerKey,
+    /// Whether the session sends copies from a superseded batch, which therefore does not block it.
+    pub(super) is_republishing: bool,
     /// The session's queued numbers are `next_number..end_number`.
     next_number: u64,
     end_number: u64,
@@ -154,6 +158,7 @@ impl Clearance {
     pub(super) fn new(first: &Submission) -> Option<Self> {
         first.producer.is_named().then(|| Self {
             producer: first.producer.to_key(),
+            is_republishing: false,
             next_number: first.first_number,
             end_number: first.first_number,
             is_continuing: false,
@@ -236,9 +241,12 @@ impl Clearance {
     pub(super) fn is_cleared(&mut self, now: Duration, state: &DurableState) -> bool {
         self.is_waiting = false;
         self.evaluate_check(now, state);
-        self.is_reserved(now)
-            && state.get_sibling_number(state.node(), self.producer)
-                <= self.get_reached_number(state)
+        self.is_reserved(now) && self.get_sibling_number(state) <= self.get_reached_number(state)
+    }
+
+    fn get_sibling_number(&self, state: &DurableState) -> u64 {
+        let is_omitted = |sibling| self.is_republishing && state.is_superseded(sibling);
+        state.compute_sibling_number(state.node(), self.producer, is_omitted)
     }
 
     fn get_reached_number(&self, state: &DurableState) -> u64 {
@@ -255,7 +263,7 @@ impl Clearance {
     fn evaluate_check(&mut self, now: Duration, state: &DurableState) {
         let Some(mut check) = self.pending.take() else { return };
         let reached_number = self.get_reached_number(state);
-        check.record_number(state.node(), state.get_sibling_number(state.node(), self.producer));
+        check.record_number(state.node(), self.get_sibling_number(state));
         let is_lower =
             |node| check.lowest_numbers.get(&node).is_some_and(|&it| it <= reached_number);
         if self.confirmed_end_number < check.end_number && has_agreement(is_lower, state) {
@@ -273,7 +281,7 @@ impl Clearance {
     fn choose_repetition(&self, check: &Check, state: &DurableState) -> CheckKind {
         let reached_number = self.get_reached_number(state);
         let get_number = |node| match check.claims.get(&node) {
-            None if node == state.node() => state.get_sibling_number(node, self.producer),
+            None if node == state.node() => self.get_sibling_number(state),
             claim => claim.map_or(0, |it| it.number),
         };
         if !check.is_reserving || !has_agreement(|it| get_number(it) <= reached_number, state) {
@@ -380,7 +388,7 @@ impl CheckSender {
         clearance: &mut Clearance,
         state: &DurableState,
     ) {
-        let own_number = state.get_sibling_number(state.node(), clearance.producer);
+        let own_number = clearance.get_sibling_number(state);
         clearance.pending = Some(Check {
             end_number: clearance.end_number,
             is_reserving: request.kind != CheckKind::Query,
@@ -421,6 +429,7 @@ impl CheckSender {
     pub(super) fn send_requests(
         &mut self,
         now: Duration,
+        lineages: &[Lineage],
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -437,12 +446,14 @@ impl CheckSender {
         }
         let max_age = get_reservation_duration(CheckKind::Retry, committee);
         while self.sent_rounds.pop_front_if(|it| now >= it.sent_at + max_age).is_some() {}
+        let known_slots = list_known_slots(lineages, state);
         for (kind, [for_siblings, for_other_peers]) in rounds {
             for peer in committee.node_ids().filter(|&peer| peer != node) {
                 let is_sibling = committee.get_firm_of(node).contains(&peer);
                 let entries = if is_sibling { &for_siblings } else { &for_other_peers };
                 for producers in entries.chunks(NumberCheck::MAX_ENTRIES).map(Vec::from) {
-                    let request = NumberCheck::Request { round: self.round, kind, producers };
+                    let (round, known_slots) = (self.round, known_slots.clone());
+                    let request = NumberCheck::Request { round, kind, producers, known_slots };
                     outbox.send_immediately(peer, PeerMessage::NumberCheck(request));
                 }
             }

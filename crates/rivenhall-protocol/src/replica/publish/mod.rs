@@ -4,6 +4,7 @@ pub(super) mod admission;
 pub(super) mod batcher;
 mod clearance;
 mod handover;
+mod republisher;
 mod reservations;
 pub(super) mod session;
 pub(super) mod wait_list;

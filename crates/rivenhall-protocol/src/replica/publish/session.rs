@@ -66,8 +66,12 @@ impl Session {
         Self { clearance, ..Self::default() }
     }
 
+    pub(super) fn is_waiting(&self) -> bool {
+        self.mode == Mode::Waiting
+    }
+
     pub(crate) fn is_awaiting_clearance(&self) -> bool {
-        self.mode == Mode::Waiting && self.clearance_wait_start.is_some()
+        self.is_waiting() && self.clearance_wait_start.is_some()
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {

@@ -61,6 +61,7 @@ impl Log {
                 let Ok(copies) = search.find_copies(self);
                 Answer::FindCopies(search, Some(copies))
             }
+            Query::LoadBatch(index) => Answer::LoadBatch(index, Some(self.get_batch(index))),
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(committee)),
             query => panic!("unexpected {query:?}"),
         }
