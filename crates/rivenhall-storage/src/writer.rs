@@ -109,6 +109,10 @@ impl StoreWriter {
                 self.store.recent_batches.insert(*index, batch.clone());
             }
         }
+        if let Some(archive) = self.store.archive.get() {
+            let mut provisional = archive.provisional.lock();
+            records.iter().for_each(|(_, record)| provisional.apply_record(record));
+        }
         let mut catalog = self.store.catalog.write();
         for (header, (_, record)) in headers.iter().zip(self.unwritten.drain(..group.len())) {
             catalog.logged_bytes += header.get_record_bytes();

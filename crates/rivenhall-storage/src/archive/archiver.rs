@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rivenhall_protocol::position::compute_intersection;
-use rivenhall_protocol::{BatchId, Cursor, Height, LogIndex};
+use rivenhall_protocol::{BatchId, Height, LogIndex};
 
 use super::layout::Layout;
 use super::layout_file::LayoutFile;
 use super::objects::{decode_body, seal_body};
+use super::provisional::ProvisionalCheck;
 use super::rebuild::MAX_ADJACENT_CHUNKS;
 use super::repair::Repairer;
 use super::scrub::Scrubber;
@@ -36,8 +37,6 @@ pub struct Archiver {
     context: ArchiveContext,
     /// What the data directory holds.
     saved: Option<LayoutFile>,
-    /// See [`LayoutFile::is_provisional`].
-    is_provisional: bool,
     /// Whether the archive may be an incomplete copy, whose indexes prove nothing.
     must_verify_parts: bool,
     /// The log is archived up to here. `None` until the archive is read, and again after an error.
@@ -61,26 +60,27 @@ impl Archiver {
     ) -> Result<Self> {
         let store = &reader.store;
         let saved = LayoutFile::recover_file(store)?;
-        let archive = Arc::new(Archive::new(backend, store, &context, saved.as_ref(), &options));
-        let saved_heights = (saved.as_ref())
-            .filter(|it| it.url == context.url && !it.is_mismatched && !context.is_adopting)
+        // Without a layout file, an earlier release may have recovered while the archive was failing.
+        let has_recovered =
+            !context.archived.is_empty() && store.catalog.read().progress.has_snapshot();
+        let is_provisional = !context.is_adopting
+            && (context.is_recovering
+                || saved.as_ref().map_or(has_recovered, |it| it.is_provisional));
+        let min_end = is_provisional.then(|| reader.get_floor_cursor());
+        let provisional = ProvisionalCheck::new(context.is_recovering, min_end);
+        let known = saved.as_ref().filter(|saved| saved.has_layout());
+        let archive =
+            Arc::new(Archive::new(backend, store, &context, known, provisional, &options));
+        let must_verify_parts = context.is_adopting
+            || known.is_some_and(|it| it.url != context.url || it.must_verify_parts);
+        let saved_heights = (known.filter(|_| !must_verify_parts))
             .and_then(|saved| saved.layout.find_continuation(&reader.get_floor_cursor()))
             .map(|last| compute_intersection(&last.end.to_heights(), &context.archived));
         // A node that restarts during an outage can still delete these, after its first step.
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
-        // Without a layout file, an earlier start may have recovered while the archive was failing.
-        let has_recovered =
-            !context.archived.is_empty() && store.catalog.read().progress.has_snapshot();
-        let is_moved = saved.as_ref().is_some_and(|it| it.url != context.url);
-        let is_provisional = saved.as_ref().map_or(context.is_recovering || has_recovered, |it| {
-            it.is_provisional || (context.is_recovering && is_moved)
-        });
         Ok(Self {
-            must_verify_parts: is_moved
-                || context.is_adopting
-                || saved.as_ref().is_some_and(|it| it.is_mismatched),
-            is_provisional: is_provisional && !context.is_adopting,
+            must_verify_parts,
             reader: reader.clone(),
             archive,
             options,
@@ -99,6 +99,7 @@ impl Archiver {
     /// Uploads at most one chunk, and returns whether the next step is due at once. After an
     /// error, nothing is lost and a later step continues.
     pub fn run_step(&mut self, now: Duration) -> Result<bool> {
+        self.discard_outdated_layout();
         let layout = self.archive.layout.lock().clone().unwrap_or_default();
         let is_awaiting_rebuild = self.position.is_none()
             && layout
@@ -126,14 +127,47 @@ impl Archiver {
     /// G3: the log may be the only copy of what was archived, also after a restart.
     fn record_mismatch(&mut self) {
         self.archive.status.lock().heights.clear();
-        if let Some(saved) = self.saved.as_mut().filter(|saved| !saved.is_mismatched) {
-            saved.is_mismatched = true;
+        if let Some(saved) = self.saved.as_mut().filter(|saved| !saved.must_verify_parts) {
+            saved.must_verify_parts = true;
             // After a failure, the next step writes the file again.
-            saved.is_mismatched = saved.write_file(&self.reader.store).is_ok();
+            saved.must_verify_parts = saved.write_file(&self.reader.store).is_ok();
+        }
+    }
+
+    /// The right archive may be mounted next, and must not be compared with that layout.
+    fn discard_outdated_layout(&mut self) {
+        let archive = &self.archive;
+        let is_outdated =
+            |it: &mut Arc<Layout>| archive.provisional.lock().check_layout(it).is_err();
+        if archive.layout.lock().take_if(is_outdated).is_some() {
+            archive.increment_revision();
+            self.position = None;
+            self.record_mismatch();
+        }
+    }
+
+    /// Precedes every request, because the archive may answer only after a restart.
+    fn save_provisional_state(&mut self) -> Result<()> {
+        let is_saved = self.saved.as_ref().is_some_and(|saved| saved.is_provisional);
+        if is_saved || !self.archive.provisional.lock().is_provisional() {
+            return Ok(());
+        }
+        self.save_file(LayoutFile {
+            is_provisional: true,
+            ..self.saved.clone().unwrap_or_default()
+        })
+    }
+
+    fn save_file(&mut self, file: LayoutFile) -> Result<()> {
+        match file.write_file(&self.reader.store) {
+            // Only a deletion frees space, so it must not wait for this file.
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result.map(|()| self.saved = Some(file)),
         }
     }
 
     fn run_tasks(&mut self, now: Duration) -> Result<bool> {
+        self.save_provisional_state()?;
         let upload = self.advance_position(now);
         // A repair may be what the upload waits for.
         let is_repairable = |error: &StorageError| {
@@ -175,23 +209,22 @@ impl Archiver {
 
     /// Saves the layout before it allows the deletion of anything up to `position`.
     fn report_position(&mut self, position: &LogProgress) -> Result<()> {
-        // Only a recovery can still take the snapshot that exposes a bare mount point.
-        self.is_provisional &=
-            self.context.is_recovering || !self.precedes_log(&*self.archive.get_layout()?);
+        let layout = self.archive.get_layout()?;
+        self.archive.provisional.lock().accept_layout(&layout);
         let file = LayoutFile {
             url: self.context.url.clone(),
-            layout: self.archive.get_layout()?,
-            is_provisional: self.is_provisional,
-            is_mismatched: self.must_verify_parts,
+            layout,
+            is_provisional: self.archive.provisional.lock().is_provisional(),
+            must_verify_parts: self.must_verify_parts,
         };
         let get_version =
-            |LayoutFile { url, layout, is_provisional, is_mismatched }: &LayoutFile| {
+            |LayoutFile { url, layout, is_provisional, must_verify_parts }: &LayoutFile| {
                 let Layout { identity, generations, last_number } = &**layout;
                 let remaining =
                     identity.unauthenticated_count.div_ceil(AUTHENTICATED_INDEXES_PER_SAVE);
                 encode_body(&(
                     url,
-                    (is_provisional, is_mismatched),
+                    (is_provisional, must_verify_parts),
                     identity.id,
                     remaining,
                     last_number,
@@ -201,22 +234,11 @@ impl Archiver {
             };
         let chunk_count = file.layout.last_number;
         if self.saved.as_ref().map(get_version) != Some(get_version(&file)) {
-            match file.write_file(&self.reader.store) {
-                Ok(()) => self.saved = Some(file),
-                // Only a deletion frees space, so it must not wait for this file.
-                Err(error) if error.is_disk_full() => {}
-                Err(error) => return Err(error),
-            }
+            self.save_file(file)?;
         }
-        self.check_provisional(&*self.archive.get_layout()?)?;
         let mut status = self.archive.status.lock();
         (status.heights, status.chunk_count) = (position.to_heights(), chunk_count);
         Ok(())
-    }
-
-    /// Whether `layout` has everything that precedes the log.
-    fn precedes_log(&self, layout: &Layout) -> bool {
-        layout.extend_floor(self.reader.get_floor_cursor()) == Cursor::default()
     }
 
     /// Whether the log has everything that `layout` has.
@@ -226,18 +248,6 @@ impl Archiver {
             generation.base.to_floor_cursor().includes(&floor)
                 && delivered.includes(&generation.end.to_cursor())
         })
-    }
-
-    /// Nodes delete only what this node has released, so after a disk loss its archive should have
-    /// what precedes its snapshot or its backup's log.
-    fn check_provisional(&self, layout: &Layout) -> Result<()> {
-        if !self.is_provisional || self.precedes_log(layout) {
-            return Ok(());
-        }
-        *self.archive.layout.lock() = None;
-        self.archive.increment_revision();
-        let reason = "it has nothing from before the disk loss".to_owned();
-        Err(StorageError::WrongArchive { reason })
     }
 
     /// Returns whether what was unreadable is due to be read again.
@@ -267,7 +277,10 @@ impl Archiver {
         let (archive, objects) = (&self.archive, &self.archive.objects);
         let stored_id = objects.read_id()?;
         let mut layout = match archive.read_layout() {
-            Err(error @ StorageError::WrongArchive { .. }) => self.find_replacement()?.ok_or(error),
+            Err(error @ StorageError::WrongArchive { .. }) => {
+                archive.status.lock().heights.clear();
+                self.find_replacement()?.inspect(|_| archive.increment_revision()).ok_or(error)
+            }
             result => result,
         }?;
         objects.set_id(layout.identity.id, stored_id)?;
@@ -277,12 +290,9 @@ impl Archiver {
             layout = archive.discover_layout(self.context.is_adopting)?;
             objects.set_id(layout.identity.id, Some(id))?;
         }
-        let own = self.saved.as_ref().filter(|saved| !saved.layout.generations.is_empty());
-        self.is_provisional &= layout.generations.is_empty()
-            || own.is_some_and(|saved| saved.layout.identity.id == layout.identity.id);
-        if self.saved.is_some() {
-            self.check_provisional(&layout)?;
-        }
+        let floor = self.reader.get_floor_cursor();
+        archive.provisional.lock().raise_min_end(&floor);
+        archive.provisional.lock().check_layout(&layout)?;
         if self.saved.as_ref().is_none_or(|saved| saved.layout.identity.id != layout.identity.id) {
             archive.status.lock().heights.clear();
         }
@@ -346,18 +356,23 @@ impl Archiver {
             .then_some(Layout { generations: found.generations, ..layout.clone() }))
     }
 
-    /// Another archive needs no `--adopt-archive` if the log still has all that the expected one had.
-    /// At an unchanged URL it must have chunks, because a bare mount point looks like an empty one.
+    /// Another archive needs no `--adopt-archive` if the log still has all that the expected one had,
+    /// or if that is provisional. At an unchanged URL it must have chunks, because a bare mount point
+    /// looks like an empty one.
     fn find_replacement(&self) -> Result<Option<Layout>> {
-        let Some(LayoutFile { url, layout: expected, .. }) = &self.saved else { return Ok(None) };
-        if !self.is_in_log(expected) && !self.is_provisional {
+        let known = self.saved.as_ref().filter(|saved| saved.has_layout());
+        let Some(LayoutFile { url, layout: expected, .. }) = known else { return Ok(None) };
+        let is_provisional = self.archive.provisional.lock().is_provisional();
+        if !self.is_in_log(expected) && !is_provisional {
             return Ok(None);
         }
         let found = self.archive.discover_layout(false)?;
-        let is_other_archive =
-            !found.generations.is_empty() && found.identity.id != expected.identity.id;
+        // An outdated copy has the ID of the present archive.
+        let is_outdated = self.archive.provisional.lock().check_layout(expected).is_err();
+        let is_other_archive = !found.generations.is_empty()
+            && (found.identity.id != expected.identity.id || is_outdated);
         Ok((*url != self.context.url
-            || (is_other_archive && (found.identity.legacy_count == 0 || self.is_provisional)))
+            || (is_other_archive && (found.identity.legacy_count == 0 || is_provisional)))
             .then_some(found))
     }
 

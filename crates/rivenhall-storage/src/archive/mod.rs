@@ -13,6 +13,7 @@ mod layout_file;
 mod memory;
 mod objects;
 mod opening;
+mod provisional;
 mod rebuild;
 mod repair;
 mod replay;
@@ -43,6 +44,7 @@ use self::layout_file::LayoutFile;
 pub use self::memory::MemoryArchive;
 use self::objects::Objects;
 use self::opening::Expectation;
+use self::provisional::ProvisionalCheck;
 pub(crate) use self::replay::Replay;
 use crate::cache::Cache;
 use crate::damage::{DamageQueue, decode_patch};
@@ -120,6 +122,7 @@ pub(crate) struct Archive {
     legacy_limit: u64,
     /// `None` until the object store has met `expectation`.
     layout: Mutex<Option<Arc<Layout>>>,
+    pub(crate) provisional: Mutex<ProvisionalCheck>,
     /// Rises whenever a chunk number may have got another index. That invalidates the caches, and a
     /// subscription plans its replay again.
     revision: AtomicU64,
@@ -148,6 +151,7 @@ impl Archive {
         store: &Store,
         context: &ArchiveContext,
         saved: Option<&LayoutFile>,
+        provisional: ProvisionalCheck,
         options: &ArchiveOptions,
     ) -> Self {
         /// The key and the bookkeeping of a cache entry.
@@ -163,6 +167,7 @@ impl Archive {
             legacy_limit: opening::compute_legacy_limit(&expectation, context, saved),
             expectation,
             layout: Mutex::default(),
+            provisional: Mutex::new(provisional),
             revision: AtomicU64::default(),
             headers: Cache::new(options.chunk_bytes / 8, ChunkHeader::estimate_memory_bytes),
             chunks: Cache::new(options.chunk_bytes / 2, Chunk::estimate_memory_bytes),
@@ -183,7 +188,9 @@ impl Archive {
     /// The lowest cursor from which the archive is expected to continue to `floor`. It never blocks,
     /// and takes an archive that has not answered yet for complete, so that nothing is skipped.
     pub(crate) fn extend_floor(&self, floor: Cursor) -> Cursor {
-        self.layout.lock().clone().map(|layout| layout.extend_floor(floor)).unwrap_or_default()
+        let layout = self.layout.lock().clone();
+        let layout = layout.filter(|layout| self.provisional.lock().check_layout(layout).is_ok());
+        layout.map(|layout| layout.extend_floor(floor)).unwrap_or_default()
     }
 
     /// Never blocks. False also while the archive has not answered.
@@ -299,6 +306,11 @@ impl Archive {
     }
 
     fn get_layout(&self) -> Result<Arc<Layout>> {
+        let layout = self.load_layout()?;
+        self.provisional.lock().check_layout(&layout).map(|()| layout)
+    }
+
+    fn load_layout(&self) -> Result<Arc<Layout>> {
         if let Some(layout) = self.layout.lock().clone() {
             return Ok(layout);
         }

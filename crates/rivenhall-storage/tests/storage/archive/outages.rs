@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use rivenhall_protocol::{Comparison, Cursor, Holder, MessageId, Replica, Settings};
+use rivenhall_protocol::{
+    CommitId, Comparison, Cursor, Holder, MessageId, NodeId, Replica, Settings,
+};
 use rivenhall_storage::{
     ArchiveBackend, MemoryArchive, MemoryFileSystem, StorageError, StoreReader, prepare_store,
 };
 
 use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer, list_keys};
-use crate::cluster::{ArchiveSettings, Cluster, Node};
+use crate::cluster::{ArchiveSettings, Cluster, Node, create_payload};
 use crate::fixture::{
     NODE, SMALL_OPTIONS, audit_messages, create_id, read_from_cursor, read_visible_ids,
 };
@@ -128,6 +130,12 @@ impl Cluster {
         self.notify_links(NODE, Replica::handle_connected);
     }
 
+    /// The next start of node 0 is on `backup`, with `--restored`.
+    fn restore_backup(&mut self, backup: MemoryFileSystem) {
+        prepare_store(Arc::new(backup.clone()), &self.committee, NODE, [9; 32], true).unwrap();
+        self.nodes[0].file_system = backup;
+    }
+
     /// Archives `round_count` rounds, and deletes them from the log of node 0.
     pub(super) fn archive_rounds(&mut self, round_count: u64) {
         self.publish_rounds(round_count);
@@ -202,6 +210,12 @@ fn check_answers(reader: &StoreReader, prefix: &[MessageId], retry: &Comparison)
 pub(super) fn read_objects(archive: &MemoryArchive, pattern: &str) -> Vec<(String, Bytes)> {
     let read_object = |key: &str| archive.get_objects(&[key]).unwrap().remove(0).unwrap();
     list_keys(archive, pattern).into_iter().map(|key| (key.clone(), read_object(&key))).collect()
+}
+
+fn copy_archive(archive: &MemoryArchive) -> MemoryArchive {
+    let copy = MemoryArchive::default();
+    copy.put_objects(&read_objects(archive, "")).unwrap();
+    copy
 }
 
 pub(super) fn remove_objects(archive: &MemoryArchive, pattern: &str) -> Vec<(String, Bytes)> {
@@ -377,8 +391,7 @@ fn backup_with_deletions_does_not_take_a_bare_mount_point_for_its_archive() {
         cluster.archive_rounds(4);
         let floor = cluster.reader().get_floor_cursor();
         let backup = cluster.nodes[0].file_system.copy_disk();
-        prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
-        cluster.nodes[0].file_system = backup;
+        cluster.restore_backup(backup);
         let mount_point = ArchiveSettings::new(MemoryArchive::default());
         cluster.restart_with_archive(ArchiveSettings { url: "new", ..mount_point });
         cluster.publish_rounds(4);
@@ -386,6 +399,109 @@ fn backup_with_deletions_does_not_take_a_bare_mount_point_for_its_archive() {
         assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
         assert_eq!(cluster.reader().get_floor_cursor(), floor);
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Disk {
+    Empty,
+    Restored,
+    /// A backup without `--restored`, which the peers reveal after the start.
+    Undeclared,
+}
+
+/// Moves the archive, and later starts on `disk` with the former URL. With `is_failing`, that
+/// answers only after the recovery and a restart.
+fn check_outdated_copy(disk: Disk, is_failing: bool) {
+    println!("{disk:?}, is_failing: {is_failing}");
+    let (mut cluster, outdated) = create_cluster();
+    cluster.archive_rounds(2);
+    let (backup, moved) = (cluster.nodes[0].file_system.copy_disk(), copy_archive(&outdated));
+    let settings = || ArchiveSettings { url: "moved", ..ArchiveSettings::new(moved.clone()) };
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+
+    match disk {
+        Disk::Empty => cluster.nodes[0].file_system = MemoryFileSystem::new(),
+        Disk::Restored => cluster.restore_backup(backup),
+        Disk::Undeclared => cluster.nodes[0].file_system = backup,
+    }
+    if is_failing {
+        outdated.fail_after_requests(0);
+        cluster.reopen_node(NODE, Some(&outdated));
+        cluster.publish_rounds(1);
+        outdated.clear_faults();
+    }
+    for _ in 0..2 {
+        cluster.reopen_node(NODE, Some(&outdated));
+        cluster.run_until(|it| {
+            assert_eq!(it.reader().get_earliest_cursor(), Cursor::default());
+            it.nodes[0].replica.status_view().find_outage().is_none()
+        });
+        cluster.publish_rounds(4);
+        cluster.run_idle_steps();
+        assert!(matches!(audit_messages(cluster.reader()), Err(StorageError::WrongArchive { .. })));
+        assert_eq!(cluster.reader().get_earliest_cursor(), Cursor::default());
+        assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+    }
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn g3_recovery_refuses_an_outdated_copy_of_the_archive() {
+    for disk in [Disk::Empty, Disk::Restored, Disk::Undeclared] {
+        check_outdated_copy(disk, false);
+    }
+}
+
+#[test]
+fn g3_outdated_copy_is_refused_if_it_answers_only_after_the_recovery() {
+    for disk in [Disk::Empty, Disk::Restored, Disk::Undeclared] {
+        check_outdated_copy(disk, true);
+    }
+}
+
+#[test]
+fn g3_rejoin_after_a_recovery_continues_the_archive() {
+    let (mut cluster, archive) = (Cluster::new(OPTIONS), FaultyArchive::default());
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.archive_rounds(4);
+    let (expected, end) = (audit_messages(cluster.reader()).unwrap(), cluster.published.clone());
+    cluster.run_until_archived();
+
+    cluster.isolate_node(NODE);
+    let set_abandoned = |cluster: &mut Cluster, is_abandoned| {
+        for peer in &mut cluster.nodes[1..] {
+            peer.replica.set_abandoned(CommitId(0), &Holder::Node(NODE), is_abandoned).unwrap();
+        }
+    };
+    set_abandoned(&mut cluster, true);
+    for number in (end.get(NodeId(3)).0 + 1..).take(80) {
+        cluster.publish(NodeId(3), "producer-3", number..=number, create_payload);
+        cluster.run_until_delivered();
+    }
+    cluster.run_idle_steps();
+    archive.start_fault(Fault::Unmounted);
+    cluster.nodes[0] = Node::start_with_archive(
+        cluster.nodes[0].file_system.clone(),
+        &cluster.committee,
+        NODE,
+        OPTIONS,
+        Settings { is_rejoining: true, ..Settings::default() },
+        Some(ArchiveSettings::new(archive.clone())),
+    );
+    cluster.reconnect_node();
+    set_abandoned(&mut cluster, false);
+    cluster.publish_rounds(1);
+    archive.clear_fault();
+    cluster.run_until_archived();
+
+    assert_ne!(cluster.reader().get_earliest_cursor(), Cursor::default());
+    let subscription = cluster.reader().subscribe_until(Cursor::default(), Some(&end));
+    assert_eq!(read_visible_ids(&mut subscription.unwrap().unwrap()).unwrap(), expected);
 }
 
 #[test]
@@ -400,8 +516,7 @@ fn copy_without_parts_is_completed_before_the_log_is_deleted() {
         cluster.publish_rounds(20);
         cluster.run_until_archived();
         let floor = cluster.reader().get_floor_cursor();
-        let copy = MemoryArchive::default();
-        copy.put_objects(&read_objects(&archive, "")).unwrap();
+        let copy = copy_archive(&archive);
         remove_objects(&copy, "/parts/");
 
         cluster.nodes[0].options = OPTIONS;
@@ -420,17 +535,16 @@ fn copy_without_parts_is_completed_before_the_log_is_deleted() {
     }
 }
 
-/// Moves to a copy without the objects that match `pattern`, with a restart after `request_count`
-/// requests, while no peer can supply a batch.
-fn check_incomplete_copy(pattern: &str, request_count: u64) {
+/// Moves to a copy that `damage` has changed, with a restart after `request_count` requests, while
+/// no peer can supply a batch.
+fn check_incomplete_copy(damage: fn(&MemoryArchive), request_count: u64) {
     let (mut cluster, archive) = create_cluster();
     cluster.nodes[0].options = SMALL_OPTIONS;
     cluster.reopen_node(NODE, Some(&archive));
     cluster.publish_rounds(24);
     cluster.run_until_archived();
-    let copy = MemoryArchive::default();
-    copy.put_objects(&read_objects(&archive, "")).unwrap();
-    remove_objects(&copy, pattern);
+    let copy = copy_archive(&archive);
+    damage(&copy);
     let settings = || ArchiveSettings { url: "copy", ..ArchiveSettings::new(copy.clone()) };
     copy.fail_after_requests(request_count);
     cluster.restart_with_archive(settings());
@@ -445,12 +559,14 @@ fn check_incomplete_copy(pattern: &str, request_count: u64) {
 
 #[test]
 fn copy_without_older_indexes_is_completed_before_the_log_is_deleted() {
-    check_incomplete_copy("/chunks/000/000/00", 0);
+    check_incomplete_copy(|copy| drop(remove_objects(copy, "/chunks/000/000/00")), 0);
 }
 
 #[test]
 fn restart_before_the_first_upload_checks_the_copy_again() {
-    (0..40).step_by(2).for_each(|request_count| check_incomplete_copy("/parts/", request_count));
+    (0..40).step_by(2).for_each(|request_count| {
+        check_incomplete_copy(|copy| drop(remove_objects(copy, "/parts/")), request_count)
+    });
 }
 
 #[test]
@@ -485,8 +601,7 @@ fn earliest_cursor_includes_what_a_restored_backup_has_archived() {
     cluster.archive_rounds(20);
     assert_ne!(cluster.reader().get_earliest_cursor(), Cursor::default());
 
-    prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
-    cluster.nodes[0].file_system = backup;
+    cluster.restore_backup(backup);
     cluster.reopen_node(NODE, Some(&archive));
     cluster.archive_rounds(2);
     cluster.assert_history_is_complete();
@@ -507,8 +622,7 @@ fn backup_from_before_the_first_deletion_accepts_its_complete_archive() {
     cluster.run_until_archived();
     cluster.run_idle_steps();
 
-    prepare_store(Arc::new(backup.clone()), &cluster.committee, NODE, [9; 32], true).unwrap();
-    cluster.nodes[0].file_system = backup;
+    cluster.restore_backup(backup);
     cluster.reopen_node(NODE, Some(&archive));
     cluster.publish_rounds(2);
     cluster.run_until_archived();
@@ -596,8 +710,8 @@ fn adoption_leaves_a_gap_for_a_lost_index_until_the_next_one_finds_it() {
     cluster.assert_history_is_complete();
 }
 
-#[test]
-fn many_lost_indexes_are_reported_and_an_adoption_uploads_them_from_the_log() {
+/// The archive lacks more adjacent indexes than a rebuild covers, and the log has deleted nothing.
+fn create_cluster_with_lost_indexes() -> (Cluster, MemoryArchive) {
     let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
     cluster.reopen_node(NODE, Some(&archive));
     cluster.run_until_ready();
@@ -608,6 +722,12 @@ fn many_lost_indexes_are_reported_and_an_adoption_uploads_them_from_the_log() {
     for number in 1..=20 {
         remove_objects(&archive, &format!("/chunks/000/000/{number:03}."));
     }
+    (cluster, archive)
+}
+
+#[test]
+fn many_lost_indexes_are_reported_and_an_adoption_uploads_them_from_the_log() {
+    let (mut cluster, archive) = create_cluster_with_lost_indexes();
     cluster.run_until(|it| it.get_archive_status(0).error.is_some_and(|it| it.contains("is lost")));
 
     cluster.nodes[0].options = OPTIONS;
