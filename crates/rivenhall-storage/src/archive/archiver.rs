@@ -39,6 +39,8 @@ pub struct Archiver {
     saved: Option<LayoutFile>,
     /// Whether the archive may be an incomplete copy, whose indexes prove nothing.
     must_verify_parts: bool,
+    /// The chunk that has failed that check last.
+    incomplete_number: Option<u64>,
     /// The log is archived up to here. `None` until the archive is read, and again after an error.
     position: Option<LogProgress>,
     flush_at: Duration,
@@ -81,6 +83,7 @@ impl Archiver {
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
         Ok(Self {
             must_verify_parts,
+            incomplete_number: None,
             reader: reader.clone(),
             archive,
             options,
@@ -320,8 +323,10 @@ impl Archiver {
             archive.mirror_index(generation.last_number)?;
         }
         if self.must_verify_parts
-            && let Some(number) = archive.find_incomplete_chunk(&self.reader)?
+            && let Some(number) =
+                archive.find_incomplete_chunk(&self.reader, self.incomplete_number)?
         {
+            self.incomplete_number = Some(number);
             if !self.context.is_adopting && !self.is_in_log(&layout) {
                 let reason = format!("chunk {number} lacks parts or its index");
                 return Err(StorageError::WrongArchive { reason });

@@ -27,13 +27,6 @@ pub(super) struct Objects {
     expected_id: Mutex<Digest>,
 }
 
-/// The directory of parts that was listed last.
-#[derive(Default)]
-pub(super) struct PartListing {
-    directory: String,
-    names: BTreeSet<String>,
-}
-
 impl Objects {
     pub(super) fn new(
         backend: Arc<dyn ArchiveBackend>,
@@ -109,27 +102,12 @@ impl Objects {
         Ok(missing)
     }
 
-    /// Whether a listing shows each of these parts of chunk `number`.
-    pub(super) fn has_parts(
-        &self,
-        number: u64,
-        hashes: &[[u8; 32]],
-        listing: &mut PartListing,
-    ) -> Result<bool> {
-        for key in hashes.iter().map(|hash| self.get_part_key(number, hash)) {
-            let (directory, name) = key.rsplit_once('/').expect("every key is in a directory");
-            if listing.directory != directory {
-                let names = add_context("list", directory, self.backend.list_directory(directory))?;
-                *listing = PartListing {
-                    directory: directory.to_owned(),
-                    names: BTreeSet::from_iter(names),
-                };
-            }
-            if !listing.names.contains(name) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    /// Whether each of these parts of chunk `number` exists and matches its hash.
+    pub(super) fn has_parts(&self, number: u64, hashes: &[[u8; 32]]) -> Result<bool> {
+        let keys = Vec::from_iter(hashes.iter().map(|hash| self.get_part_key(number, hash)));
+        let parts = self.read_objects(&Vec::from_iter(keys.iter().map(String::as_str)))?;
+        Ok((parts.into_iter().zip(hashes))
+            .all(|(part, hash)| part.is_some_and(|it| blake3::hash(&it) == *hash)))
     }
 
     fn list_digits(&self, directory: &str) -> Result<BTreeSet<u64>> {
@@ -170,7 +148,12 @@ impl Objects {
     }
 
     pub(super) fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
-        Ok(add_context("read", key, self.backend.get_objects(&[key]))?.pop().flatten())
+        Ok(self.read_objects(&[key])?.pop().flatten())
+    }
+
+    fn read_objects(&self, keys: &[&str]) -> Result<Vec<Option<Bytes>>> {
+        let Some(first_key) = keys.first() else { return Ok(Vec::new()) };
+        add_context("read", first_key, self.backend.get_objects(keys))
     }
 
     /// The body of an object from [`seal_body`], or `None` if it is missing or damaged.
@@ -211,7 +194,7 @@ impl Objects {
         let Some(first_key) = keys.first() else { return Ok(()) };
         add_context("write", first_key, self.backend.put_objects(objects))?;
         self.verify_id()?;
-        let stored = add_context("read", first_key, self.backend.get_objects(&keys))?;
+        let stored = self.read_objects(&keys)?;
         (objects.iter().zip(stored))
             .try_for_each(|((key, content), stored)| verify_content(key, content, stored))
     }
@@ -220,8 +203,7 @@ impl Objects {
     /// chunk may refer to an equal one, which a corrupted upload would destroy.
     pub(super) fn write_missing_objects(&self, objects: Vec<(String, Bytes)>) -> Result<()> {
         let keys: Vec<_> = objects.iter().map(|(key, _)| key.as_str()).collect();
-        let Some(first_key) = keys.first() else { return Ok(()) };
-        let stored = add_context("read", first_key, self.backend.get_objects(&keys))?;
+        let stored = self.read_objects(&keys)?;
         let missing = (objects.into_iter().zip(stored))
             .filter_map(|(object, stored)| (stored.as_ref() != Some(&object.1)).then_some(object));
         self.write_objects(&Vec::from_iter(missing))

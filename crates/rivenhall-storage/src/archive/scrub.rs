@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rivenhall_protocol::Delivery;
 
-use super::objects::PartListing;
 use super::{Archive, ArchiveOptions, Chunk};
 use crate::error::Result;
 use crate::reader::{Extract, StoreReader};
@@ -84,34 +83,47 @@ impl Scrubber {
 }
 
 impl Archive {
-    /// The newest chunk that must serve a part of the log, and lacks its index or records. It reads
-    /// only the indexes, unless a listing omits a part.
-    pub(super) fn find_incomplete_chunk(&self, reader: &StoreReader) -> Result<Option<u64>> {
+    /// A chunk that must serve a part of the log, and lacks its index or records. The last result,
+    /// `previous_number`, is checked first, so that a retry does not download the others again.
+    pub(super) fn find_incomplete_chunk(
+        &self,
+        reader: &StoreReader,
+        previous_number: Option<u64>,
+    ) -> Result<Option<u64>> {
         let (layout, floor) = (self.get_layout()?, reader.get_floor_cursor());
         let Some(last) = layout.generations.last() else { return Ok(None) };
-        let mut listing = PartListing::default();
+        if let Some(number) = previous_number.filter(|&it| layout.find_generation(it).is_some())
+            && self.read_complete_chunk(reader, number)?.is_none()
+        {
+            return Ok(previous_number);
+        }
         for (generation, start, _) in layout.list_spans(last.end.to_cursor()) {
             let mut end = generation.end.to_cursor();
             for number in (generation.first_number..=generation.last_number).rev() {
                 if floor.includes(&end) {
                     break;
                 }
-                let Some(chunk) = self.read_chunk(number)?.map(Arc::new) else {
-                    self.report_lost_index(number);
+                let Some(chunk) = self.read_complete_chunk(reader, number)? else {
                     return Ok(Some(number));
                 };
                 end = chunk.header.start.to_cursor();
-                if !self.objects.has_parts(number, &chunk.records.part_hashes, &mut listing)?
-                    && !check_deliveries(reader, &chunk)?
-                {
-                    return Ok(Some(number));
-                }
             }
             if floor.includes(&start) {
                 break;
             }
         }
         Ok(None)
+    }
+
+    /// Returns `None` unless the index and the records of each delivery, or its patch, are intact.
+    fn read_complete_chunk(&self, reader: &StoreReader, number: u64) -> Result<Option<Arc<Chunk>>> {
+        let Some(chunk) = self.read_chunk(number)?.map(Arc::new) else {
+            self.report_lost_index(number);
+            return Ok(None);
+        };
+        let is_complete = self.objects.has_parts(number, &chunk.records.part_hashes)?
+            || check_deliveries(reader, &chunk)?;
+        Ok(is_complete.then_some(chunk))
     }
 
     /// Reads every object of the chunk, and returns the size of its records. Its damaged batches

@@ -563,6 +563,16 @@ fn copy_without_older_indexes_is_completed_before_the_log_is_deleted() {
 }
 
 #[test]
+fn g3_copy_with_truncated_parts_is_completed_before_the_log_is_deleted() {
+    let truncate_parts = |copy: &MemoryArchive| {
+        let mut parts = read_objects(copy, "/parts/");
+        parts.iter_mut().for_each(|(_, part)| part.truncate(part.len() / 2));
+        copy.put_objects(&parts).unwrap();
+    };
+    check_incomplete_copy(truncate_parts, 0);
+}
+
+#[test]
 fn restart_before_the_first_upload_checks_the_copy_again() {
     (0..40).step_by(2).for_each(|request_count| {
         check_incomplete_copy(|copy| drop(remove_objects(copy, "/parts/")), request_count)
