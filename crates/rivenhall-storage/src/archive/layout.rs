@@ -5,7 +5,7 @@
 //! position.
 
 use rivenhall_protocol::position::raise_heights;
-use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId};
+use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId, covers_heights};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::ArchiveIdentity;
@@ -27,6 +27,12 @@ impl Generation {
     pub(super) fn has_same_end(&self, other: &Self) -> bool {
         self.last_number == other.last_number && self.end.has_same_heights(&other.end)
     }
+
+    fn includes(&self, other: &Self) -> bool {
+        covers_heights(&other.base.to_heights(), &self.base.to_heights())
+            && other.base.to_floor_cursor().includes(&self.base.to_floor_cursor())
+            && covers_heights(&self.end.to_heights(), &other.end.to_heights())
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -42,6 +48,13 @@ impl Layout {
     /// Returns `None` if no chunk has `number`.
     pub(super) fn find_generation(&self, number: u64) -> Option<&Generation> {
         self.generations.iter().find(|it| (it.first_number..=it.last_number).contains(&number))
+    }
+
+    /// Whether chunk `number` exists, and no newer generation has everything that its own has.
+    pub(super) fn is_chunk_needed(&self, number: u64) -> bool {
+        self.find_generation(number).is_some_and(|own| {
+            !self.generations.iter().any(|it| it.first_number > number && it.includes(own))
+        })
     }
 
     /// The lowest cursor from which the generations continue to `floor`.

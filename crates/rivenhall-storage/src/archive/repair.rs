@@ -57,7 +57,9 @@ impl Repairer {
             self.unknown_number = None;
         }
         for index in (0..self.rebuilds.len()).rev() {
-            if self.rebuilds[index].has_readable_index(archive)? {
+            let rebuild = &self.rebuilds[index];
+            let is_needed = archive.get_layout()?.is_chunk_needed(*rebuild.numbers.start());
+            if (rebuild.is_impossible() && !is_needed) || rebuild.has_readable_index(archive)? {
                 self.rebuilds.remove(index);
             }
         }
@@ -119,8 +121,7 @@ impl Repairer {
 }
 
 fn is_index_lost(archive: &Archive, number: u64) -> Result<bool> {
-    Ok(archive.get_layout()?.find_generation(number).is_some()
-        && archive.read_chunk(number)?.is_none())
+    Ok(archive.get_layout()?.is_chunk_needed(number) && archive.read_chunk(number)?.is_none())
 }
 
 fn create_patch(reader: &StoreReader, id: BatchId) -> Option<Patch> {

@@ -73,7 +73,7 @@ impl Scrubber {
         } else {
             return Ok(());
         };
-        if layout.find_generation(number).is_some() {
+        if layout.is_chunk_needed(number) {
             let min_bytes = options.chunk_bytes.div_ceil(MAX_CHUNKS_PER_INTERVAL);
             let read_bytes = archive.scrub_chunk(reader, number)?;
             *budget_bytes = budget_bytes.saturating_sub(read_bytes.max(min_bytes));

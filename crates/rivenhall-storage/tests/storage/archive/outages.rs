@@ -573,6 +573,23 @@ fn g3_copy_with_truncated_parts_is_completed_before_the_log_is_deleted() {
 }
 
 #[test]
+fn g3_lost_indexes_of_a_replaced_generation_cause_no_error() {
+    let (mut cluster, archive) = create_cluster_with_lost_indexes();
+    cluster.run_idle_steps();
+    let mut unknown = create_retry(&cluster);
+    unknown.producer = "unknown".parse().unwrap();
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(ArchiveSettings { url: "copy", ..ArchiveSettings::new(archive) });
+    cluster.archive_rounds(1);
+    for _ in 0..20 {
+        cluster.run_idle_steps();
+        assert_eq!(cluster.get_archive_status(0).error, None);
+    }
+    assert!(cluster.reader().resolve_comparison(&unknown).unwrap().1.is_some());
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn restart_before_the_first_upload_checks_the_copy_again() {
     (0..40).step_by(2).for_each(|request_count| {
         check_incomplete_copy(|copy| drop(remove_objects(copy, "/parts/")), request_count)
