@@ -66,6 +66,11 @@ pub(super) fn index_deliveries(
 }
 
 impl ChunkHeader {
+    /// Whether the chunk has no batch, as after a rebuild that has moved them to a later one.
+    pub(super) fn is_empty(&self) -> bool {
+        self.start.has_same_heights(&self.generation.end)
+    }
+
     /// Decodes the start of the index of chunk `number`, and returns the rest of `body` too.
     pub(super) fn decode_prefix<'a>(
         body: &'a [u8],

@@ -87,7 +87,7 @@ impl Archive {
         if parent_number > 0 {
             for candidate in parent_number..number {
                 let header = self.load_header(candidate)?;
-                if header.is_none_or(|it| !it.start.has_same_heights(&it.generation.end)) {
+                if header.is_none_or(|it| !it.is_empty()) {
                     return Ok(candidate);
                 }
             }
@@ -98,7 +98,7 @@ impl Archive {
     /// Whether a rebuild has moved the chunk's deliveries to an index that was replaced since.
     fn lacks_deliveries(&self, header: &ChunkHeader) -> Result<bool> {
         let Generation { first_number, last_number, end, .. } = &header.generation;
-        Ok(header.start.has_same_heights(end)
+        Ok(header.is_empty()
             && self.load_header(last_number + 1)?.is_some_and(|next| {
                 next.generation.first_number == *first_number && !next.start.has_same_heights(end)
             }))
