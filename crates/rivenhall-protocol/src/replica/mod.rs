@@ -213,8 +213,8 @@ impl Replica {
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
             }
-            PeerMessage::ReportRequest { chain, height } => {
-                confirmation::send_report(peer, (chain, height), &self.tally, state, outbox);
+            PeerMessage::ReportRequest { chain, height, signers } => {
+                confirmation::send_report(peer, (chain, height), &signers, &self.tally, outbox);
             }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
@@ -479,7 +479,7 @@ impl Replica {
         let lineages = self.intake.lineages();
         self.batcher.flush_outputs(now, &self.tally, lineages, &self.state, &mut self.outbox);
         self.confirm_deliveries();
-        self.report_fetcher.advance(now, &self.peers, &self.tally, &mut self.outbox);
+        self.report_fetcher.advance(create_view!(self, now), &mut self.outbox);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);

@@ -55,10 +55,12 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
-    /// B9: asks for the receiver's newest ack, if that reports the delivery of this batch.
+    /// B9: asks for the newest ack of each of the `signers`, if that reports the delivery of this batch.
     ReportRequest {
         chain: NodeId,
         height: Height,
+        /// In ascending order.
+        signers: Vec<NodeId>,
     },
     /// G6: whether the receiver's firm exceeds its share of the sender's disk.
     ShareExceeded(bool),
@@ -135,7 +137,7 @@ enum Frame<'a> {
     ShareExceeded(bool),
     LagReport(u16),
     Probe(Probe),
-    ReportRequest(NodeId, Height),
+    ReportRequest(NodeId, Height, Vec<NodeId>),
     DiskCapacity(u64),
 }
 
@@ -180,7 +182,9 @@ impl PeerMessage {
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
-            Self::ReportRequest { chain, height } => Frame::ReportRequest(*chain, *height).encode(),
+            Self::ReportRequest { chain, height, signers } => {
+                Frame::ReportRequest(*chain, *height, signers.clone()).encode()
+            }
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
@@ -275,9 +279,11 @@ impl PeerMessage {
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
             Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
-            Frame::ReportRequest(chain, height) => {
-                committee.check_member(chain)?;
-                Self::ReportRequest { chain, height }
+            Frame::ReportRequest(chain, height, signers) => {
+                signers.iter().chain([&chain]).try_for_each(|&it| committee.check_member(it))?;
+                let is_ascending = signers.is_sorted_by(|left, right| left < right);
+                ensure(is_ascending, postcard::Error::DeserializeBadEncoding)?;
+                Self::ReportRequest { chain, height, signers }
             }
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {

@@ -149,10 +149,10 @@ fn b9_node_with_an_unconfirmed_delivery_is_not_current() {
     cluster.nodes[1].submit_numbers(1, 1..=1, "a");
     let get_staleness =
         |cluster: &Cluster| cluster.nodes[0].replica.status_view().get_freshness().staleness;
-    cluster.run_with_network(7 * SECOND, |source, destination, message| {
-        let is_report =
-            matches!(message, PeerMessage::Ack(ack) if ack.progress.delivered[1] > Height(0));
-        (destination != 0 || source == 1 || !is_report).then_some(MILLISECOND)
+    cluster.run_with_network(7 * SECOND, |_, destination, message| {
+        let is_other_report = matches!(message, PeerMessage::Ack(ack)
+            if ack.signer() != NodeId(1) && ack.progress.delivered[1] > Height(0));
+        (destination != 0 || !is_other_report).then_some(MILLISECOND)
     });
     assert_eq!(cluster.list_sequences(1), [1; 4]);
     assert_eq!(get_staleness(&cluster), Some(Staleness::Behind));
@@ -226,4 +226,74 @@ fn b9_release_of_a_recovering_node_is_no_report() {
     assert_eq!(list_confirmed(&node), []);
     send_report(&fixture, &mut node, 2, 2, &[&batch]);
     assert_eq!(list_confirmed(&node), [(0, 1)]);
+}
+
+/// Node 4 is silent, and node 1 reaches the nodes 0, 3 and 6 only through the nodes 2 and 5. After
+/// `sender` has published, node 1 must confirm the message although `liar` forwards no ack.
+fn confirm_across_cut(region_count: u16, is_disconnected: bool, sender: u16, liar: usize) {
+    let regions = (0..7).map(|node| (node % region_count).to_string()).collect();
+    let settings = Settings { regions, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(&Fixture::with_firms(7, 1), &settings);
+    cluster.run_for(7 * SECOND);
+    for peer in [0, 3, 6].into_iter().filter(|_| is_disconnected) {
+        cluster.nodes[1].replica.handle_disconnected(NodeId(peer));
+        cluster.nodes[usize::from(peer)].replica.handle_disconnected(NodeId(1));
+    }
+    for number in 1..=3 {
+        cluster.nodes[usize::from(sender)].submit_numbers(1, number..=number, "a");
+        cluster.run_with_network(4 * SECOND, |source, destination, message| {
+            let is_cut = matches!((source, destination), (1, 0 | 3 | 6) | (0 | 3 | 6, 1));
+            let is_withheld = (source, destination) == (liar, 1)
+                && matches!(message, PeerMessage::Ack(ack) if ack.signer().index() != liar);
+            (!is_cut && !is_withheld && source != 4).then_some(20 * MILLISECOND)
+        });
+        let case = (region_count, is_disconnected, sender, liar);
+        assert_eq!(cluster.list_sequences(sender.into())[1], number, "{case:?}");
+        assert_eq!(list_confirmed(&cluster.nodes[1]), [(sender, number)], "{case:?}");
+        let events = cluster.nodes[usize::from(sender)].take_events(1);
+        assert!(matches!(events[..], [SessionEvent::Certified(_)]), "{case:?}: {events:?}");
+    }
+}
+
+#[test]
+fn b9_sender_gets_the_reports_of_unreachable_peers_through_others() {
+    for region_count in [3, 1, 7] {
+        [4, 2, 5].into_iter().for_each(|liar| confirm_across_cut(region_count, false, 1, liar));
+    }
+}
+
+#[test]
+fn b9_receiver_gets_the_reports_of_unreachable_peers_through_others() {
+    for region_count in [3, 1, 7] {
+        for (is_disconnected, sender) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+            for liar in [4, 2, 5] {
+                confirm_across_cut(region_count, is_disconnected, sender, liar);
+            }
+        }
+    }
+}
+
+#[test]
+fn b9_report_request_names_each_member_at_most_once() {
+    let committee = Fixture::new().committee;
+    for (signers, is_valid) in [([1, 3], true), ([1, 1], false), ([3, 1], false), ([1, 4], false)] {
+        let signers = signers.map(NodeId).into();
+        let request = PeerMessage::ReportRequest { chain: NodeId(0), height: Height(1), signers };
+        assert_eq!(PeerMessage::decode(request.encode().to_frame(), &committee).is_ok(), is_valid);
+    }
+}
+
+/// A send queue replaces an ack with its successor, so a peer's vote may arrive only in its report.
+#[test]
+fn b9_one_report_lets_a_node_without_any_vote_deliver_but_not_confirm() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    for (reporter_count, expected) in [(0, (0, vec![])), (1, (1, vec![])), (2, (1, vec![(0, 1)]))] {
+        cluster.run_with_network(10 * SECOND, |source, destination, message| {
+            let is_dropped = matches!(message, PeerMessage::Ack(ack)
+                if ack.progress.delivered[0] == Height(0) || ack.signer().0 > reporter_count);
+            (source != 3 && (destination != 0 || !is_dropped)).then_some(MILLISECOND)
+        });
+        assert_eq!((cluster.list_sequences(0)[0], list_confirmed(&cluster.nodes[0])), expected);
+    }
 }

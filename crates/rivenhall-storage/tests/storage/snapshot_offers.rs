@@ -85,16 +85,15 @@ fn g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks() {
     cluster.falsify_offer = raise_liar_floor;
     publish_across_departure(&mut cluster);
     let expected = Vec::from_iter((1..=35).map(|sequence| create_id(0, sequence)));
-    // With over f nodes recovering, neither acks, so `ABSENT` would not ask them for the messages.
     for node in [0, 1].map(NodeId) {
         replace_disk(&mut cluster, node);
         let Node { reader, groups, .. } = &cluster.nodes[node.index()];
         assert_eq!(list_delivered_ids(groups.iter().flatten()), expected, "node {node}");
         assert_eq!(reader.get_earliest_cursor().entries().count(), 0, "node {node}");
     }
-    // B9: node 1 has the reports of only one peer.
+    // B9: above what `ABSENT` has reported, node 1 has the reports of only one peer.
     assert_eq!(read_retained(&cluster, NodeId(0)), expected);
-    assert_eq!(read_retained(&cluster, NodeId(1)), []);
+    assert_eq!(read_retained(&cluster, NodeId(1)), expected[..30]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
-use crate::replica::peers::Peers;
+use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::counters::Counter;
@@ -19,6 +19,8 @@ use crate::wire::PeerMessage;
 /// R4: beyond this many per chain, all unconfirmed deliveries are confirmed together.
 const MAX_DELIVERIES_PER_CHAIN: usize = 1024;
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+/// Per attempt. Each of these peers may send every missing ack.
+const MAX_INTERMEDIARY_COUNT: usize = 8;
 /// Once a delivery has lacked its reports this long, the store compares what is confirmed.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -175,25 +177,30 @@ pub(in crate::replica) fn confirm_deliveries(
     }
 }
 
-/// Answers a [`PeerMessage::ReportRequest`], if this node's newest ack reports that batch.
+/// Answers a [`PeerMessage::ReportRequest`] with the newest acks of `signers` that report that batch.
 pub(in crate::replica) fn send_report(
     peer: NodeId,
     (chain, height): (NodeId, Height),
+    signers: &[NodeId],
     tally: &Tally,
-    state: &DurableState,
     outbox: &mut Outbox,
 ) {
-    let ack = tally.get_newest_ack(state.node());
-    if let Some(ack) = ack.filter(|ack| ack.progress.delivered[chain.index()] >= height) {
+    let acks = signers.iter().filter_map(|&signer| tally.get_newest_ack(signer));
+    for ack in acks.filter(|ack| ack.progress.delivered[chain.index()] >= height) {
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }
 }
 
 /// Asks peers directly for reports that are late. A relay may have withheld them, and an idle peer
 /// sends no later ack that would show this.
+///
+/// A signer may be reachable only through other nodes. So its ack, which only it can sign, is then
+/// requested from intermediaries: peers that have delivered the batch, and need the same reports.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReportFetcher {
     wait: Option<ReportWait>,
+    /// Those of the last attempt. The next wait starts with the first of them.
+    intermediaries: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -201,6 +208,8 @@ struct ReportWait {
     batch: (NodeId, Height),
     started_at: Duration,
     request_at: Duration,
+    /// It doubles with each attempt that asks intermediaries.
+    intermediary_count: usize,
 }
 
 impl ReportFetcher {
@@ -210,9 +219,7 @@ impl ReportFetcher {
 
     pub(in crate::replica) fn advance(
         &mut self,
-        now: Duration,
-        peers: &Peers,
-        tally: &Tally,
+        View { now, peers, tally, state, .. }: View,
         outbox: &mut Outbox,
     ) {
         let blocking = outbox.confirmations.get_blocking_delivery();
@@ -223,20 +230,50 @@ impl ReportFetcher {
         let Some(batch @ (chain, height)) = batch else { return };
         let timeout = peers.get_failure_timeout() + peers.input_delay();
         let request_at = now + timeout;
-        let wait = self.wait.get_or_insert(ReportWait { batch, started_at: now, request_at });
+        let wait = self.wait.get_or_insert(ReportWait {
+            batch,
+            started_at: now,
+            request_at,
+            intermediary_count: 0,
+        });
         if now < wait.request_at {
             return;
         }
         let elapsed = now - wait.started_at;
         wait.request_at = now + elapsed.min(MAX_REQUEST_INTERVAL);
+        let lacks_report = |signer: NodeId| {
+            tally.get_newest_ack(signer).is_none_or(|ack| {
+                ack.progress.delivered[chain.index()] < height || !state.is_current(&ack.statement)
+            })
+        };
+        let mut request_reports = |peer, signers| {
+            outbox.counters.increment(Counter::ReportRequested);
+            outbox.send_immediately(peer, PeerMessage::ReportRequest { chain, height, signers });
+        };
         for peer in peers.connected_ids() {
-            let ack = tally.get_newest_ack(peer);
-            if elapsed >= timeout + peers.get_bounded_round_trip(peer) / 2
-                && ack.is_none_or(|ack| ack.progress.delivered[chain.index()] < height)
-            {
-                outbox.counters.increment(Counter::ReportRequested);
-                outbox.send_immediately(peer, PeerMessage::ReportRequest { chain, height });
+            if elapsed >= timeout + peers.get_bounded_round_trip(peer) / 2 && lacks_report(peer) {
+                request_reports(peer, vec![peer]);
             }
         }
+        let signers = Vec::from_iter(state.committee().node_ids().filter(|&signer| {
+            signer != state.node()
+                && elapsed >= timeout + peers.get_bounded_round_trip(signer) * 3 / 2
+                && lacks_report(signer)
+        }));
+        if signers.is_empty() {
+            return;
+        }
+        let claims = tally.get_claims(chain).delivered;
+        let mut holders =
+            Vec::from_iter(peers.connected_ids().filter(|peer| claims[peer.index()] >= height));
+        let first_index = holders.partition_point(|peer| match wait.intermediary_count {
+            0 => peer < self.intermediaries.first().unwrap_or(&state.node()),
+            _ => Some(peer) <= self.intermediaries.last(),
+        });
+        wait.intermediary_count = (2 * wait.intermediary_count).clamp(1, MAX_INTERMEDIARY_COUNT);
+        holders.rotate_left(first_index);
+        holders.truncate(wait.intermediary_count);
+        holders.iter().for_each(|&peer| request_reports(peer, signers.clone()));
+        self.intermediaries = holders;
     }
 }
