@@ -3,7 +3,6 @@
 import argparse
 import logging
 import sys
-import uuid
 from collections.abc import Callable
 from functools import partial
 
@@ -13,10 +12,10 @@ from rivenhall import Client, RivenhallError
 from . import outbox
 from .consumer import FencedError, run_consumer
 from .database import Connection, LedgerError, check_payee, connect_database, create_schema
-from .instructions import LIMIT_SUBJECT, ORDER_SUBJECT, InvalidInstruction
+from .instructions import InvalidInstruction
 from .publisher import run_publisher
 from .questions import Answer
-from .requests import UnknownOutcomeError, check_restored_instructions, submit_once
+from .requests import UnknownOutcomeError, submit_once
 from .restore import restore_outbox
 
 # Lets a supervisor leave a fenced consumer stopped. A restart would fence its successor.
@@ -82,20 +81,17 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
     def submit_instruction(submit: Callable[..., str], *arguments: str | int) -> None:
-        request_id = uuid.uuid4().hex if options.request_id is None else options.request_id
-        print(submit_once(connection, request_id, submit, *arguments))
+        print(submit_once(connection, options.request_id, submit, *arguments))
 
     match options.command:
         case "init":
             create_schema(connection, Client.connect(options.profile), outbox.PRODUCERS)
         case "limit":
             limit = options.account, options.max_amount
-            check_restored_instructions(connection, options.request_id, LIMIT_SUBJECT, *limit)
             submit_instruction(outbox.submit_limit_change, *limit)
         case "order":
             check_payee(connection, options.payee)
             order = options.account, options.payee, options.amount
-            check_restored_instructions(connection, options.request_id, ORDER_SUBJECT, *order)
             submit_instruction(outbox.submit_order, *order)
         case "cancel":
             submit_instruction(outbox.submit_cancellation, options.order_key)

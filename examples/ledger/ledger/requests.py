@@ -4,29 +4,29 @@ A commit may succeed although its connection fails. An application learns the ou
 that it wrote in the same transaction. The command line has none, so it stores a request ID.
 """
 
+import uuid
 from collections.abc import Callable
 
 import psycopg
+from rivenhall import Requirement
 
 from .database import Connection, LedgerError
-from .instructions import encode_payload
 
 
 class UnknownOutcomeError(LedgerError):
     """The instruction may have been submitted."""
 
 
-def check_restored_instructions(
-    connection: Connection, request_id: str | None, subject: str, *fields: str | int
-) -> None:
-    """Refuses a `request_id` that may belong to an instruction which a restore has copied."""
-    if not request_id:
-        return
+def check_restored_instructions(connection: Connection, key: str) -> None:
+    """Refuses the uncommitted row `key` if it equals an instruction which a restore has copied.
+
+    The row's transaction has a lock on the outbox, so no restore can commit between this and it.
+    """
+    instruction = Requirement.parse(key)
     if row := connection.execute(
         """SELECT key FROM outbox_restored JOIN instructions USING (key)
-           WHERE (subject, payload) = (%s, %s)
-             AND NOT EXISTS (SELECT FROM outbox_requests WHERE request_id = %s)""",
-        (subject, encode_payload(subject, *fields), request_id),
+           JOIN outbox USING (subject, payload) WHERE (producer, producer_sequence) = (%s, %s)""",
+        (instruction.producer, instruction.producer_sequence),
     ).fetchone():
         raise LedgerError(
             f"the equal instruction {row[0]} is published, and a restore has lost its request ID; "
@@ -35,9 +35,17 @@ def check_restored_instructions(
 
 
 def submit_once(
-    connection: Connection, request_id: str, submit: Callable[..., str], *arguments: str | int
+    connection: Connection,
+    request_id: str | None,
+    submit: Callable[..., str],
+    *arguments: str | int,
 ) -> str:
-    """Returns the key from `submit(connection, *arguments)`, or from an earlier equal call."""
+    """Returns the key from `submit(connection, *arguments)`, or from an earlier equal call.
+
+    If `request_id` is `None`, the call is not a repetition, and gets a random one.
+    """
+    may_be_repetition = request_id is not None
+    request_id = uuid.uuid4().hex if request_id is None else request_id
     if not request_id:
         raise LedgerError("--request-id is empty")
     command = f"{submit.__name__}{arguments!r}"
@@ -53,6 +61,8 @@ def submit_once(
             if stored_command != command:
                 raise LedgerError(f"--request-id {request_id!r} was used for {stored_key}")
             key = str(stored_key or submit(connection, *arguments))
+            if may_be_repetition and not stored_key:
+                check_restored_instructions(connection, key)
             statement = "UPDATE outbox_requests SET key = %s WHERE request_id = %s"
             connection.execute(statement, (key, request_id))
     except (psycopg.Error, KeyboardInterrupt) as error:

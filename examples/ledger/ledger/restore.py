@@ -59,6 +59,8 @@ def restore_outbox(
     new_keys: dict[str, str] = {}
     with connection.transaction():
         connection.execute("LOCK TABLE outbox_accounts, outbox, outbox_producers")
+        # A submission whose snapshot precedes this transaction then gets a serialization failure.
+        connection.execute("UPDATE outbox_producers SET last_sequence = last_sequence")
         # Compares all rows first, because renumbering changes the other producer's `requires`.
         comparisons = {
             name: compare_rows(connection, client.firm, name, used)

@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -9,7 +10,7 @@ from unittest import mock
 import psycopg
 import pytest
 from deployment import HANG_TIMEOUT_SECONDS, Firm, publish_messages
-from ledger import publisher, restore
+from ledger import outbox, publisher, restore
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.database import LedgerError
 from ledger.questions import Answer
@@ -461,3 +462,34 @@ def test_restore_ignores_a_rejected_limit_change(firm: Firm, payload: bytes) -> 
     assert restore_outbox(firm) == 1
     firm.run_services(4, "order fx firm-1 7")
     assert firm.run_command("positions") == "firm-0 -107\nfirm-1 107"
+
+
+@pytest.mark.parametrize("command", ["order fx firm-1 100", "limit fx 900"])
+def test_lost_request_id_that_waits_for_a_restore_is_refused(
+    firm: Firm, tmp_path: Path, command: str
+) -> None:
+    command += " --request-id=a"
+    firm.run_services(1, "limit fx 500")
+    lose_commands(firm, tmp_path / "backup", 2, command)
+    firm.run_consumer(2)
+    with ThreadPoolExecutor() as executor, psycopg.connect(firm.server.conninfo) as connection:
+        # Blocks the restore after it has locked the outbox.
+        connection.execute("LOCK TABLE outbox_publishers")
+        row_count = executor.submit(restore_outbox, firm)
+        firm.wait_for_condition("count(*) >= 1 FROM pg_locks WHERE NOT granted")
+        output = executor.submit(firm.run_command, *command.split(), expected_status=1)
+        firm.wait_for_condition("count(*) >= 2 FROM pg_locks WHERE NOT granted")
+    assert row_count.result() == 1
+    assert "lost its request ID" in output.result()
+
+
+def test_snapshot_from_before_a_restore_submits_nothing(restored_firm: Firm) -> None:
+    firm = restored_firm
+    reused_key = firm.run_command("order", "fx", "firm-2", "70")
+    firm.run_consumer(2)
+    with psycopg.connect(firm.server.conninfo) as connection:
+        connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        connection.execute("SELECT FROM firms")
+        restore_outbox(firm)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            outbox.submit_cancellation(connection, reused_key)
