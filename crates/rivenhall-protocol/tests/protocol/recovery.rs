@@ -393,6 +393,7 @@ fn g4_disk_loss_ends_every_abandonment() {
     node.advance_replica();
     node.restore_disk(node.log.records.len(), true);
     node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    receive_empty_offers(&mut node, &[1, 2], 2);
     let state = node.replica.durable_state();
     assert_eq!((state.get_position()[1], state.released_heights()[1]), (Height(2), Height(0)));
     assert!(!state.is_abandoned(NodeId(3)));
@@ -402,6 +403,67 @@ fn g4_disk_loss_ends_every_abandonment() {
     node.advance_replica();
     for node in node.list_restart_variants() {
         assert!(node.replica.durable_state().is_abandoned(NodeId(3)));
+    }
+}
+
+/// Once a second, each of `peers` says that it has deleted nothing.
+fn receive_empty_offers(node: &mut Node, peers: &[u16], second_count: usize) {
+    let heights = vec![Height(0); 4];
+    let offer = PeerMessage::Snapshot(
+        SnapshotMessage::Offer(SnapshotOffer {
+            floor: heights.clone(),
+            deleted: heights.clone(),
+            is_missing_shards: false,
+            released: heights.clone(),
+            release_proof: None,
+            stable: heights.clone(),
+            released_by_all: heights,
+        })
+        .into(),
+    );
+    for _ in 0..second_count {
+        peers.iter().for_each(|&peer| node.handle_frame(peer, &offer));
+        node.run_for(SECOND);
+    }
+}
+
+/// Node 0 has a consumer and an empty disk. It had released a batch of chain 1, which `claimants`
+/// say that they have delivered, and which nobody sends. It has a certified batch of chain 2.
+fn start_recovery_behind_release(claimants: &[u16], is_rejoining: bool) -> Node {
+    let fixture = Fixture::new();
+    let consumers = [ConsumerName::default()].into();
+    let mut node = Node::with_settings(
+        &fixture,
+        0,
+        Settings { consumers, is_rejoining, ..Settings::default() },
+    );
+    node.restore_disk(0, true);
+    let released = fixture.create_chain(1, 1, "a").remove(0);
+    node.receive_frame(1, &fixture.sign_ack(0, 9, &[&released], &[&released]));
+    for &peer in claimants {
+        node.receive_frame(peer, &fixture.sign_ack(peer, 9, &[&released], &[&released]));
+    }
+    node.receive_certified_batches(&fixture.create_chain(2, 1, "a"));
+    node
+}
+
+#[test]
+fn g7_unreleased_batch_waits_for_offers_and_then_until_catch_up_has_failed() {
+    let mut node = start_recovery_behind_release(&[1, 2], false);
+    let steps = [(&[1][..], 40), (&[1, 2], 20), (&[1, 2], 50)];
+    let heights = steps.map(|(peers, second_count)| {
+        receive_empty_offers(&mut node, peers, second_count);
+        node.get_member(2).delivered_height.0
+    });
+    assert_eq!(heights, [0, 0, 1]);
+}
+
+#[test]
+fn g7_nothing_waits_during_a_rejoin_or_for_a_release_that_no_honest_peer_has_delivered() {
+    for (claimants, is_rejoining) in [(&[1, 2][..], true), (&[1], false)] {
+        let mut node = start_recovery_behind_release(claimants, is_rejoining);
+        receive_empty_offers(&mut node, &[1, 2], 2);
+        assert_eq!(node.get_member(2).delivered_height, Height(1), "{claimants:?}");
     }
 }
 

@@ -1,12 +1,15 @@
 //! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
 
+use std::sync::Arc;
+
 use rivenhall_protocol::{
     CommitId, ConsumerName, Cursor, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings,
 };
-use rivenhall_storage::StoreOptions;
+use rivenhall_storage::{MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{COMMITTEE, Cluster};
 use crate::fixture::{HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor};
+use crate::snapshots::run_for;
 
 const BUDGET_BYTES: u64 = 1 << 20;
 const PAYLOAD_BYTES: u64 = 4 << 10;
@@ -103,9 +106,7 @@ fn full_cluster_names_the_absent_node_and_resumes_when_it_returns_or_is_abandone
 
 #[test]
 fn returning_node_delivers_a_backlog_larger_than_its_budget() {
-    let mut cluster = Cluster::with_options(|node| {
-        create_options(if node == NodeId(3) { BUDGET_BYTES } else { 64 * BUDGET_BYTES })
-    });
+    let mut cluster = Cluster::with_small_node();
     cluster.isolate_node(NodeId(3));
     // One window of these batches is more than the budget, and each depends on other chains.
     for number in 1..=40 {
@@ -118,6 +119,82 @@ fn returning_node_delivers_a_backlog_larger_than_its_budget() {
     cluster.reconnect_node();
     cluster.run_until_delivered();
     cluster.assert_within_budget(3);
+}
+
+const SMALL_NODE: NodeId = NodeId(3);
+
+impl Cluster {
+    /// The other nodes delete nothing.
+    fn with_small_node() -> Self {
+        Self::with_options(|node| {
+            create_options(if node == SMALL_NODE { BUDGET_BYTES } else { 64 * BUDGET_BYTES })
+        })
+    }
+
+    /// Cuts `node` off with an unsent message, and publishes three budgets on node 0. Returns the
+    /// cursor of the latter.
+    fn publish_backlog_after_unsent_message(&mut self, node: NodeId) -> Cursor {
+        self.run_until_ready();
+        self.publish(node, "late", 1..=1, |_| vec![1]);
+        self.nodes[node.index()].advance_replica(self.now);
+        self.isolate_node(node);
+        let unsent = std::mem::take(&mut self.published);
+        for number in 1..=3 * BUDGET_BYTES / PAYLOAD_BYTES {
+            self.publish(NODE, "backlog", number..=number, |_| vec![7; PAYLOAD_BYTES as usize]);
+            self.run_until_delivered();
+        }
+        let backlog = self.published.clone();
+        self.published.merge(&unsent);
+        backlog
+    }
+
+    fn restart_with_consumer(&mut self, node: NodeId, file_system: MemoryFileSystem) {
+        let settings =
+            Settings { consumers: [ConsumerName::default()].into(), ..Settings::default() };
+        self.restart_node(node, file_system, settings);
+    }
+
+    fn commit_cursor(&mut self, node: NodeId, cursor: &Cursor) {
+        let replica = &mut self.nodes[node.index()].replica;
+        replica.commit_cursor(CommitId(0), ConsumerName::default(), cursor.clone()).unwrap();
+    }
+}
+
+#[test]
+fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message() {
+    for (is_consumer_late, are_peers_restarted) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
+        let file_system = cluster.nodes[SMALL_NODE.index()].file_system.clone();
+        cluster.restart_with_consumer(SMALL_NODE, file_system);
+        let cursor = cluster.publish_backlog_after_unsent_message(NodeId(2));
+        cluster.commit_cursor(SMALL_NODE, &cursor);
+        cluster.reconnect_node();
+        cluster.run_until_delivered();
+        run_for(&mut cluster, 4);
+        if are_peers_restarted {
+            cluster.isolate_node(SMALL_NODE);
+            (0..3).for_each(|peer| cluster.reopen_node(NodeId(peer), None));
+            cluster.reconnect_node();
+        }
+
+        cluster.nodes[SMALL_NODE.index()].options = create_options(BUDGET_BYTES);
+        let file_system = MemoryFileSystem::new();
+        prepare_store(Arc::new(file_system.clone()), &COMMITTEE, SMALL_NODE, [9; 32], false)
+            .unwrap();
+        cluster.restart_with_consumer(SMALL_NODE, file_system.clone());
+        if is_consumer_late {
+            // Neither a full disk nor a restart may end the order.
+            run_for(&mut cluster, 40);
+            cluster.restart_with_consumer(SMALL_NODE, file_system);
+        }
+        cluster.commit_cursor(SMALL_NODE, &cursor);
+        cluster.run_until_delivered();
+        cluster.run_until_ready();
+        cluster.run_idle_steps();
+        let reader = &cluster.nodes[SMALL_NODE.index()].reader;
+        assert_eq!(read_from_cursor(reader, cursor), [create_id(2, 1)]);
+        cluster.assert_within_budget(SMALL_NODE.index());
+    }
 }
 
 #[test]

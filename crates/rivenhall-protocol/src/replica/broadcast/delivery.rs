@@ -87,7 +87,10 @@ impl Pipeline<'_> {
         self.intake.store_batches(sender, self.peers, self.state, self.outbox);
         self.tally.certify_chain(sender, announcers, self.state, self.outbox);
         let claims = self.tally.get_claims(sender);
-        while !self.postponement.postpone_delivery(self.now, sender, claims, self.peers, self.state)
+        while self.outbox.space.delivery_limit.admits_delivery(sender, self.state)
+            && !self
+                .postponement
+                .postpone_delivery(self.now, sender, claims, self.peers, self.state)
             && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)
         {
             if let Some(record) = self.state.create_first_confirmation() {

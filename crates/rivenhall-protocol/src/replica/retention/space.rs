@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
+use crate::replica::snapshots::delivery_order::DeliveryLimit;
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
 use crate::types::committee::{Committee, Limits};
@@ -197,6 +198,8 @@ pub(crate) struct DiskSpace {
     pub(super) settling_heights: BTreeMap<NodeId, Height>,
     /// G6: the measured space beyond the reserve.
     unreserved_bytes: u64,
+    /// G7: what a recovery may deliver without filling the disk ahead of a consumer's cursor.
+    pub(crate) delivery_limit: DeliveryLimit,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -214,6 +217,7 @@ impl DiskSpace {
             allowances: Vec::new(),
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
+            delivery_limit: DeliveryLimit::Unknown,
             is_write_blocked: false,
         }
     }

@@ -8,6 +8,7 @@
 
 mod attester;
 mod catch_up;
+pub(super) mod delivery_order;
 mod selection;
 mod stability;
 mod transfer;
@@ -246,6 +247,7 @@ impl Snapshots {
             self.adopt_released_by_all(None, state);
             self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
+        outbox.space.delivery_limit = self.selection.select_delivery_limit(&self.target, state);
         if is_lagging || self.is_release_lost || report.is_missing_shards {
             let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
             outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
