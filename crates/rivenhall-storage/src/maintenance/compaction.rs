@@ -117,15 +117,16 @@ impl Maintainer {
         }
     }
 
-    /// Below 7 nodes a shard is the whole range, so compaction frees only the control records. It
-    /// would otherwise end the replay retention for no gain.
+    /// Below 7 nodes a shard is the whole range, so compaction frees only the control records and the
+    /// stable batches. It would otherwise end the replay retention for no gain.
     fn is_worth_compacting(&self, step: &Step, segment: &SegmentSummary) -> Result<bool> {
         if self.store.committee.shard_threshold() > 1 {
             return Ok(true);
         }
         let index = step.reader.load_index(segment)?;
-        let batches = index.list_deliveries(segment.first_index).iter().map(|it| it.delivery.batch);
-        let batches = batches.filter(|&batch| batch >= segment.first_index);
+        let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
+        let held = deliveries.filter(|it| it.height > step.dispensable[it.chain.index()]);
+        let batches = held.map(|it| it.batch).filter(|&batch| batch >= segment.first_index);
         let batch_bytes: u64 = batches.map(|batch| index.get_record_bytes(batch)).sum();
         Ok(2 * batch_bytes <= segment.segment_bytes)
     }

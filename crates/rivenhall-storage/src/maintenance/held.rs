@@ -160,7 +160,9 @@ impl HeldSpaceMeter {
         // their stable batches: a liar may release its own chain and hold another.
         let mut is_behind_whole_segment = false;
         for segment in self.0.values() {
-            let batch_bytes = segment.sum_chains(|it| it.batch_bytes);
+            let parts =
+                segment.chains.iter().zip(deletable).map(|(it, &height)| it.get_part_above(height));
+            let batch_bytes: u64 = parts.map(|it| it.batch_bytes).sum();
             let is_compactable = !is_behind_whole_segment
                 && segment.is_within(released)
                 && (shard_threshold > 1 || 2 * batch_bytes <= segment.size_bytes);

@@ -198,6 +198,18 @@ fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message(
 }
 
 #[test]
+fn g2_returning_node_deletes_its_backlog_behind_a_message_that_a_peer_holds() {
+    let mut cluster = Cluster::with_small_node();
+    cluster.restart_with_consumer(NodeId(1), cluster.nodes[1].file_system.clone());
+    let cursor = cluster.publish_backlog_after_unsent_message(SMALL_NODE);
+    // The unsent message is the last that node 1 delivers, and among the first of its sender.
+    cluster.commit_cursor(NodeId(1), &cursor);
+    cluster.reconnect_node();
+    cluster.run_until_delivered();
+    cluster.assert_within_budget(SMALL_NODE.index());
+}
+
+#[test]
 fn file_system_smaller_than_the_budget_acts_as_the_budget() {
     for is_charging_firms in [false, true] {
         let mut cluster = Cluster::new(StoreOptions::default());
