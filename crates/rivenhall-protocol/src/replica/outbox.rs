@@ -67,6 +67,9 @@ impl Outbox {
 
     /// Applies `record` to `state` and queues it for the log.
     pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
+        if let Record::Batch(batch) = &record {
+            self.space.charge_producers(batch, state);
+        }
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
         self.recent_deliveries.handle_record(&record, state);

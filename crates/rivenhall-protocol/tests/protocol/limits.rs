@@ -304,6 +304,46 @@ fn d4_small_capacity_of_one_peer_limits_producers_only_while_a_quorum_needs_that
     assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(9001, 0)), None);
 }
 
+/// Node 0 publishes as 300 new producers, while `silent_nodes` are silent. Returns how many it delivers.
+fn publish_beside_silent_nodes(cluster: &mut Cluster, silent_nodes: &[usize]) -> u64 {
+    // G6: only a measurement renews the small node's allowance.
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    report_capacities(cluster, [large, large, large, small]);
+    let sequence = cluster.list_sequences(0)[0];
+    for session in 10_000 + sequence..10_300 + sequence {
+        let producer = create_unnamed(session, 0);
+        let messages = [create_message(producer.as_str(), 1, "a")];
+        cluster.nodes[0].queue_messages(session, &messages, Cursor::default());
+    }
+    cluster.nodes[0].advance_replica();
+    cluster.run_with_links(6 * SECOND, |source, _| !silent_nodes.contains(&source));
+    cluster.list_sequences(0)[0] - sequence
+}
+
+#[test]
+fn d4_small_peer_acks_a_bounded_number_of_new_producers_of_a_stalled_chain() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    assert_eq!(publish_with_new_producers(&mut cluster, [large, large, large, small]), 2400);
+    let counts = [(); 4].map(|()| {
+        // What the large peers certify by themselves uses none of the overdraft.
+        assert_eq!(publish_beside_silent_nodes(&mut cluster, &[]), 300);
+        publish_beside_silent_nodes(&mut cluster, &[2])
+    });
+    assert_eq!(counts, [300, 300, 300, 0]);
+}
+
+#[test]
+fn d4_small_peer_acks_no_new_producer_that_only_its_sender_has_acked() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    publish_with_new_producers(&mut cluster, [large, large, large, small]);
+    let height = cluster.nodes[3].get_member(0).acked_height;
+    publish_beside_silent_nodes(&mut cluster, &[1, 2]);
+    assert!(cluster.nodes[0].get_member(0).acked_height > height);
+    assert_eq!(cluster.nodes[3].get_member(0).acked_height, height);
+}
+
 #[test]
 fn d4_capacity_notice_ends_only_after_a_reconnection_without_one() {
     let mut cluster = Cluster::new(&Fixture::new());

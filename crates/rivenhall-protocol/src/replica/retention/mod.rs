@@ -3,6 +3,7 @@
 
 mod cursors;
 pub(super) mod holders;
+mod overdraft;
 mod producers;
 mod releases;
 pub(super) mod shares;
@@ -131,6 +132,9 @@ impl Retention {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
+        for (&sender, overdraft) in &mut outbox.space.producer_limited_chains {
+            overdraft.detect_stall(now, sender, tally, state);
+        }
         let report = &self.report;
         let interval_bytes =
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use super::overdraft::ProducerOverdraft;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
 use crate::replica::snapshots::delivery_order::DeliveryLimit;
 use crate::state::DurableState;
@@ -190,8 +191,8 @@ pub(crate) struct DiskSpace {
     unmeasured_bytes: u64,
     /// D4: the chains whose digests exceed what this node acks.
     digest_limited_chains: Vec<NodeId>,
-    /// D4: the chains of which this node acks no new producer.
-    producer_limited_chains: Vec<NodeId>,
+    /// D4: the chains of which this node acks no new producer, other than as an overdraft.
+    pub(super) producer_limited_chains: BTreeMap<NodeId, ProducerOverdraft>,
     /// G6: by chain. Empty before the first measurement.
     pub(super) allowances: Vec<ChainAllowance>,
     /// S5: by chain, the height that a settling peer waits for.
@@ -213,7 +214,7 @@ impl DiskSpace {
             usage,
             unmeasured_bytes: 0,
             digest_limited_chains: Vec::new(),
-            producer_limited_chains: Vec::new(),
+            producer_limited_chains: BTreeMap::new(),
             allowances: Vec::new(),
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
@@ -252,9 +253,18 @@ impl DiskSpace {
     pub(crate) fn limit_producers(&mut self, state: &DurableState) {
         let counts = state.list_producer_counts();
         let limits = list_producer_limits(&counts, self.usage, 2);
+        let mut overdrafts = std::mem::take(&mut self.producer_limited_chains);
         self.producer_limited_chains = (state.committee().node_ids().zip(limits))
             .filter_map(|(chain, (count, limit))| (count > limit).then_some(chain))
+            .map(|chain| (chain, overdrafts.remove(&chain).unwrap_or_default()))
             .collect();
+    }
+
+    /// `state` must not have stored `batch` yet.
+    pub(crate) fn charge_producers(&mut self, batch: &VerifiedBatch, state: &DurableState) {
+        if let Some(overdraft) = self.producer_limited_chains.get_mut(&batch.header().sender) {
+            overdraft.charge_batch(batch, state);
+        }
     }
 
     /// D4: whether the capacity has space for fewer producers than `limits.max_producers`.
@@ -364,13 +374,9 @@ impl DiskSpace {
         !self.digest_limited_chains.contains(&sender) || state.is_recovering()
     }
 
-    /// A certified batch is delivered whatever it adds.
     fn can_add_producers(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
-        let header = batch.header();
-        !self.producer_limited_chains.contains(&header.sender)
-            || state.is_recovering()
-            || header.height <= state.get_chain(header.sender).certified_height()
-            || !state.has_new_producer(header.sender, &batch.summary.runs)
+        (self.producer_limited_chains.get(&batch.header().sender))
+            .is_none_or(|overdraft| overdraft.admits_batch(batch, state))
     }
 
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {

@@ -1,0 +1,67 @@
+//! D4: the new producers that a node acks beyond its limit, for a chain that would otherwise stall.
+//!
+//! A sender relies on the peers with the largest capacities, and cannot withdraw a signed batch when
+//! one of them fails. A liar can feign that, so the overdraft is small and is not renewed.
+
+use std::time::Duration;
+
+use crate::replica::broadcast::tally::{Tally, select_height};
+use crate::state::DurableState;
+use crate::types::batch::VerifiedBatch;
+use crate::types::ids::{Height, NodeId};
+
+/// Per chain. It equals the smallest limit of a sender, and counts as 192 KiB.
+const MAX_PRODUCER_COUNT: usize = 1024;
+/// Above the time in which the larger peers certify a batch by themselves.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct ProducerOverdraft {
+    producer_count: usize,
+    /// What `f + 1` nodes had acked at `sampled_at`.
+    awaited_height: Height,
+    sampled_at: Duration,
+    /// The batches up to this height may use the overdraft.
+    admitted_height: Height,
+}
+
+impl ProducerOverdraft {
+    /// One of `f + 1` voters is honest, so no chain gets an overdraft unless an honest node has space.
+    pub(super) fn detect_stall(
+        &mut self,
+        now: Duration,
+        sender: NodeId,
+        tally: &Tally,
+        state: &DurableState,
+    ) {
+        let (committee, claims) = (state.committee(), tally.get_claims(sender).acked);
+        let height = select_height(claims.iter().copied(), committee.max_faulty() + 1);
+        if self.awaited_height <= state.get_chain(sender).certified_height() {
+            (self.awaited_height, self.sampled_at) = (height, now);
+        } else if now >= self.sampled_at + STALL_TIMEOUT * committee.period_factor() {
+            self.admitted_height = height;
+        }
+    }
+
+    pub(super) fn admits_batch(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
+        let count = count_limited_producers(batch, state);
+        count == 0
+            || (batch.header().height <= self.admitted_height
+                && self.producer_count + count <= MAX_PRODUCER_COUNT)
+    }
+
+    /// `state` must not have stored `batch` yet.
+    pub(super) fn charge_batch(&mut self, batch: &VerifiedBatch, state: &DurableState) {
+        self.producer_count += count_limited_producers(batch, state);
+    }
+}
+
+/// An upper bound of the new producers of `batch`, or 0 if it is exempt: a certified batch is
+/// delivered whatever it adds, and a recovery needs whatever a peer has acked (S4).
+fn count_limited_producers(batch: &VerifiedBatch, state: &DurableState) -> usize {
+    let header = batch.header();
+    if state.is_recovering() || header.height <= state.get_chain(header.sender).certified_height() {
+        return 0;
+    }
+    batch.summary.runs.chunks(1).filter(|run| state.has_new_producer(header.sender, run)).count()
+}
