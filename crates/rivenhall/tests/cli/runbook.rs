@@ -55,8 +55,10 @@ async fn lost_quorum_returns_with_a_node() {
 }
 
 /// The node's old messages are duplicates, its chain continues, and its peers know of a recovery.
-async fn check_disk_replacement(heading: &str) {
-    let scenario = "
+/// `fault` is a command that precedes the section's.
+async fn check_disk_replacement(heading: &str, fault: &str) {
+    let scenario = &format!(
+        "
         start_nodes 0 1 2 3
         seq 1 | publish_lines
         systemctl stop $UNIT
@@ -65,23 +67,31 @@ async fn check_disk_replacement(heading: &str) {
         ln -s $PWD/backup $BACKUP_DIRECTORY
         start_nodes 0
         seq 2 | publish_lines
+        {fault}
         run_block_1
         test ! -s node-0/environment
+        test ! -e $DATA_DIRECTORY.partial
         test ! -L $DATA_DIRECTORY
         seq 3 | publish_lines
-        rivenhall status --json --profile node-1/client.toml";
+        rivenhall status --json --profile node-1/client.toml"
+    );
     let expected = [r#""duplicate":true} {"id":"0:3""#, r#""recovery_count":1"#];
     run_section(&Workspace::generate().await, heading, scenario, &expected).await;
 }
 
 #[tokio::test]
 async fn lost_disk_is_replaced() {
-    check_disk_replacement("Lost disk").await;
+    check_disk_replacement("Lost disk", "").await;
 }
 
 #[tokio::test]
 async fn backup_is_restored() {
-    check_disk_replacement("Restored backup").await;
+    check_disk_replacement("Restored backup", "").await;
+}
+
+#[tokio::test]
+async fn failed_copy_of_a_backup_leaves_the_volume_empty() {
+    check_disk_replacement("Restored backup", r#"cp() { command cp "$@"; return 1; }"#).await;
 }
 
 #[tokio::test]
