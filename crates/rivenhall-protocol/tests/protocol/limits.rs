@@ -181,18 +181,44 @@ fn d4_producer_that_continues_from_a_sibling_is_not_new() {
     assert_eq!(cluster.list_sequences(1), [2; 4]);
 }
 
-#[test]
-fn d4_producers_beyond_the_disk_budget_are_refused_and_not_acked() {
-    let fixture = Fixture::new();
-    let mut node = Node::new(&fixture, 0);
-    let names = Vec::from_iter((0..2100).map(|index| create_unnamed(index + 1, 0)));
-    let mut tip = fixture.draft_first(2).sign();
+/// Delivers one message of each of `names` on the chain of `sender`, and returns its tip.
+fn receive_producers(
+    node: &mut Node,
+    fixture: &Fixture,
+    sender: u16,
+    names: &[ProducerName],
+) -> Batch {
+    let mut tip = fixture.draft_first(sender).sign();
     node.receive_certified_batches(std::slice::from_ref(&tip));
     for chunk in names.chunks(300) {
         let messages = chunk.iter().map(|name| create_message(name.as_str(), 1, "a"));
         tip = messages.fold(fixture.draft_child(&tip), |draft, it| draft.add_message(it)).sign();
         node.receive_certified_batches(std::slice::from_ref(&tip));
     }
+    tip
+}
+
+#[test]
+fn d4_new_producer_within_its_senders_limit_is_acked_however_other_chains_grow() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let names = Vec::from_iter((0..12_000).map(|index| create_unnamed(index + 1, 0)));
+    let tip = receive_producers(&mut node, &fixture, 2, &names[..2100]);
+    receive_producers(&mut node, &fixture, 1, &names);
+    // A sender's limit is 2,218.
+    let disk = DiskUsage { capacity_bytes: 13 << 20, free_bytes: 1 << 30, ..DiskUsage::default() };
+    node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+    let new = fixture.draft_child(&tip).add_message(create_message("q", 1, "a")).sign();
+    node.receive_batches([&new]);
+    assert_eq!(node.get_member(2).acked_height, new.header.height);
+}
+
+#[test]
+fn d4_producers_beyond_the_disk_budget_are_refused_and_not_acked() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    let names = Vec::from_iter((0..2100).map(|index| create_unnamed(index + 1, 0)));
+    let tip = receive_producers(&mut node, &fixture, 2, &names);
     // Without acks, one batch per producer would stop at the window.
     for (session, name) in (100..).zip(&names[..1024]) {
         node.queue_messages(session, &[create_message(name.as_str(), 1, "a")], Cursor::default());

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::space::{DiskSpace, compute_own_producer_limit};
+use super::space::{DiskSpace, compute_producer_limit};
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
@@ -83,7 +83,7 @@ impl ProducerQuota {
         let mut capacities = Vec::from_iter(peers.connected_ids().map(get_capacity));
         capacities.sort_unstable();
         let largest = capacities.into_iter().rev().take(state.committee().quorum() - 1);
-        let limit = compute_own_producer_limit(largest.fold(own_bytes, u64::min), state);
-        state.set_max_stored_producers(limit);
+        let limit = compute_producer_limit(largest.fold(own_bytes, u64::min), state.committee());
+        state.set_max_stored_producers(Some(limit));
     }
 }

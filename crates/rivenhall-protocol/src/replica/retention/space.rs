@@ -56,9 +56,8 @@ const DIGEST_QUOTA: u64 = 6;
 const DIGEST_RESERVE: u64 = 2;
 /// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
 const PEER_DIGEST_QUOTA: u64 = 10;
-/// D4: producers outlive their messages too. Peers allow twice the sender's limits.
-const PRODUCER_QUOTA: u64 = 3;
-const PRODUCER_RESERVE: u64 = 1;
+/// D4: producers outlive their messages too. Each chain has an equal part of this, and peers allow twice that.
+const PRODUCER_QUOTA: u64 = 4;
 /// Both copies of the checkpoint and of the base, and the reserve for two checkpoints.
 const PRODUCER_BYTES: u64 = 6 * 32;
 /// A full file system has no capacity, and its refusal must remain `DISK_FULL`.
@@ -163,23 +162,11 @@ fn list_limits(sizes: &[u64], quota: u64, reserve: u64) -> impl Iterator<Item = 
     sizes.iter().map(move |&size| (size, quota.saturating_sub(total - size).max(share)))
 }
 
-/// D4: each chain's producer count, and `factor` times its sender's limit on `disk`.
-fn list_producer_limits(
-    counts: &[u64],
-    disk: DiskUsage,
-    factor: u64,
-) -> impl Iterator<Item = (u64, u64)> {
-    let unit = factor * (disk.get_unit_bytes() / PRODUCER_BYTES);
-    list_limits(counts, unit * PRODUCER_QUOTA, unit * PRODUCER_RESERVE)
-        .map(move |(count, limit)| (count, limit.max(factor * MIN_PRODUCER_LIMIT)))
-}
-
-/// D4: how many producers this node's chain may have on a disk of `capacity_bytes`.
-pub(super) fn compute_own_producer_limit(capacity_bytes: u64, state: &DurableState) -> Option<u64> {
-    let disk = DiskUsage { capacity_bytes, ..DiskUsage::default() };
-    list_producer_limits(&state.list_producer_counts(), disk, 1)
-        .nth(state.node().index())
-        .map(|it| it.1)
+/// D4: how many producers a sender's chain may have on a disk of `capacity_bytes`. A signed batch cannot
+/// be withdrawn, so this must not fall as other chains grow.
+pub(super) fn compute_producer_limit(capacity_bytes: u64, committee: &Committee) -> u64 {
+    let quota_bytes = capacity_bytes / UNITS_PER_CAPACITY * PRODUCER_QUOTA;
+    (quota_bytes / PRODUCER_BYTES / committee.size() as u64).max(MIN_PRODUCER_LIMIT)
 }
 
 /// A lower bound of the free space: the last measurement, less every record since. The budget
@@ -251,11 +238,11 @@ impl DiskSpace {
 
     /// D4: keeps one firm's producers from filling the disk for all firms.
     pub(crate) fn limit_producers(&mut self, state: &DurableState) {
-        let counts = state.list_producer_counts();
-        let limits = list_producer_limits(&counts, self.usage, 2);
+        let (committee, counts) = (state.committee(), state.list_producer_counts());
+        let limit = 2 * compute_producer_limit(self.usage.capacity_bytes, committee);
         let mut overdrafts = std::mem::take(&mut self.producer_limited_chains);
-        self.producer_limited_chains = (state.committee().node_ids().zip(limits))
-            .filter_map(|(chain, (count, limit))| (count > limit).then_some(chain))
+        self.producer_limited_chains = (committee.node_ids())
+            .filter(|chain| counts[chain.index()] > limit)
             .map(|chain| (chain, overdrafts.remove(&chain).unwrap_or_default()))
             .collect();
     }
