@@ -65,3 +65,20 @@ early floor on, which its headers authenticate. That needs storage and serving o
 A model tester of that fix paused an honest peer for 38 s, without any liar. The rejoining node skipped 14,958 of 20,000 messages that the
 peer still had (`rejoin_skips_paused_holder`). Before the fix, it waited and fetched them all. That loss is worse than the wait, so the rule
 and its two tests are removed, and a rejoin can be held again.
+
+## Why no rule of selection can fix it
+
+Let node R of four need a snapshot. Peer P offers a late floor, peer Q an early one, and L is silent. R receives the same in these runs:
+
+| Run | Liar | Skip to P's floor | Install Q's snapshot alone | Wait |
+|---|---|---|---|---|
+| P has abandoned L | L | Safe | Safe | This bug |
+| L is slow, and has the batches | P | Skips messages that honest peers still have | Safe | Ends |
+| L is slow, and P has abandoned it | Q | Skips messages that L has | Installs forged numbers and fingerprints | Ends |
+
+Each action fails in one run, and no timeout separates a slow L from a silent one. A fix must therefore give R more information: a proof of Q's
+early snapshot. The signed attestations above are one, so a fix is possible, at the price of a new base format and an exchange before deletions.
+
+Deriving that proof from the late, attested snapshot was also examined on paper. The hash chains authenticate the early headers and the batches
+in between. But a producer that expires between the floors, or a fingerprint that is needed only at the early one, leaves no trace at the late
+one. A forged fingerprint would hide a message as a copy. No code was written, and the wait stays.

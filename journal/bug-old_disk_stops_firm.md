@@ -60,3 +60,19 @@ third design above would cover these cases. A liar that signs no closing batch s
 
 A later review looked for a rule without a new format, and found none. With a 3 to 3 split of seven nodes, the reports are the same whichever
 side hides the second liar. No code was written for the third design.
+
+## Why the present formats allow no rule
+
+Let node 0 of seven be forked, with branch A at peers 1 to 3 and branch B at peers 4 to 6. A certificate needs five acks, and node 0 has acked
+both. If node 4 is the second liar, it holds a certificate of A. If node 1 is, it holds one of B. Honest nodes receive the same in both runs
+until that liar shows its certificate to one of them, which then delivers it.
+
+| Rule | Failure |
+|---|---|
+| Close the chain on one branch, or below both | In one run, two honest nodes deliver different batches at one height (P2). |
+| Ignore the chain in the horizon | The late batch's copies are shown twice (P6). |
+| Refuse certificates of a forked chain | A slow honest node may have delivered it already, and its later batches depend on it. |
+| Keep only the fingerprints that the locally known branches could copy | Nodes know different branches, so they attest different snapshots. One that lacks the certified branch shows its copies twice. |
+
+So both branches must stay deliverable, and all nodes must agree on what they contain. That is the third design, which needs new formats. A fix is
+thus possible, and has not been attempted in code.
