@@ -59,8 +59,18 @@ impl Supervisor {
         name: &'static str,
         service: impl Future<Output = ()> + Send + 'static,
     ) {
+        self.spawn_until(name, &self.stop_token, service);
+    }
+
+    /// Runs `service` until `token` is cancelled, which must follow when the node stops.
+    pub(crate) fn spawn_until(
+        &self,
+        name: &'static str,
+        token: &CancellationToken,
+        service: impl Future<Output = ()> + Send + 'static,
+    ) {
         // With a child token, the tasks do not all lock one mutex on every poll.
-        let service = self.stop_token.child_token().run_until_cancelled_owned(service);
+        let service = token.child_token().run_until_cancelled_owned(service);
         let supervisor = self.clone();
         self.tracker.spawn(async move {
             if AssertUnwindSafe(service).catch_unwind().await.is_err() {

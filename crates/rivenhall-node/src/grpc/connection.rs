@@ -203,6 +203,10 @@ impl ConnectionServer {
             pin!(send_pings(connection.ping_pong().expect("it is taken once"), activity).fuse());
         let close_token = CancellationToken::new();
         let mut closed = pin!(close_token.cancelled().fuse());
+        // Calls must outlive the connection. Dropping one earlier would reset its stream, which
+        // clients report as the final status CANCELLED instead of UNAVAILABLE.
+        let end_token = CancellationToken::new();
+        let _end_calls = end_token.clone().drop_guard();
         let mut request_readers = FuturesUnordered::new();
         loop {
             // Unlike Tokio's macro, this one ignores the cooperative budget, so the readers always
@@ -213,7 +217,7 @@ impl ConnectionServer {
                     request.extensions_mut().insert(caller.clone());
                     let (client, connection) = (client.clone(), close_token.clone());
                     let responder = Responder { response, client, connection, input: input.clone(), task: task.create_child() };
-                    request_readers.extend(self.start_call(request, responder));
+                    request_readers.extend(self.start_call(request, responder, &end_token));
                 }
                 () = request_readers.select_next_some() => {}
                 result = keepalive => return result,
@@ -227,6 +231,7 @@ impl ConnectionServer {
         &self,
         request: Request<RecvStream>,
         responder: Responder,
+        end_token: &CancellationToken,
     ) -> Option<impl Future<Output = ()> + use<>> {
         let Some(charge) = responder.client.calls.try_charge(1) else {
             let message = "this client has too many open calls; close some, or use another node";
@@ -240,7 +245,7 @@ impl ConnectionServer {
         let (requests, reader) = RequestReceiver::new(body, account, task.clone(), max_bytes);
         let handler = (self.handler)(Call { head, requests, responder });
         let call = task.run_on_assigned_thread(handler).map(|()| drop(charge));
-        self.supervisor.spawn_service("gRPC call", call);
+        self.supervisor.spawn_until("gRPC call", end_token, call);
         Some(reader)
     }
 

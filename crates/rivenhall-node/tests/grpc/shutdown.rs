@@ -1,11 +1,16 @@
 //! Graceful shutdown.
 
+use std::error::Error;
+use std::iter;
+
 use futures::{FutureExt, StreamExt, stream};
+use rivenhall_api::proto::GetStatusRequest;
 use rivenhall_node::testing::run_with_timeout;
-use tonic::Code;
+use tokio::task::JoinSet;
+use tonic::{Code, Status};
 
 use crate::cluster::{start_quorum, wait_for_status};
-use crate::streams::{PublishCall, create_id, create_request, publish_all};
+use crate::streams::{PublishCall, SubscribeCall, create_id, create_request, publish_all};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn draining_node_finishes_accepted_publishes_and_refuses_new_ones() {
@@ -28,4 +33,43 @@ async fn draining_node_finishes_accepted_publishes_and_refuses_new_ones() {
     assert_eq!(call.read_to_end().await.unwrap_err().code(), Code::Unavailable);
     call.assert_certified(1..=2);
     run_with_timeout(drain).await;
+}
+
+/// gRPC libraries report a reset stream as `CANCELLED`, which is final, and a closed connection as
+/// `UNAVAILABLE`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stopping_node_closes_connections_without_resetting_their_calls() {
+    let (mut cluster, _) = start_quorum().await;
+    for _ in 0..5 {
+        let mut readers = JoinSet::new();
+        for _ in 0..16 {
+            let client = cluster.connect_client(0).await;
+            for _ in 0..16 {
+                let mut call = SubscribeCall::open(&client, &[], &[]).await.unwrap();
+                readers.spawn(async move {
+                    loop {
+                        call.read_response().await?;
+                    }
+                });
+            }
+            // A connection that is being polled can send a reset before it is dropped.
+            readers.spawn(async move {
+                loop {
+                    client.clone().get_status(GetStatusRequest::default()).await?;
+                }
+            });
+        }
+        cluster.stop_node(0).await;
+        let results: Vec<Result<(), Status>> = run_with_timeout(readers.join_all()).await;
+        for status in results.into_iter().map(Result::unwrap_err) {
+            let mut causes = iter::successors(status.source(), |&cause| cause.source());
+            let error = causes.find_map(|cause| cause.downcast_ref::<h2::Error>());
+            assert!(
+                !error.is_some_and(|error| error.is_remote() && error.is_reset()),
+                "{status:?}"
+            );
+        }
+        cluster.start_node(0).await;
+        cluster.wait_until_ready().await;
+    }
 }
