@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
@@ -65,7 +66,10 @@ impl JsonLineWriter {
 }
 
 pub(crate) fn print_line(line: impl Display) -> Result<()> {
-    write_blocking(io::stdout().lock(), format!("{line}\n").as_bytes()).map_err(convert_write_error)
+    // A write through `Stdout` itself succeeds after EBADF.
+    let stdout = io::stdout().lock();
+    let file = File::from(stdout.as_fd().try_clone_to_owned().map_err(convert_write_error)?);
+    write_blocking(file, format!("{line}\n").as_bytes()).map_err(convert_write_error)
 }
 
 /// Writes to standard error. A failure to do so cannot be reported anywhere.

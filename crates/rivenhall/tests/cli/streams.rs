@@ -29,6 +29,18 @@ async fn closed_output_is_refused_and_nothing_is_committed() {
 }
 
 #[tokio::test]
+async fn command_fails_if_its_result_goes_to_an_unusable_output() {
+    let cluster = Cluster::start().await;
+    for redirection in [">&-", "1</dev/null"] {
+        let script = format!(
+            "rivenhall status --profile node-0/client.toml 2>&1 {redirection} || echo status $?"
+        );
+        let output = run_script(&cluster, &script).await;
+        assert_contains(&output, &["cannot write to standard output", "status 1\n"]);
+    }
+}
+
+#[tokio::test]
 async fn publish_with_an_unusable_stream_uses_no_producer_sequence() {
     let cluster = Cluster::start().await;
     cluster.write_file("payload", "unexpected");
