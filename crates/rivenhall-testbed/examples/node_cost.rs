@@ -62,6 +62,7 @@ struct Counters {
 struct MockPeer {
     committee: Arc<Committee>,
     counters: Arc<Counters>,
+    /// Bounded by the generated load. Backpressure would lower the rate that is offered to the node.
     writes: mpsc::UnboundedSender<Vec<u8>>,
 }
 

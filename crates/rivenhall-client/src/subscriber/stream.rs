@@ -38,6 +38,7 @@ pub(super) struct SubscriptionStream {
     /// What the application read before this subscription. It counts as observed once a node has
     /// confirmed that those messages exist.
     initial_cursor: Option<Cursor>,
+    /// Bounded by [`MAX_QUEUED_BYTES`], of which every update holds a part. An error is the last entry.
     updates: mpsc::UnboundedSender<Result<Update, Error>>,
     /// One permit per free byte in `updates`.
     queue_capacity: Arc<Semaphore>,
