@@ -1,6 +1,7 @@
 //! The clients of one machine: its share of the publishers and subscribers, reduced to a
 //! serializable record. They use only client profiles and know nothing of processes or faults.
 
+mod backlog_limit;
 mod filtered;
 mod generator;
 mod liar_load;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use self::{
+    backlog_limit::BacklogLimit,
     filtered::FilteredSubscription,
     publisher::{Publisher, PublisherState},
     subscriber::{Subscriber, SubscriberState},
@@ -129,11 +131,12 @@ impl Clients {
         for (runtime, subscription) in self.filtered_subscriptions.drain(..) {
             tasks.spawn_on(subscription.read_during_period(clock), &runtime);
         }
+        let backlog_limit = Arc::new(self.create_backlog_limit());
         for (runtime, mut publisher) in self.publishers.drain(..) {
             if self.earlier_record.start_count > 1 {
                 publisher.schedule.skip_until(clock.now());
             }
-            tasks.spawn_on(publisher.publish_schedule(clock), &runtime);
+            tasks.spawn_on(publisher.publish_schedule(clock, backlog_limit.clone()), &runtime);
         }
         for client in self.liar_clients.drain(..) {
             tasks.spawn(liar_load::publish_unrecorded(client, self.workload.clone(), clock));
@@ -190,6 +193,16 @@ impl Clients {
         record.subscribers = states.map(|(&index, state)| (index, state.lock().clone())).collect();
         record.filtered_latencies = self.filtered_latencies.lock().clone();
         record
+    }
+
+    /// The load does not wait for the subscribers of a node that has a fault.
+    fn create_backlog_limit(&self) -> BacklogLimit {
+        let Workload { scenario, subscribers, .. } = &*self.workload;
+        let has_fault =
+            |node| scenario.faults.iter().any(|it| it.action.get_nodes().contains(node));
+        let states = (subscribers.iter().filter(|spec| !spec.nodes.iter().any(has_fault)))
+            .filter_map(|spec| self.subscriber_states.get(&spec.index).cloned());
+        BacklogLimit::new(scenario.max_backlog.map_or(u64::MAX, u64::from), states.collect())
     }
 
     async fn connect_publishers(

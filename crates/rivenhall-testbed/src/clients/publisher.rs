@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Workload,
+    backlog_limit::BacklogLimit,
     generator::Generator,
     schedule::Schedule,
     subscriber::SubscriberState,
@@ -140,18 +141,27 @@ impl Publisher {
     }
 
     /// Returns once every scheduled message is certified.
-    pub(super) async fn publish_schedule(mut self, clock: Clock) -> Result<()> {
+    pub(super) async fn publish_schedule(
+        mut self,
+        clock: Clock,
+        backlog_limit: Arc<BacklogLimit>,
+    ) -> Result<()> {
         let mut next_time = self.schedule.next();
         loop {
             // Only its receipt orders a message before that of the next short-lived producer.
             let may_offer = next_time.is_some()
                 && (self.kind != PublisherKind::ShortLived || self.pending.is_empty());
+            let wait_for_offer = async {
+                clock.wait_until(next_time.unwrap_or_default()).await;
+                backlog_limit.wait_for_capacity().await;
+            };
             tokio::select! {
                 biased;
                 Some(outcome) = wait_for_oldest(&mut self.pending) => {
                     self.handle_outcome(outcome, clock).await;
                 }
-                () = clock.wait_until(next_time.unwrap_or_default()), if may_offer => {
+                () = wait_for_offer, if may_offer => {
+                    backlog_limit.record_offer();
                     // An open-loop message that is late keeps its intended time, so that latency
                     // includes the wait for window space (no coordinated omission).
                     let now = clock.now();

@@ -53,6 +53,10 @@ impl SubscriberState {
         }
     }
 
+    pub(super) fn count_read(&self) -> u64 {
+        self.cursor.iter().map(|id| id.sequence.0).sum()
+    }
+
     fn record_message(&mut self, message: &DeliveredMessage, receive_time_us: u64) {
         let received = convert_message(message);
         let Some(observation) = self.recorder.record_message(&received, receive_time_us) else {
@@ -79,7 +83,7 @@ pub(super) async fn sample_progress(
     loop {
         clock.wait_until(clock.find_next_tick(PROGRESS_INTERVAL)).await;
         let mut state = state.lock();
-        let read_count: u64 = state.cursor.iter().map(|id| id.sequence.0).sum();
+        let read_count = state.count_read();
         state.read_counts.push((clock.now().as_secs_f64(), read_count as f64));
     }
 }

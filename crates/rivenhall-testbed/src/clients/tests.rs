@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
+use futures::FutureExt;
 use rand::{SeedableRng, rngs::SmallRng};
+use rivenhall_protocol::{MessageId, Sequence};
 
 use super::{generator::Generator, schedule::Schedule, *};
 use crate::{
@@ -164,4 +166,20 @@ fn restarted_publisher_skips_its_backlog_but_not_its_last_message() {
     };
     assert_eq!(list_times(1)[0], 1);
     assert_eq!(list_times(9), [3]);
+}
+
+#[tokio::test]
+async fn backlog_limit_follows_the_slowest_subscriber() {
+    let plan = create_workload("load.message_count = 1").checker_plan;
+    let states = [0, 1].map(|index| Arc::new(Mutex::new(SubscriberState::new(&plan, index))));
+    let limit = BacklogLimit::new(5, states.to_vec());
+    let offer_messages = || {
+        let has_capacity = |_: &_| limit.wait_for_capacity().now_or_never().is_some();
+        (0..100).take_while(has_capacity).inspect(|_| limit.record_offer()).count()
+    };
+    assert_eq!(offer_messages(), 5);
+    for (state, (read_count, expected_count)) in states.iter().zip([(5, 0), (2, 2)]) {
+        state.lock().cursor = vec![MessageId { sender: NodeId(0), sequence: Sequence(read_count) }];
+        assert_eq!(offer_messages(), expected_count);
+    }
 }

@@ -1,6 +1,6 @@
 //! `rivenhall-testbed run`: a whole run on this machine.
 
-use std::{future, net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
+use std::{future, net::Ipv4Addr, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -24,11 +24,16 @@ pub struct RunOptions {
     /// Keep the nodes' configuration, logs and data in this new or empty directory
     #[arg(long, value_name = "DIR")]
     work_directory: Option<PathBuf>,
+    /// Delay the load while a subscriber of a node without faults lacks this many messages
+    #[arg(long, value_name = "MESSAGES")]
+    max_backlog: Option<NonZeroU64>,
 }
 
 /// An error means that the cluster did not start; later failures are in the report.
 pub async fn run_scenario(options: &RunOptions) -> Result<Report> {
-    let workload = Arc::new(Workload::new(Scenario::load(&options.scenario)?));
+    let mut scenario = Scenario::load(&options.scenario)?;
+    scenario.max_backlog = options.max_backlog;
+    let workload = Arc::new(Workload::new(scenario));
     let node_binary = options.binary.find_node_binary()?;
     let temporary_directory;
     let directory = match &options.work_directory {

@@ -11,7 +11,7 @@ mod settings;
 pub(crate) mod tests;
 mod topology;
 
-use std::{fmt::Debug, ops::RangeInclusive, path::Path, time::Duration};
+use std::{fmt::Debug, num::NonZeroU64, ops::RangeInclusive, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rivenhall_api::{load_toml, save_toml};
@@ -60,6 +60,9 @@ pub(crate) struct Scenario {
     /// The nodes that are killed or paused after the last fault.
     #[serde(skip)]
     pub(crate) stopped_nodes: Vec<usize>,
+    /// From `--max-backlog`.
+    #[serde(skip)]
+    pub(crate) max_backlog: Option<NonZeroU64>,
 }
 
 /// Additional subscribers that move to their firm's next node at every `interval`.
