@@ -23,6 +23,9 @@ use crate::{Client, Error, NodeStatus};
 /// An idle subscriber requests its node's status once per this many failover timeouts.
 const PROBE_INTERVAL_FACTOR: u32 = 5;
 
+/// The limit of [`SubscriptionStream::stall_factor`].
+const MAX_STALL_FACTOR: u32 = 64;
+
 /// Responses that wait for the application; beyond that, HTTP/2 flow control holds the node back.
 /// On a busy runtime, this is what a subscription receives per turn of its task.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -43,6 +46,9 @@ pub(super) struct SubscriptionStream {
     /// One permit per free byte in `updates`.
     queue_capacity: Arc<Semaphore>,
     progress: watch::Sender<Progress>,
+    /// A node may stay silent for this many failover timeouts. It doubles with each stall without
+    /// progress, because a failover discards a read that every node may need longer for.
+    stall_factor: u32,
 }
 
 struct OpenStream {
@@ -59,7 +65,16 @@ impl SubscriptionStream {
     ) -> Self {
         let (initial_cursor, progress) = (Some(options.cursor.clone()), watch::Sender::default());
         let queue_capacity = Semaphore::new(MAX_QUEUED_BYTES).into();
-        Self { client, selector, initial_cursor, options, updates, queue_capacity, progress }
+        Self {
+            client,
+            selector,
+            initial_cursor,
+            options,
+            updates,
+            queue_capacity,
+            progress,
+            stall_factor: 1,
+        }
     }
 
     pub(super) async fn run(mut self) {
@@ -165,6 +180,9 @@ impl SubscriptionStream {
             let (messages, batch_ends) = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.options.from_earliest &= messages.is_empty();
+            if !batch_ends.is_empty() {
+                self.stall_factor = 1;
+            }
             self.progress.send_modify(|it| it.received_count += messages.len());
             self.queue_messages(messages, batch_ends).await;
             self.progress.send_modify(|progress| {
@@ -203,8 +221,13 @@ impl SubscriptionStream {
             let delivered = status.ok().and_then(|status| decode_cursor(&status.delivered).ok());
             is_healthy =
                 delivered.is_some_and(|delivered| self.options.cursor.includes(&delivered));
+            if is_healthy {
+                self.stall_factor = 1;
+            }
         }
-        self.selector.get_input_monitor().wait_for_stall(failover_timeout).await;
+        let stall_timeout = failover_timeout.saturating_mul(self.stall_factor);
+        self.selector.get_input_monitor().wait_for_stall(stall_timeout).await;
+        self.stall_factor = MAX_STALL_FACTOR.min(2 * self.stall_factor);
     }
 
     /// Advances the cursor past `response`, and returns its messages and the last ID of each batch.

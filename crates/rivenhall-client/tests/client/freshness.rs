@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use rivenhall_api::proto;
 use rivenhall_client::{Error, NodeStatus, SubscribeOptions};
 use tokio::time::{sleep, timeout};
 
-use crate::scripted::ScriptedFirm;
+use crate::scripted::{ScriptedFirm, ScriptedNode};
 use crate::subscriptions::create_response;
 use crate::*;
 
@@ -45,6 +46,32 @@ async fn subscriber_leaves_a_node_that_is_catching_up_for_a_ready_one() {
     };
     let ((), call) = tokio::join!(send_backlog, firm.nodes[1].accept_subscribe());
     assert!(call.request.cursor[0].sequence > 0);
+}
+
+#[tokio::test]
+async fn subscriber_gets_a_message_that_every_node_reads_slowly() {
+    let mut firm = ScriptedFirm::start().await;
+    let failover_timeout = Duration::from_millis(50);
+    let options = SubscribeOptions { failover_timeout, ..Default::default() };
+    let mut subscriber = firm.client.subscribe(options).unwrap();
+    let respond_slowly = async |node: &mut ScriptedNode| {
+        node.status.send_replace(create_current_status("2:1", 0));
+        loop {
+            let call = node.accept_subscribe().await;
+            let _ = call
+                .responses
+                .try_send(Ok(proto::SubscribeResponse { ready: true, ..Default::default() }));
+            if timeout(20 * failover_timeout, call.responses.closed()).await.is_err() {
+                let _ = call.responses.try_send(Ok(create_response(2, &[1], 1)));
+            }
+        }
+    };
+    tokio::select! {
+        _ = join_all(firm.nodes.iter_mut().map(respond_slowly)) => unreachable!(),
+        message = run_with_timeout(subscriber.read_message()) => {
+            assert_eq!(message.unwrap().id(), parse_id("2:1"));
+        }
+    }
 }
 
 #[tokio::test]

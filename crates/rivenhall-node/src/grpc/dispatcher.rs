@@ -16,6 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use super::TARGET_RESPONSE_BYTES;
 use super::deliveries::{ResponseBuilder, View};
 use super::matcher::{EntryId, Matcher, ScanId};
+use super::reads::limit_read_time;
 use crate::supervisor::Supervisor;
 
 /// This many subscriptions advance their cursors per interval: each of 2,000 once in 4 s.
@@ -149,8 +150,20 @@ impl Dispatcher {
         let (store, _permit) = (self.store.clone(), self.read_permits.acquire().await);
         let read = move || {
             let mut subscription = subscription.or_else(|| store.subscribe(cursor).ok()?)?;
-            let batches = subscription.read_next(4 * TARGET_RESPONSE_BYTES).ok()?;
-            Some((subscription, batches))
+            let mut body_bytes = 0;
+            let result =
+                subscription.visit_batches(&mut limit_read_time(|batch: DeliveredBatch| {
+                    let last_sequence = batch.last_sequence;
+                    body_bytes += batch.batch.body().len();
+                    batches.push(batch);
+                    if body_bytes < 4 * TARGET_RESPONSE_BYTES {
+                        ControlFlow::Continue(())
+                    } else {
+                        ControlFlow::Break(last_sequence)
+                    }
+                }));
+            // The next read starts at a batch that failed.
+            (result.is_ok() || !batches.is_empty()).then_some((subscription, batches))
         };
         self.supervisor.spawn_blocking(read).await.ok()?
     }

@@ -3,10 +3,11 @@
 //! A read holds only a permit of the device that it waits for. An archive that does not answer
 //! therefore delays no read of the log, and neither delays a response that needs no read.
 
-use std::time::Duration;
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
-use rivenhall_storage::{StorageError, StoreReader};
+use rivenhall_storage::{BatchVisitor, DeliveredBatch, StorageError, StoreReader};
 use tokio::time::timeout;
 use tonic::Status;
 use tracing::error;
@@ -18,6 +19,23 @@ use super::service::NodeService;
 
 /// After this wait for earlier reads of the archive, another node is likely to answer sooner.
 const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A client leaves a node that stays silent, which discards its read.
+const MAX_READ_TIME: Duration = Duration::from_millis(250);
+
+/// Ends the read with the first batch after [`MAX_READ_TIME`].
+pub(super) fn limit_read_time(mut visit: impl BatchVisitor) -> impl BatchVisitor {
+    let started_at = Instant::now();
+    move |batch: DeliveredBatch| {
+        let last_sequence = batch.last_sequence;
+        visit(batch)?;
+        if started_at.elapsed() < MAX_READ_TIME {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(last_sequence)
+        }
+    }
+}
 
 pub(super) trait Read<T>:
     FnMut(&StoreReader) -> Result<T, StorageError> + Send + 'static

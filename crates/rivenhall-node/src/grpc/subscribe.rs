@@ -19,7 +19,7 @@ use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
 use super::filter_budget::FilterBudget;
 use super::lag_probe::LagProbe;
-use super::reads::read_filtered;
+use super::reads::{limit_read_time, read_filtered};
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
@@ -210,7 +210,9 @@ impl SubscribeStream {
             let subscription = opened.as_mut().expect("the store has delivered the cursor");
             subscription.set_reader(store.clone());
             let mut builder = ResponseBuilder::new(&view, max_bytes, max_body_bytes);
-            match subscription.visit_batches(&mut |batch| builder.append_batch(batch)) {
+            let result = subscription
+                .visit_batches(&mut limit_read_time(|batch| builder.append_batch(batch)));
+            match result {
                 Err(error) if builder.is_empty() => Err(error),
                 // The next response starts at a batch that failed, and reports the error.
                 _ => Ok((opened.take().expect("it is open"), builder.encode_frame(&response))),
