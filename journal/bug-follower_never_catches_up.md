@@ -34,5 +34,25 @@ batches instead of 13. Both were seen failing. The second passes without the fir
 
 **Cost.** Such a start downloads the uncertified batches again. A follower with a short lag uses more of its existing window for ranges.
 
-**Still open.** A model found that the simulator test depends on its seed, 0. With the seeds 1 to 5, the backlog after 28 s is 235, 273, 145, 223
-and 12 batches, against a limit of 50. No fix was attempted. `distant_followers_catch_up_with_other_seeds` is expected to fail.
+## Third cause: one peer got most ranges
+
+A model found that the simulator test depended on its seed, 0. With the seeds 1 to 5, the backlog after 28 s was 235, 273, 145, 223
+and 12 batches, against a limit of 50.
+
+**Cause.** The scheduler assumed that a peer sends 25 MB/s at any distance, and charged every connection without a feed one more round trip.
+So the first eight ranges of each window went to one peer, whose connection carries 12.7 MB/s, and later ranges could not be delivered before
+them. That peer's responses took 2 s, and the others' 330 ms. Its queue counted as this node's own congestion, so it was not penalized.
+
+**Fix.** The choice of a peer adds one round trip for each 4 MiB that is already requested from it.
+
+| Backlog after 28 s | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| No extra round trip for bulk requests | 10 | 9, but 94 a second earlier | 12 | 12 |
+| The same only while others are outstanding | 12 | 118 | 11 | 11 |
+| **A round trip per 4 MiB** | 13 | 10 | 14 | 11 |
+
+**Test.** `distant_followers_catch_up_with_other_seeds` failed before, and is no longer expected to. With the seeds 0 to 12, the backlog stays
+below 50 from second 14 to 21 on. With four of them it first pauses near 100 for 3 to 5 s. In the one that was traced, a follower
+used single fetches until it was far enough behind for ranges again.
+
+**Cost.** A backlog uses connections in slow start sooner. The limit is an estimate: with larger TCP buffers, requests are spread earlier than necessary.

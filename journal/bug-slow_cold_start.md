@@ -7,7 +7,8 @@ a limit of 655 ms. Each batch then crosses regions 4.2 times. Nothing is lost.
 
 **Cause.** Not the slow disk of that test: the earlier runs without it took as long to settle. The load fills half of a connection's window.
 
-**Attempt.** The fix of [follower_never_catches_up](bug-follower_never_catches_up.md) came from this case. The figure above is with it.
+**Attempt.** The fix of [follower_never_catches_up](bug-follower_never_catches_up.md) came from this case. The figure above is with its first two changes.
+With the third, and with [reports through other peers](bug-region_cut_withholds_receipt.md), the same seed has 2,770 ms and 5.3 copies.
 
 **Test.** `distant_sender_of_20_mb_per_second_settles_beside_a_slow_disk` is expected to fail. It has the workload that
 `node_with_a_tenth_of_the_needed_disk_speed_delays_no_other` had before it was spread over all senders.

@@ -13,6 +13,10 @@ const LOAD_BYTES_PER_SECOND: u32 = 30_000_000;
 const DURATION_SECONDS: u64 = 7;
 /// From each of these seconds on, a slow node can receive this percentage of the load.
 const CAPACITY_PERCENTAGES: [(u64, u32); 2] = [(1, 40), (2, 130)];
+/// The p99 without a queue, until every node has delivered but not yet confirmed a message.
+const DELIVERY_LATENCY: Duration = Duration::from_millis(107);
+/// B9: one network delay.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(40);
 
 fn create_run(slow_nodes: &[u16]) -> LatencyRun {
     let regions = Vec::from_iter((0..NODE_COUNT).map(|node| usize::from(node / REGION_SIZE)));
@@ -47,8 +51,9 @@ fn assert_recovery(slow_nodes: &[u16]) {
     let last_index = DURATION_SECONDS as usize - 1;
     // Later messages of the first second are in flight when the fault starts.
     let baseline = compute_p99(completions.iter().filter(|it| it.published_at.as_millis() < 700));
+    println!("baseline {baseline:?}");
     assert!(latencies[1] > 3 * baseline, "the ingress limit caused no queue");
-    assert!(latencies[last_index] < 2 * baseline);
+    assert!(latencies[last_index] < 2 * DELIVERY_LATENCY + CONFIRMATION_DELAY);
     assert!(copy_counts[last_index] < f64::from(NODE_COUNT));
 }
 
@@ -96,9 +101,8 @@ fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
     assert_distant_followers_catch_up(0);
 }
 
-/// The known issue `follower_never_catches_up`.
+/// One connection carries no more than one fetch does, so the ranges must come from several peers.
 #[test]
-#[should_panic(expected = "the backlog exceeds one second of the load")]
 fn distant_followers_catch_up_with_other_seeds() {
     (1..=12).for_each(assert_distant_followers_catch_up);
 }

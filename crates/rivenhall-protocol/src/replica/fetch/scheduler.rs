@@ -35,6 +35,8 @@ const BUSY_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 const SERVICE_TIME: Duration = Duration::from_millis(5);
 /// What a peer can serve beside its live work: about 0.2 cores.
 const SERVICE_BYTES_PER_SECOND: u32 = 25 << 20;
+/// What one connection carries per round trip: Linux's largest send buffer, by default.
+const TCP_WINDOW_BYTES: usize = 4 << 20;
 /// Per overload level. A peer that is short of CPU serves a backlog only if all others are busy.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 /// Load counts for less than this, so that no busy peer ranks below one with a penalty.
@@ -79,11 +81,14 @@ impl Source {
         self.requests.len() == MAX_REQUESTS_PER_PEER
     }
 
+    fn count_requested_bytes(&self) -> usize {
+        self.requests.values().map(|it| it.size_bytes).sum()
+    }
+
     /// How long the outstanding requests and one more of `size_bytes` would take the peer.
     fn estimate_load(&self, size_bytes: usize, overload_level: u8, is_bulk: bool) -> Duration {
         let level = u32::from(overload_level.min(4));
-        let total_bytes =
-            size_bytes + self.requests.values().map(|it| it.size_bytes).sum::<usize>();
+        let total_bytes = size_bytes + self.count_requested_bytes();
         let duration = SERVICE_TIME * (self.requests.len() as u32 + 1)
             + Duration::from_secs(total_bytes as u64) / SERVICE_BYTES_PER_SECOND
             + OVERLOAD_DELAY * level * u32::from(is_bulk);
@@ -203,6 +208,7 @@ impl Scheduler {
             let source = &self.sources[peer.index()];
             let round_trip_count = 1
                 + u32::from(peers.topology.is_idle_connection(peer))
+                + (source.count_requested_bytes() / TCP_WINDOW_BYTES) as u32
                 + u32::from(source.is_busy());
             let load = source.estimate_load(size_bytes, peers[peer].overload_level, is_bulk);
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
