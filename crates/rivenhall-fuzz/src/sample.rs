@@ -83,6 +83,10 @@ pub(crate) fn record_retention() -> RetentionSample {
 
 fn record_sample() -> Sample {
     let mut cluster = Cluster::start(|id, disk| Node::start(id, disk).unwrap());
+    // D3: an unnamed producer needs no reservation, so both siblings send this message.
+    for sender in [RECEIVER, LIAR] {
+        cluster.submit_message(sender, SessionId(0), ProducerName::new_unnamed(1, [0; 16]), 1);
+    }
     for number in 1..=4 {
         cluster.publish_message(&[RECEIVER, LIAR, NodeId(2)], number);
     }
@@ -179,17 +183,25 @@ impl Cluster {
         for &sender in senders {
             // D6: the liar would otherwise leave these numbers to its sibling, and send no batch.
             let producer = if sender == LIAR { "payments" } else { "orders" };
-            let (producer, after) = (producer.parse().unwrap(), Cursor::default());
-            let timeout = Duration::from_secs(60);
-            let mut builder =
-                SubmissionBuilder::new(&COMMITTEE, sender, producer, number, after, timeout)
-                    .unwrap();
-            let requirement = (number > 1).then(|| "firm-1/orders/1".parse().unwrap());
-            builder.push("settlement.order", Vec::from_iter(requirement), b"payload").unwrap();
-            let replica = &mut self.nodes[sender.index()].replica;
-            replica.handle_submission(SessionId(number), builder.finish().unwrap());
+            self.submit_message(sender, SessionId(number), producer.parse().unwrap(), number);
         }
         self.run_steps(4);
+    }
+
+    fn submit_message(
+        &mut self,
+        sender: NodeId,
+        session: SessionId,
+        producer: ProducerName,
+        number: u64,
+    ) {
+        let (after, timeout) = (Cursor::default(), Duration::from_secs(60));
+        let mut builder =
+            SubmissionBuilder::new(&COMMITTEE, sender, producer, number, after, timeout).unwrap();
+        let requirement = (number > 1).then(|| "firm-1/orders/1".parse().unwrap());
+        builder.push("settlement.order", Vec::from_iter(requirement), b"payload").unwrap();
+        let replica = &mut self.nodes[sender.index()].replica;
+        replica.handle_submission(session, builder.finish().unwrap());
     }
 
     fn run_steps(&mut self, step_count: usize) {

@@ -255,6 +255,13 @@ mod tests {
     }
 
     #[test]
+    fn seeds_include_a_delivery_with_duplicates() {
+        let has_duplicates =
+            |record: &Record| matches!(record, Record::Delivery(it) if !it.duplicates.is_empty());
+        assert!(SAMPLE.records.iter().any(has_duplicates));
+    }
+
+    #[test]
     fn seeds_include_every_kind_of_frame() {
         let tags: BTreeSet<_> = SAMPLE.frames.iter().map(|sent| sent.frame[0]).collect();
         // A known tag alone is a truncated frame.

@@ -54,6 +54,18 @@ fn starved_node_gives_up_relaying_before_it_falls_behind() {
     assert!(latencies_ms[5] - CONFIRMATION_MS < (baseline.as_millis() - CONFIRMATION_MS) * 5 / 4);
 }
 
+/// The peak and the length of the queue depend on the seed. With these, it is highest or longest.
+#[test]
+fn starved_node_stays_current_once_its_queue_has_drained() {
+    for seed in [2, 4, 5] {
+        let mut run = create_run(20, &[(1, 1.15)]);
+        run.coalition.seed = seed;
+        let (latencies_ms, copy_count) = measure_seconds(&run);
+        let is_settled = latencies_ms[10..].iter().all(|&it| it < 200 + CONFIRMATION_MS);
+        assert!(is_settled && copy_count < 1.05, "seed {seed}");
+    }
+}
+
 /// Three seconds at half of the needed CPU leave a backlog that takes 1.5 s at twice as much.
 #[test]
 fn node_that_fell_behind_gains_at_the_rate_of_its_spare_cpu() {

@@ -94,6 +94,13 @@ fn g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks() {
     // B9: above what `ABSENT` has reported, node 1 has the reports of only one peer.
     assert_eq!(read_retained(&cluster, NodeId(0)), expected);
     assert_eq!(read_retained(&cluster, NodeId(1)), expected[..30]);
+    // The second report comes from `ABSENT`, which gets the messages only from the new disks.
+    cluster.reconnect_node();
+    cluster.blocked_link = Some((LIAR, ABSENT));
+    run_for(&mut cluster, 15);
+    for node in [0, 1].map(NodeId) {
+        assert_eq!(read_retained(&cluster, node), expected, "node {node}");
+    }
 }
 
 #[test]
