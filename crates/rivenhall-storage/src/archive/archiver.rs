@@ -63,8 +63,8 @@ impl Archiver {
         let store = &reader.store;
         let saved = LayoutFile::recover_file(store)?;
         // Without a layout file, an earlier release may have recovered while the archive was failing.
-        let has_recovered =
-            !context.archived.is_empty() && store.catalog.read().progress.has_snapshot();
+        let has_recovered = context.archived.iter().any(|it| it.0 > 0)
+            && store.catalog.read().progress.has_snapshot();
         let is_provisional = !context.is_adopting
             && (context.is_recovering
                 || saved.as_ref().map_or(has_recovered, |it| it.is_provisional));

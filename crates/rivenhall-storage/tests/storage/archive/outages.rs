@@ -464,6 +464,39 @@ fn g3_outdated_copy_is_refused_if_it_answers_only_after_the_recovery() {
 }
 
 #[test]
+fn g3_archive_that_is_mounted_after_deletions_must_reach_the_log() {
+    let mut cluster =
+        Cluster::with_options(|node| if node == NODE { OPTIONS } else { SMALL_OPTIONS });
+    let archive = FaultyArchive::default();
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.archive_rounds(2);
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    archive.start_fault(Fault::Unmounted);
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.archive_rounds(4);
+    archive.clear_fault();
+    cluster.publish_rounds(1);
+    cluster.run_idle_steps();
+    assert!(cluster.get_archive_status(0).error.unwrap().contains("--adopt-archive"));
+    assert_eq!(cluster.reader().get_earliest_cursor(), Cursor::default());
+}
+
+#[test]
+fn g3_archive_that_is_added_after_a_snapshot_may_fail_at_its_first_start() {
+    let (mut cluster, archive) = (Cluster::with_traffic(OPTIONS, 20), MemoryArchive::default());
+    cluster.delete_history();
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    cluster.reopen_node(NODE, None);
+    cluster.publish_rounds(1);
+    archive.fail_after_requests(0);
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(1);
+    archive.clear_faults();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_archived();
+}
+
+#[test]
 fn g3_rejoin_after_a_recovery_continues_the_archive() {
     let (mut cluster, archive) = (Cluster::new(OPTIONS), FaultyArchive::default());
     cluster.nodes[0].file_system = MemoryFileSystem::new();
