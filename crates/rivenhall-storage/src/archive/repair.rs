@@ -104,11 +104,17 @@ impl Repairer {
         for id in archive.list_missing_patches() {
             if let Some(patch) = create_patch(reader, id) {
                 patches.push(patch);
-            } else if archive.damage.has_failed(id)
-                && self.unreadable.insert(id)
-                && is_readable(archive, reader, id)?
-            {
-                archive.damage.retain(|&damaged| damaged != id);
+                continue;
+            }
+            let layout = archive.get_layout()?;
+            let has_copies =
+                layout.list_holding_generations(id.chain, |it| it.height >= id.height).count() > 1;
+            if (has_copies || archive.damage.has_failed(id)) && self.unreadable.insert(id) {
+                if is_readable(archive, reader, id)? {
+                    archive.damage.retain(|&damaged| damaged != id);
+                } else if has_copies {
+                    patches.extend(archive.find_intact_copy(reader, id)?);
+                }
             }
         }
         for patch in patches {
@@ -117,6 +123,26 @@ impl Repairer {
             archive.unwritten_patches.lock().remove(&patch.id());
         }
         Ok(())
+    }
+}
+
+impl Archive {
+    /// The batch and its certificate from the newest generation in which they are intact.
+    pub(crate) fn find_intact_copy(
+        &self,
+        reader: &StoreReader,
+        id: BatchId,
+    ) -> Result<Option<Patch>> {
+        let is_reached = |chain: ChainProgress| chain.height >= id.height;
+        for generation in self.get_layout()?.list_holding_generations(id.chain, is_reached) {
+            let result = self.find_delivery_in(generation, id.chain, is_reached).and_then(
+                |(chunk, delivery)| reader.open_delivery_in(Some(chunk), delivery).create_patch(),
+            );
+            if let Some(patch) = ignore_lost(result)?.flatten() {
+                return Ok(Some(patch));
+            }
+        }
+        Ok(None)
     }
 }
 

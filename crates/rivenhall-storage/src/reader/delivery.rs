@@ -11,7 +11,7 @@ use rivenhall_protocol::{
 
 use super::{StoreReader, StoredBatch};
 use crate::archive::{Archive, Chunk};
-use crate::error::{Result, StorageError, ignore_lost};
+use crate::error::{Result, StorageError};
 use crate::scan::decode_record;
 use crate::segment::Extent;
 use crate::summary::ChainProgress;
@@ -76,8 +76,7 @@ impl StoreReader {
         if !self.store.archive.get().is_some_and(|archive| archive.may_hold(id)) {
             return Ok(None);
         }
-        let delivery = self.locate_archived(id.chain, |chain| chain.height >= id.height);
-        Ok(ignore_lost(delivery.and_then(|delivery| delivery.create_patch()))?.flatten())
+        self.get_archive()?.find_intact_copy(self, id)
     }
 
     /// Reads from the disk, never from a cache.

@@ -934,6 +934,33 @@ fn parts_that_return_are_readable_at_once_and_no_longer_count_as_damaged() {
 }
 
 #[test]
+fn g3_older_generation_repairs_a_newer_one() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.publish_rounds(3);
+    cluster.run_until_archived();
+    let (older_parts, end) = (read_objects(&archive, "/parts/"), cluster.published.clone());
+    cluster.nodes[0].file_system = MemoryFileSystem::new();
+    for node in cluster.committee.node_ids() {
+        cluster.nodes[node.index()].options = OPTIONS;
+        cluster.reopen_node(node, (node == NODE).then_some(&archive));
+        cluster.run_until_ready();
+        cluster.run_idle_steps();
+    }
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+
+    remove_objects(&archive, "/parts/");
+    archive.put_objects(&older_parts).unwrap();
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until(|it| {
+        let subscription = it.reader().subscribe_until(Cursor::default(), Some(&end));
+        (subscription.and_then(|it| read_visible_ids(&mut it.unwrap())))
+            .is_ok_and(|ids| ids.len() == 3 * 4 * 3)
+    });
+}
+
+#[test]
 fn history_before_a_gap_is_served_up_to_the_gap() {
     let (mut cluster, archive) = create_cluster();
     cluster.publish_rounds(3);
