@@ -215,8 +215,9 @@ The other runs used the code of d3974c1, with one added line of diagnostic outpu
 | 0 to 999 and the regressions, with no counter at zero | 1,042 | Seed 100 exceeded the 300 s of wall-clock time at about a tenth of a core. Alone, it passed in 37 s of user time. |
 | From 51000000000 | 5,360 | Seed 51000004753 failed. |
 
-Seed 51000004753 is **not fixed**, and so is not among the regressions. The upload of the first chunk's second index copy was corrupted, and the node
-noticed. Before it had retried, `damage_object` damaged the first copy. It means to spare an index without a second copy, but checks only
-that the key exists. The archiver then asked for `--adopt-archive`, as [documented](../docs/archive.md) for an index that has lost both copies, and the
-check does not expect that error. The upload had not succeeded, so by reasoning nothing was released or lost. Either the fault should require an intact
-second copy, or the archiver could upload such a chunk again under the next number.
+Seed 51000004753 showed a mistake in the fault model. The upload of the first chunk's second index copy was corrupted, and the node
+noticed. Before it had retried, `damage_object` damaged the first copy. It meant to spare an index without a second copy, but checked only
+that the key existed. The archiver then asked for `--adopt-archive`, as [documented](../docs/archive.md) for an index that has lost both copies, and the
+check does not expect that error. The upload had not succeeded, so by reasoning nothing was released or lost. The fault now requires an intact
+second copy. The archiver is right not to skip such a chunk: after a restore, it looks like one that the lost disk has released. The seed is not among the
+regressions, because later changes have altered its run, and it already passed before this correction.

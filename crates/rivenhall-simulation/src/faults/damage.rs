@@ -28,13 +28,13 @@ pub(super) fn flip_bit(world: &mut World) -> Option<()> {
     Some(())
 }
 
-/// Damages or removes one object. The copy of an index is spared, as nothing else could restore it.
+/// Damages or removes one object. One intact copy of each index stays, as nothing else could restore it.
 pub(super) fn damage_object(world: &mut World) -> Option<()> {
     let index = draw_machine(world);
     let objects = world.get_archive(index)?.objects.clone();
     let (keys, directory) = (objects.list_keys(), format!("/node-{index}/"));
     let is_eligible = |key: &&String| match key.rsplit_once('.') {
-        Some((stem, suffix)) => suffix == "index" && keys.contains(&format!("{stem}.copy")),
+        Some((stem, suffix)) => suffix == "index" && objects.is_intact(&format!("{stem}.copy")),
         None => true,
     };
     let eligible =

@@ -59,6 +59,12 @@ impl MemoryArchive {
         self.0.lock().objects.keys().cloned().collect()
     }
 
+    /// Whether the object exists and matches its checksum. Parts have none.
+    pub fn is_intact(&self, key: &str) -> bool {
+        (self.0.lock().objects.get(key))
+            .is_some_and(|it| matches!(decode_body(key, it), Ok(Some(_))))
+    }
+
     /// `bit_offset` wraps at the end of the object.
     pub fn flip_bit(&self, key: &str, bit_offset: u64) {
         if let Some(content) = self.0.lock().objects.get_mut(key) {
