@@ -36,6 +36,7 @@ RULE_DETECTORS = [
     "protocol ::{rule}_",
     "storage ::{rule}_ lookups:: subscriptions::",
     "protocol --skip encodings::",
+    "storage archive::",
     SIMULATOR,
 ]
 
