@@ -125,15 +125,17 @@ async fn server_that_never_answers_delays_neither_clients_nor_shutdown() {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let workspace =
         generate_workspace(&format_s3_table(listener.local_addr().unwrap().port())).await;
-    let mut cluster = Cluster::start_in(workspace).await;
-    let _connection = listener.accept().await.unwrap();
-    cluster.publish("node-0", "", "order").await.expect_success();
-    cluster.read_messages(0, "", 1).await;
-    cluster
+    // `dev` would kill a node whose shutdown hangs, and still succeed.
+    let mut nodes = Vec::from_iter((0..NODE_COUNT).map(|node| workspace.spawn_node(node)));
+    workspace.wait_for_status(0, "ready", true).await;
+    let _connection = run_with_timeout(listener.accept()).await.unwrap();
+    workspace.publish("node-0", "", "order").await.expect_success();
+    workspace.read_messages(0, "", 1).await;
+    workspace
         .wait_until_status(0, |it| it["archive"]["pending_batch_count"].as_u64() > Some(0))
         .await;
-    cluster.dev.send_signal(Signal::TERM);
-    cluster.dev.wait_for_exit().await.expect_success();
+    nodes[0].send_signal(Signal::TERM);
+    nodes[0].wait_for_exit().await.expect_success();
 }
 
 #[tokio::test]
