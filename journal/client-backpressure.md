@@ -76,3 +76,4 @@ blocking thread, and those would have filled the pool that reads the log.
 
 The test replaces a directory's parts with FIFOs. The older test with a server that never answers had failed once without a
 saved log. It passed 96 of 96 runs on the unchanged code, eight at a time on four overloaded cores, so the cause is unknown.
+A second search passed 40 of 40 runs at a load average near 60 on 8 cores, and found no cause either.

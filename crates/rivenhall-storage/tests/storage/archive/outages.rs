@@ -252,6 +252,10 @@ fn inject_at_each_request(fault: Fault) {
         cluster.archive_rounds(0);
         assert_eq!(check_answers(cluster.reader(), &prefix, &retry), 0);
         cluster.assert_history_is_complete();
+        for retry in list_retries(&cluster) {
+            let (receipts, refusal) = cluster.reader().resolve_comparison(&retry).unwrap();
+            assert_eq!((receipts.len(), refusal), (retry.fingerprints.len(), None));
+        }
         assert!(
             read_objects(&archive.objects, "/chunks/").starts_with(&indexes),
             "an index has changed"
