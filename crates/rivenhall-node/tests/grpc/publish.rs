@@ -214,6 +214,25 @@ async fn expired_unnamed_producer_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_restarts_without_a_quorum_returns_the_original_receipts() {
+    let (mut cluster, client) = start_quorum().await;
+    publish_all(&client, [create_request("orders", 1..=2)]).await.assert_certified(1..=2);
+    for node in 0..3 {
+        cluster.stop_node(node).await;
+    }
+    cluster.start_node(0).await;
+    let client = cluster.connect_client(0).await;
+    publish_all(&client, [create_request("orders", 1..=2)]).await.assert_certified(1..=2);
+
+    let mut conflicting = create_request("orders", 1..=1);
+    conflicting.messages[0].payload = "other".into();
+    let call = publish_all(&client, [conflicting]).await;
+    call.assert_refused(RefusalReason::Recovering, (1, 1), "cannot confirm");
+    let call = publish_all(&client, [create_request("orders", 3..=3)]).await;
+    call.assert_refused(RefusalReason::NoQuorum, (3, 3), "quorum");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_without_quorum_refuses_and_ends_the_stream() {
     let mut cluster = Cluster::generate();
     cluster.start_node(0).await;

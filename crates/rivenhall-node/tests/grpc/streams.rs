@@ -122,7 +122,10 @@ impl PublishCall {
         assert_contains(&refusal.description, text);
         assert_eq!(refusal.reason(), reason);
         assert_eq!((refusal.first_producer_sequence, refusal.next_producer_sequence), numbers);
-        let is_temporary = matches!(reason, RefusalReason::Overloaded | RefusalReason::NoQuorum);
+        let is_temporary = matches!(
+            reason,
+            RefusalReason::Overloaded | RefusalReason::NoQuorum | RefusalReason::Recovering
+        );
         assert_eq!(refusal.retry_delay_ms.is_some(), is_temporary);
     }
 }

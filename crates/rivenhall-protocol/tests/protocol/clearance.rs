@@ -442,15 +442,29 @@ fn d6_lagging_node_names_no_next_number_that_has_a_receipt() {
 }
 
 #[test]
-fn s2_recovering_node_without_a_quorum_compares_no_retry() {
-    let mut cluster = Cluster::new(&Fixture::new());
-    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
-    cluster.run_for(STEP);
-    let node = &mut cluster.nodes[0];
-    node.restore_disk(usize::MAX, true);
-    (1..4).for_each(|peer| node.replica.handle_disconnected(NodeId(peer)));
-    node.submit_numbers(2, 1..=1, "other");
-    assert!(matches!(node.take_events(2)[..], [SessionEvent::Refused(_)]));
+fn s2_restarted_node_without_a_quorum_compares_a_retry_and_names_no_next_number() {
+    for (nodes_per_firm, is_loss_known) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut cluster = Cluster::new(&Fixture::with_firms(4, nodes_per_firm));
+        cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+        cluster.run_for(STEP);
+        let node = &mut cluster.nodes[0];
+        node.restore_disk(usize::MAX, is_loss_known);
+        (1..4).for_each(|peer| node.replica.handle_disconnected(NodeId(peer)));
+        node.submit_numbers(2, 1..=2, "a");
+        node.run_for(2 * SECOND);
+        let events = node.take_events(2);
+        let [SessionEvent::Compare(comparison)] = &events[..] else { panic!("got {events:?}") };
+        assert_eq!(comparison.next_number, Comparison::UNCONFIRMED_NUMBER);
+        let conflict =
+            RefusalReason::SequenceConflict { producer: comparison.producer.clone(), number: 1 };
+        assert_eq!(comparison.to_refusal(1, conflict).reason, RefusalReason::NumberUnconfirmed);
+
+        node.replica.resume_session(SessionId(2));
+        node.run_for(STEP);
+        let reason = RefusalReason::NoQuorum { reachable_count: 1, quorum: 3 };
+        let refusal = Refusal { first_number: 2, next_number: 2, reason };
+        assert_eq!(node.take_events(2), [SessionEvent::Refused(refusal)]);
+    }
 }
 
 #[test]

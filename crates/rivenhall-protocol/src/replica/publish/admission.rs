@@ -107,6 +107,10 @@ impl<'a> Draft<'a> {
         self.state
     }
 
+    pub(crate) fn is_log_complete(&self) -> bool {
+        self.is_log_complete
+    }
+
     pub(crate) fn outage(&self) -> Option<&RefusalReason> {
         self.outage.as_ref()
     }
@@ -119,14 +123,16 @@ impl<'a> Draft<'a> {
     /// `is_cleared` says whether D6 allows the submission's first number.
     pub(crate) fn decide(&mut self, submission: &mut Submission, is_cleared: bool) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
+        if self.count_delivered(submission) > 0 {
+            return Decision::Compare;
+        }
         // S2: the log may lack the producer's numbers.
         if let Some(reason) = self.outage.as_ref().filter(|_| !self.is_log_complete) {
             return Decision::Refuse(reason.clone());
         }
         let next_number = self.get_next_number(producer);
         if *first_number < next_number {
-            let is_delivered = self.count_delivered(submission) > 0;
-            return if is_delivered { Decision::Compare } else { Decision::AwaitOriginal };
+            return Decision::AwaitOriginal;
         }
         let expiry_unix_ms = self.state.producer_expiry_unix_ms();
         // S6: this value marks a closed chain. A client would adopt it as its producer's creation time.

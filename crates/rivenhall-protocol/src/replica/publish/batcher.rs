@@ -558,6 +558,7 @@ impl Batcher {
             Some(Pause::Event(event)) => {
                 if let (SessionEvent::Compare(_), Some(clearance)) =
                     (&event, &mut session.clearance)
+                    && self.is_log_complete
                 {
                     self.check_sender.request_lease(now, id, clearance, draft.state());
                 }
@@ -575,7 +576,8 @@ impl Batcher {
             }
             None => {}
         }
-        if let Some(clearance) = &mut session.clearance {
+        // S2: a check counts this node, which may have forgotten acks and yields.
+        if let Some(clearance) = session.clearance.as_mut().filter(|_| self.is_log_complete) {
             self.check_sender.request_clearance(now, id, clearance, draft.state());
         }
         let size_bytes = old_bytes - session.queued_bytes();

@@ -151,8 +151,9 @@ impl Session {
             let size_bytes = submission.size_bytes();
             let is_cleared =
                 self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
-            let is_confirmed =
-                is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed);
+            // S2: an incomplete log proves a receipt, but neither a conflict nor a free number.
+            let is_confirmed = draft.is_log_complete()
+                && (is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed));
             self.clearance_wait_start.take_if(|_| is_cleared);
             let reason = match draft.decide(submission, is_cleared) {
                 Decision::Admit(admitted) => {
@@ -164,11 +165,11 @@ impl Session {
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count > 0 => return None,
                 Decision::Compare => {
-                    let has_quorum =
-                        !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
+                    let can_check = draft.is_log_complete()
+                        && !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
                     let deadline =
                         *self.clearance_wait_start.get_or_insert(now) + CONFIRMATION_TIMEOUT;
-                    if is_confirmed || now >= deadline || !has_quorum {
+                    if is_confirmed || now >= deadline || !can_check {
                         let comparison = self.start_comparison(draft, is_confirmed);
                         return Some(Pause::Event(SessionEvent::Compare(comparison)));
                     }
