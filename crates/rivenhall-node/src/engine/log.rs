@@ -103,8 +103,11 @@ impl LogThread {
     pub(crate) fn run(self) -> Result<()> {
         let Self { mut writer, mut writes, progress, deliveries, mut stage_trace, metrics } = self;
         while let Some(mut records) = receive_merged_write(&mut writes) {
-            let has_delivery = (records.iter())
-                .any(|(_, record)| matches!(record, Record::Confirmation(_) | Record::Skip(_)));
+            let has_delivery = records.iter().any(|(_, record)| match record {
+                // D4: an empty batch gets no confirmation, and a bounded subscription may wait for it.
+                Record::Delivery(delivery) => delivery.message_count == 0,
+                record => matches!(record, Record::Confirmation(_) | Record::Skip(_)),
+            });
             let sampled_steps = stage_trace.sample_records(&records);
             let started_at = Instant::now();
             while let Err(error) = writer.commit(std::mem::take(&mut records)) {

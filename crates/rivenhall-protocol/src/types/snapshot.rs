@@ -206,7 +206,7 @@ impl SnapshotHeaders {
         Ok(headers)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &SignedHeader> + Clone {
+    pub fn iter(&self) -> impl Iterator<Item = &SignedHeader> + Clone {
         self.0.iter().flatten()
     }
 

@@ -94,6 +94,22 @@ impl History for HistoryReader<'_> {
 }
 
 impl HistoryReader<'_> {
+    /// Like [`History::load_signed_header`], but also finds a chain's last deleted header in the base.
+    pub(crate) fn load_retained_header(
+        &self,
+        chain: NodeId,
+        height: Height,
+    ) -> Result<SignedHeader> {
+        self.load_signed_header(chain, height).or_else(|error| {
+            let headers = self.reader.store.read_base()?.snapshot.headers;
+            headers
+                .iter()
+                .find(|it| (it.sender, it.height) == (chain, height))
+                .cloned()
+                .ok_or(error)
+        })
+    }
+
     fn find_in_files<T>(
         &self,
         chain: NodeId,

@@ -11,14 +11,16 @@ use rivenhall_protocol::{
     Cursor, Delivery, DuplicateRun, Header, MessageId, NodeId, ProducerKey, Sequence,
 };
 
+use super::copy_horizon::CopyHorizons;
 use super::subscription::{count_covered, get_last_id, to_range};
 use super::{StoreReader, StoredBatch, StoredDelivery, Subscription};
 use crate::error::{Result, StorageError, ignore_deleted};
 
 /// The duplicates that the end covers while it does not cover their originals.
 pub(super) struct LateCopies {
-    /// What the node had delivered before the search.
+    /// What the node had delivered before the search, and the horizons at that time.
     delivered: Cursor,
+    horizons: CopyHorizons,
     /// Each with the chain of its duplicates.
     runs: Vec<(NodeId, DuplicateRun)>,
 }
@@ -26,12 +28,20 @@ pub(super) struct LateCopies {
 /// What the next delivery of the local order needs before it is shown.
 pub(super) enum Precondition {
     None,
-    /// The node must deliver this entry of the end, whose chain may hold a late copy.
-    Delivery(MessageId),
-    /// [`Subscription::load_late_copies`]
-    Search,
+    /// A passed message may have an unknown late copy.
+    Copies(SearchStep),
     /// [`Subscription::is_blocked`]
     DependencyCheck,
+}
+
+/// The next step towards knowing the late copies on one chain.
+pub(super) enum SearchStep {
+    /// The chain of this entry of the end may still send one.
+    AwaitDelivery(MessageId),
+    /// [`CopyHorizons::load_horizon`]
+    LoadHorizon(NodeId),
+    /// [`Subscription::load_late_copies`]
+    LoadCopies,
 }
 
 /// The highest required number, by the first node of a firm and a producer.
@@ -48,14 +58,9 @@ impl Subscription {
                 continue;
             }
             // A later batch of `chain` cannot be shown first, so the read does not wait for one.
-            let is_known = |delivered: &Cursor| id.sender == chain || delivered.covers(id);
-            if !self.late_copies.as_ref().is_some_and(|it| is_known(&it.delivered)) {
-                let is_delivered = is_known(&self.reader.get_delivered_cursor());
-                return if is_delivered {
-                    Precondition::Search
-                } else {
-                    Precondition::Delivery(id)
-                };
+            let is_original = |node| id.sender != chain && has_passed_end(&node);
+            if let Some(step) = self.find_search_step(id, &self.cursor, is_original) {
+                return Precondition::Copies(step);
             }
         }
         match self.list_late_copies(&self.cursor).next() {
@@ -64,11 +69,41 @@ impl Subscription {
         }
     }
 
+    /// Batches are shown ahead only once every message within the reorder limit has all its copies.
+    pub(super) fn find_reorder_step(&self) -> Option<SearchStep> {
+        (self.get_end().entries().filter(|&id| !self.cursor.covers(id)))
+            .find_map(|id| self.find_search_step(id, &self.reorder_limit, |_| true))
+    }
+
+    /// `None` if the subscription knows every copy, up to `end_id` on its chain, of the messages
+    /// that `originals` covers on the chains that pass `is_original`.
+    fn find_search_step(
+        &self,
+        end_id: MessageId,
+        originals: &Cursor,
+        is_original: impl Fn(NodeId) -> bool,
+    ) -> Option<SearchStep> {
+        let (reader, chain) = (&self.reader, end_id.sender);
+        let is_known = |delivered: &Cursor, horizons: &CopyHorizons| {
+            delivered.covers(end_id)
+                || (reader.store.committee.get_firm_of(chain).iter().copied())
+                    .filter(|&sender| sender != chain && is_original(sender))
+                    .map(|sender| MessageId { sender, sequence: originals.get(sender) })
+                    .all(|id| horizons.covers(chain, id))
+        };
+        if self.late_copies.as_ref().is_some_and(|it| is_known(&it.delivered, &it.horizons)) {
+            None
+        } else if is_known(&reader.get_delivered_cursor(), &self.horizons) {
+            Some(SearchStep::LoadCopies)
+        } else if self.horizons.is_current(chain, reader) {
+            Some(SearchStep::AwaitDelivery(end_id))
+        } else {
+            Some(SearchStep::LoadHorizon(chain))
+        }
+    }
+
     pub(super) fn load_late_copies(&mut self) -> Result<()> {
         let (reader, end) = (&self.reader, self.get_end());
-        if self.late_copies.as_ref().is_some_and(|it| it.delivered.includes(end)) {
-            return Ok(());
-        }
         let (delivered, mut runs) = (reader.get_delivered_cursor(), Vec::new());
         let mut add_runs = |delivery: &Delivery| {
             for run in &delivery.duplicates {
@@ -87,24 +122,40 @@ impl Subscription {
                 reader.get_archive().and_then(|it| it.plan_replay(end, floor, add_runs)),
             )?;
         }
-        self.late_copies = Some(LateCopies { delivered, runs });
+        self.late_copies = Some(LateCopies { delivered, horizons: self.horizons.clone(), runs });
         Ok(())
     }
 
-    /// The next delivery of any chain that is not blocked. The node has delivered the whole end.
-    /// Showing a batch blocks no other, so this fails only if no order exists.
+    /// The next delivery of any chain that is within the reorder limit and not blocked.
     pub(super) fn find_unblocked<'a>(
         &self,
         reader: &'a StoreReader,
-    ) -> Result<(StoredDelivery<'a>, StoredBatch)> {
-        for id in self.get_end().entries().filter(|&id| !self.cursor.covers(id)) {
-            let delivery = reader.locate_message(id.sender, self.cursor.get(id.sender).0 + 1)?;
+    ) -> Result<Option<(StoredDelivery<'a>, StoredBatch)>> {
+        for id in self.list_next_ids().filter(|&id| self.reorder_limit.covers(id)) {
+            let delivery = reader.locate_message(id.sender, id.sequence.0)?;
             let batch = delivery.load_stored_batch()?;
             if !self.is_blocked(&delivery, &batch, true)? {
-                return Ok((delivery, batch));
+                return Ok(Some((delivery, batch)));
             }
         }
-        Err(StorageError::CyclicEnd)
+        Ok(None)
+    }
+
+    /// Every next delivery within the limit is blocked, by delivered messages alone. Showing a batch
+    /// blocks no other, so this fails only if no order exists.
+    pub(super) fn extend_reorder_limit(&mut self) -> Result<()> {
+        let delivered = self.reader.get_delivered_cursor();
+        if !self.list_next_ids().any(|id| delivered.covers(id) && !self.reorder_limit.covers(id)) {
+            return Err(StorageError::CyclicEnd);
+        }
+        self.reorder_limit = delivered;
+        Ok(())
+    }
+
+    /// The first message after the cursor, on each chain that has not reached the end.
+    fn list_next_ids(&self) -> impl Iterator<Item = MessageId> {
+        (self.get_end().entries().filter(|&id| !self.cursor.covers(id)))
+            .map(|id| MessageId { sequence: Sequence(self.cursor.get(id.sender).0 + 1), ..id })
     }
 
     /// Whether `batch`, the next of its chain, depends on a message that is still to be shown.
@@ -246,14 +297,15 @@ impl Subscription {
         })
     }
 
-    /// The deliveries with those of `sequences` that are after the cursor and within the end.
+    /// The deliveries with those of `sequences` that are after the cursor, within the end and delivered.
     fn list_unshown_deliveries(
         &self,
         chain: NodeId,
         sequences: &Range<u64>,
     ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
         let start = sequences.start.max(self.cursor.get(chain).0 + 1);
-        let end = sequences.end.min(self.get_end().get(chain).0.saturating_add(1));
+        let last = self.get_end().get(chain).min(self.reader.get_delivered_cursor().get(chain));
+        let end = sequences.end.min(last.0 + 1);
         self.reader.list_chain_deliveries(chain, start..end)
     }
 

@@ -2,6 +2,7 @@
 
 mod bounded_order;
 mod certificates;
+mod copy_horizon;
 mod delivered_batch;
 mod delivery;
 mod extract;

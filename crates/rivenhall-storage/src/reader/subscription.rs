@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
 
-use super::bounded_order::{LateCopies, Precondition};
+use super::bounded_order::{LateCopies, Precondition, SearchStep};
+use super::copy_horizon::CopyHorizons;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -21,6 +22,10 @@ pub struct Subscription {
     pub(super) end: Option<Cursor>,
     /// Loaded once per source, when the subscription has passed a message beyond the end.
     pub(super) late_copies: Option<LateCopies>,
+    pub(super) horizons: CopyHorizons,
+    /// A prefix of the log, within which batches may be shown ahead of the local order. It is fixed,
+    /// so that the horizons reach it while the log grows.
+    pub(super) reorder_limit: Cursor,
     /// The entry of the end at which a read last stopped.
     awaited_id: Option<MessageId>,
     source: Source,
@@ -73,6 +78,8 @@ impl StoreReader {
             end: until.map(|until| until.entries().chain(cursor.entries()).collect()),
             cursor,
             late_copies: None,
+            horizons: CopyHorizons::default(),
+            reorder_limit: Cursor::default(),
             awaited_id: None,
             source: Source::Unknown,
             next_index: LogIndex(0),
@@ -160,9 +167,11 @@ impl Subscription {
         &self.cursor
     }
 
-    /// An entry of the end that the node must deliver before the subscription can continue.
+    /// An entry of the end whose chain must advance before the subscription can continue.
     pub fn get_awaited_id(&self, delivered: &Cursor) -> Option<MessageId> {
-        self.awaited_id.filter(|&id| !delivered.covers(id))
+        self.awaited_id.filter(|&id| {
+            !delivered.covers(id) && self.horizons.is_current(id.sender, &self.reader)
+        })
     }
 
     /// Continues with `reader`, which must be of the same store.
@@ -388,12 +397,11 @@ impl Subscription {
         }
         let needs_check = match (self.find_precondition(delivery.chain), tier) {
             (Precondition::None, _) => false,
-            (Precondition::Delivery(id), _) => {
-                self.awaited_id = Some(id);
-                return Ok(false);
+            (Precondition::Copies(step @ SearchStep::AwaitDelivery(_)), _)
+            | (Precondition::Copies(step), Tier::Log | Tier::Archive(_)) => {
+                return self.run_search_step(step);
             }
             (_, Tier::Cache) => return Ok(false),
-            (Precondition::Search, _) => return self.load_late_copies().map(|()| true),
             (Precondition::DependencyCheck, _) => true,
         };
         let reader = &self.reader;
@@ -413,17 +421,26 @@ impl Subscription {
         Ok(self.show_batch(index, delivery.clone(), batch, visit))
     }
 
+    /// Returns false if the read ends.
+    fn run_search_step(&mut self, step: SearchStep) -> Result<bool> {
+        self.awaited_id = None;
+        match step {
+            SearchStep::AwaitDelivery(id) => self.awaited_id = Some(id),
+            SearchStep::LoadHorizon(chain) => self.horizons.load_horizon(chain, &self.reader)?,
+            SearchStep::LoadCopies => self.load_late_copies()?,
+        }
+        Ok(self.awaited_id.is_none())
+    }
+
     /// Shows one batch ahead of the blocked delivery at `index`. Returns false if the read ends.
     fn show_unblocked(&mut self, index: LogIndex, visit: &mut impl BatchVisitor) -> Result<bool> {
-        let reader = self.reader.clone();
-        let delivered = reader.get_delivered_cursor();
-        let undelivered_id = self.get_end().entries().find(|&id| !delivered.covers(id));
-        if undelivered_id.is_some() {
-            self.awaited_id = undelivered_id;
-            return Ok(false);
+        if let Some(step) = self.find_reorder_step() {
+            return self.run_search_step(step);
         }
-        self.load_late_copies()?;
-        let (delivery, batch) = self.find_unblocked(&reader)?;
+        let reader = self.reader.clone();
+        let Some((delivery, batch)) = self.find_unblocked(&reader)? else {
+            return self.extend_reorder_limit().map(|()| true);
+        };
         let continues = self.show_batch(index, Delivery::clone(&delivery).into(), batch, visit);
         let mut originals = std::mem::take(&mut self.seen_originals);
         self.add_seen_originals(&delivery, &mut originals);

@@ -15,7 +15,7 @@ use rivenhall_storage::{
     StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
 };
 
-use crate::fixture::{SMALL_OPTIONS, create_id};
+use crate::fixture::{Group, SMALL_OPTIONS, create_id};
 use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch};
 
 const SEED_COUNT: u64 = 200;
@@ -160,6 +160,35 @@ impl<'a> CheckedRead<'a> {
         Ok(self.cursor != start)
     }
 
+    fn read_available(
+        &mut self,
+        subscription: &mut Subscription,
+        reader: &StoreReader,
+        random: &mut StdRng,
+    ) -> Result<(), StorageError> {
+        while subscription.get_awaited_id(&reader.get_delivered_cursor()).is_none()
+            && self.read_response(subscription, random)?
+        {}
+        Ok(())
+    }
+
+    /// Reads from an empty store after each commit of one of `groups`.
+    fn follow_log(
+        &mut self,
+        node: NodeId,
+        groups: Vec<Group>,
+        random: &mut StdRng,
+    ) -> Result<(), StorageError> {
+        let (mut writer, reader) = create_store(node, StoreOptions::default());
+        let mut subscription = reader.subscribe_until(Cursor::default(), Some(&self.end))?.unwrap();
+        for group in groups {
+            writer.commit(group).unwrap();
+            self.read_available(&mut subscription, &reader, random)?;
+        }
+        assert_eq!(self.unshown, BTreeSet::new(), "the read has stalled");
+        Ok(())
+    }
+
     /// Moves between `readers` at random.
     fn read_to_end(
         &mut self,
@@ -223,17 +252,39 @@ fn d3_read_keeps_the_causal_order_while_the_node_is_still_delivering_its_end() {
                 _ => choose_subscriber_cursor(history, random),
             };
             let node = NodeId(random.random_range(0..5));
-            let (mut writer, reader) = create_store(node, StoreOptions::default());
-            let mut subscription =
-                reader.subscribe_until(Cursor::default(), Some(&end)).unwrap().unwrap();
             let mut read = CheckedRead::new(history, Cursor::default(), end);
-            for group in history.create_groups(node) {
-                writer.commit(group).unwrap();
-                while subscription.get_awaited_id(&reader.get_delivered_cursor()).is_none()
-                    && read.read_response(&mut subscription, random).unwrap()
-                {}
+            read.follow_log(node, history.create_groups(node), random).unwrap();
+        }
+    });
+}
+
+#[test]
+fn d3_read_without_an_end_for_some_senders_shows_all_their_instructions_in_causal_order() {
+    check_histories(|history, random| {
+        let mut idle_history = history.clone();
+        idle_history.append_empty_batches();
+        let readers =
+            Vec::from_iter(COMMITTEE.node_ids().map(|it| store_history(&idle_history, it)));
+        for index in 0..20 {
+            // A liar can send a copy of what its own earlier message requires, which allows no order.
+            let senders = COMMITTEE.node_ids().filter(|&it| history.liar != Some(it));
+            let senders = senders.filter(|_| random.random_bool(0.6));
+            let end = senders.map(|sender| create_id(sender.0, u64::MAX)).collect();
+            let mut read = CheckedRead::new(history, Cursor::default(), end);
+            let node = NodeId(random.random_range(0..5));
+            let result = if index % 2 == 0 {
+                read.follow_log(node, idle_history.create_groups(node), random)
+            } else {
+                let reader = &readers[node.index()];
+                let subscription = reader.subscribe_until(Cursor::default(), Some(&read.end));
+                read.read_available(&mut subscription.unwrap().unwrap(), reader, random)
+            };
+            if matches!(result, Err(StorageError::CyclicEnd)) {
+                assert!(!read.has_order());
+            } else {
+                result.unwrap();
+                assert_eq!(read.unshown, BTreeSet::new(), "the read has stalled");
             }
-            assert_eq!(read.unshown, BTreeSet::new());
         }
     });
 }

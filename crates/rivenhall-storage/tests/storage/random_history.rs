@@ -38,25 +38,28 @@ impl Instruction {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct SentBatch {
     pub(crate) batch: Arc<VerifiedBatch>,
     certificate: Arc<VerifiedCertificate>,
     pub(crate) messages: Vec<(MessageId, Instruction)>,
 }
 
+#[derive(Clone)]
 pub(crate) struct RandomHistory {
     /// In the order of their creation.
     pub(crate) batches: Vec<SentBatch>,
     /// By node, indexes into `batches`.
     orders: Vec<Vec<usize>>,
     requirements: BTreeMap<Instruction, Option<Instruction>>,
+    pub(crate) liar: Option<NodeId>,
 }
 
 impl RandomHistory {
     /// The headers of `liar` name no dependency.
     pub(crate) fn generate(random: &mut StdRng, liar: Option<NodeId>) -> Self {
         let orders = vec![Vec::new(); COMMITTEE.size()];
-        let mut history = Self { batches: Vec::new(), orders, requirements: BTreeMap::new() };
+        let mut history = Self { batches: Vec::new(), orders, requirements: BTreeMap::new(), liar };
         while history.batches.len() < 16 {
             let node = NodeId(random.random_range(0..5));
             (0..random.random_range(0..6)).for_each(|_| history.deliver_batch(node, random));
@@ -66,6 +69,17 @@ impl RandomHistory {
             (0..history.batches.len()).for_each(|_| history.deliver_batch(node, random));
         }
         history
+    }
+
+    /// D4: each node sends an empty batch that depends on every message.
+    pub(crate) fn append_empty_batches(&mut self) {
+        for node in COMMITTEE.node_ids() {
+            let mut headers = self.batches.iter().map(|it| it.batch.header());
+            let parent = headers.rfind(|it| it.sender == node);
+            let fields = HeaderFields::new_child(&COMMITTEE, node, parent, self.get_position(node));
+            self.orders.iter_mut().for_each(|order| order.push(self.batches.len()));
+            self.sign_batch(BatchBuilder::default(), fields, Vec::new());
+        }
     }
 
     pub(crate) fn list_deliveries(&self, node: NodeId) -> Vec<(MessageId, Instruction)> {
@@ -188,10 +202,19 @@ impl RandomHistory {
             known.push((id, instruction));
         }
         if !messages.is_empty() {
-            let batch = builder.sign(fields, &COMMITTEE, &create_key(node));
-            let batch = Arc::new(batch.verify(&COMMITTEE).unwrap());
-            self.batches.push(SentBatch { certificate: certify_batch(&batch), batch, messages });
+            self.sign_batch(builder, fields, messages);
         }
+    }
+
+    fn sign_batch(
+        &mut self,
+        builder: BatchBuilder,
+        fields: HeaderFields,
+        messages: Vec<(MessageId, Instruction)>,
+    ) {
+        let key = create_key(fields.sender);
+        let batch = Arc::new(builder.sign(fields, &COMMITTEE, &key).verify(&COMMITTEE).unwrap());
+        self.batches.push(SentBatch { certificate: certify_batch(&batch), batch, messages });
     }
 }
 
