@@ -66,8 +66,13 @@ impl Readiness {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        matches!(*self, Self::Ready { expires_at } if Instant::now() <= expires_at)
+        matches!(*self, Self::Ready { expires_at } if is_unexpired(expires_at))
     }
+}
+
+/// C1: whether a result of the replica that is valid until `expires_at` still holds.
+fn is_unexpired(expires_at: Instant) -> bool {
+    Instant::now() <= expires_at
 }
 
 impl fmt::Display for Readiness {
@@ -91,6 +96,7 @@ pub(super) enum Request {
         submission: Submission,
     },
     Overflow(SessionId, ProducerName, u64),
+    Probe,
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Consumer(ConsumerRequest),
 }
@@ -187,6 +193,10 @@ impl EngineHandle {
         self.inspect_replica(|replica| replica.status_view().get_status()).await
     }
 
+    pub(crate) async fn request_probe(&self) -> Result<(), EngineStopped> {
+        self.requests.send(Request::Probe).await.map_err(|_| EngineStopped)
+    }
+
     /// C1: why the node is not current, and the age of the peers' reports that it has caught up with.
     pub(crate) async fn get_freshness(
         &self,
@@ -195,7 +205,8 @@ impl EngineHandle {
             self.inspect_replica(|replica| replica.status_view().get_freshness()).await?;
         let now = self.clock_origin.elapsed();
         let lag = freshness.verified_at.map(|time| now.saturating_sub(time));
-        Ok((freshness.staleness.or((now > freshness.expires_at).then_some(Staleness::Behind)), lag))
+        let has_expired = !is_unexpired(self.clock_origin + freshness.expires_at);
+        Ok((freshness.staleness.or(has_expired.then_some(Staleness::Behind)), lag))
     }
 
     pub(crate) async fn get_dissemination_status(

@@ -236,6 +236,7 @@ impl Engine {
                 self.replica.handle_overflow(session, producer, first_number);
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
+            Request::Probe => self.replica.request_probe(),
             Request::Inspect(inspect) => inspect(&self.replica),
         }
     }

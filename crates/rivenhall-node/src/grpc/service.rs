@@ -55,6 +55,7 @@ impl NodeService {
     /// false after [`VERIFICATION_TIMEOUT`].
     async fn wait_until_verified(&self) -> Result<bool, EngineStopped> {
         let start_time = Instant::now();
+        self.engine.request_probe().await?;
         while start_time.elapsed() < VERIFICATION_TIMEOUT {
             tokio::time::sleep(VERIFICATION_POLL_INTERVAL).await;
             let elapsed = start_time.elapsed();

@@ -314,6 +314,11 @@ impl Replica {
         self.pacer.throttle.handle_subscriber_lag(lag);
     }
 
+    /// C1: reports that a client waits for [`Freshness::verified_at`] to reach the current time.
+    pub fn request_probe(&mut self) {
+        self.freshness.prober.is_requested = true;
+    }
+
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
     pub fn handle_fault(&mut self, peer: NodeId, reason: &'static str) {
         self.peers.count_fault(peer, reason);

@@ -9,7 +9,7 @@ use crate::state::DurableState;
 use crate::types::position::is_within;
 use crate::{CheckRound, Committee, Height, LogIndex, NodeId, PeerMessage, Probe};
 
-/// Up to 128 nodes. At 1,000 nodes it is 4 s.
+/// Up to 128 nodes. At 1,000 nodes it is 4 s, unless a client waits for a probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A confirmation of this age makes a node stale.
 const STALE_AGE: Duration = Duration::from_secs(5);
@@ -33,7 +33,9 @@ pub(super) struct Prober {
     due_peers: BTreeSet<NodeId>,
     /// S2: each peer's last request while this node may lack what it has delivered.
     unanswered: BTreeMap<NodeId, CheckRound>,
-    next_probe_at: Duration,
+    probed_at: Option<Duration>,
+    /// Whether a client waits for the next probe.
+    pub(super) is_requested: bool,
     /// The delivered heights after a record, until that is durable.
     sample: Option<(LogIndex, Vec<Height>)>,
     pub(super) unix_ms: Option<u64>,
@@ -83,8 +85,9 @@ impl Prober {
         outbox: &mut Outbox,
     ) {
         let committee = state.committee();
-        if now >= self.next_probe_at {
-            self.next_probe_at = now + PROBE_INTERVAL * committee.period_factor().div_ceil(2);
+        let factor = if self.is_requested { 1 } else { committee.period_factor().div_ceil(2) };
+        if self.probed_at.is_none_or(|time| now >= time + PROBE_INTERVAL * factor) {
+            (self.probed_at, self.is_requested) = (Some(now), false);
             self.due_peers.extend(connected_peers);
         }
         let round = CheckRound { nonce: self.nonce, index: now.as_micros() as u64 };

@@ -168,3 +168,18 @@ fn c1_freshness_expires_only_if_the_replica_stops_advancing() {
         assert!(freshness.expires_at <= freshness.verified_at.unwrap() + 6 * SECOND);
     }
 }
+
+#[test]
+fn c1_large_committee_probes_early_only_on_request() {
+    let mut node = Node::new(&Fixture::with_firms(400, 1), 0);
+    node.has_scripted_checks = false;
+    let count_probes = |node: &Node| {
+        let is_probe = |peer, it: &_| peer == Some(1) && matches!(it, PeerMessage::Probe(_));
+        node.filter_sent(|peer, message| is_probe(peer, message).then_some(())).len()
+    };
+    node.replica.request_probe();
+    node.run_for(600 * MILLISECOND);
+    assert_eq!(count_probes(&node), 1);
+    node.run_for(SECOND);
+    assert_eq!(count_probes(&node), 1);
+}
