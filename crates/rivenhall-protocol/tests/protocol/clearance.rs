@@ -703,3 +703,57 @@ fn d6_next_number_of_a_producer_is_the_one_that_a_publish_can_have() {
     node.submit_numbers(1, 1..=1, "c");
     assert_eq!(node.get_member(1).stored_height, Height(1));
 }
+
+#[test]
+fn d6_unnamed_producer_that_saturates_the_uplink_starves_no_check() {
+    const BATCH_TRANSFER_TIME: Duration = Duration::from_millis(100);
+    const MAX_IN_FLIGHT_COUNT: u64 = 40;
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    let (mut client, bulk_producer) =
+        (RetryingClient::new(0), ProducerName::new_unnamed(1, [1; 16]));
+    let (mut session, mut sent_count, mut receipt_count) = (1000, 0, 0);
+    let mut idle_times = [Duration::ZERO; 4];
+    for step in 0..500 {
+        let node = &mut cluster.nodes[0];
+        for event in node.take_events(session) {
+            if let SessionEvent::Refused(refusal) = event {
+                assert_eq!(refusal.reason, RefusalReason::Overloaded);
+                (session, sent_count) = (session + 1, refusal.first_number - 1);
+            }
+        }
+        if sent_count < receipt_count + MAX_IN_FLIGHT_COUNT {
+            sent_count += 1;
+            let message = create_message(bulk_producer.as_str(), sent_count, "bulk");
+            node.queue_messages(session, &[message], Cursor::default());
+            node.advance_replica();
+        }
+        let now = node.now;
+        receipt_count = node.get_member(0).delivered_sequence.0;
+        if step >= 100 && client.outcome.is_none() {
+            client.advance(&mut cluster);
+        }
+        cluster.run_with_network(STEP, |source, destination, message| {
+            if source != 0 {
+                return Some(MILLISECOND);
+            }
+            let batch_count = u32::from(matches!(message, PeerMessage::Batch(_)));
+            let idle_at = &mut idle_times[destination];
+            *idle_at = now.max(*idle_at) + batch_count * BATCH_TRANSFER_TIME;
+            Some(*idle_at - now + MILLISECOND)
+        });
+    }
+    assert!(matches!(client.outcome, Some(SessionEvent::Certified(_))), "{:?}", client.outcome);
+    assert!(receipt_count > 150, "the unnamed producer has only {receipt_count} receipts");
+}
+
+#[test]
+#[should_panic(expected = "a named producer has no receipt")]
+fn d6_check_passes_although_a_round_trip_exceeds_every_reservation() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    let mut client = RetryingClient::new(0);
+    for _ in 0..600 {
+        client.advance(&mut cluster);
+        cluster.run_with_network(STEP, |_, _, _| Some(1100 * MILLISECOND));
+    }
+    assert!(client.outcome.is_some(), "a named producer has no receipt");
+}

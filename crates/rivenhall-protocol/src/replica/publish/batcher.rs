@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Draft;
+use super::backpressure::{Backpressure, MIN_BACKLOG_AGE};
 use super::clearance::{CheckSender, Claim, Clearance};
 use super::handover::Handovers;
 use super::republisher::Republisher;
@@ -66,6 +67,7 @@ enum Answer {
 /// One session's messages in one undelivered batch.
 #[derive(Clone, Debug)]
 struct Admission {
+    admitted_at: Duration,
     height: Height,
     session: SessionId,
     client: ClientId,
@@ -87,6 +89,7 @@ pub(crate) struct Batcher {
     wait_list: WaitList,
     has_siblings: bool,
     check_sender: CheckSender,
+    backpressure: Backpressure,
     handovers: Handovers,
     republisher: Republisher,
     had_outage: bool,
@@ -521,7 +524,15 @@ impl Batcher {
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
         let mut turns = std::mem::take(&mut self.run_queue);
         turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
+        let is_suspending = self.backpressure.advance(now, &self.check_sender, draft.state());
+        let is_suspended = |batcher: &Self, turn: &Turn| {
+            is_suspending && batcher.sessions[&turn.session].1.clearance.is_none()
+        };
+        turns.sort_by_key(|turn| is_suspended(self, turn));
         for turn in turns {
+            if is_suspended(self, &turn) {
+                draft.mark_full();
+            }
             if is_in_reserve && self.get_in_flight_bytes(turn.client) > reserve_bytes {
                 draft.mark_full();
             }
@@ -562,6 +573,15 @@ impl Batcher {
                 {
                     self.check_sender.request_lease(now, id, clearance, draft.state());
                 }
+                if let (SessionEvent::Refused(refusal), Some(producer)) = (&event, producer)
+                    && refusal.reason == RefusalReason::NumberUnconfirmed
+                    && self
+                        .admissions
+                        .front()
+                        .is_some_and(|it| now >= it.admitted_at + MIN_BACKLOG_AGE)
+                {
+                    self.backpressure.handle_refusal(now, producer, &self.check_sender, state);
+                }
                 let clearance = session.clearance.as_ref();
                 self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
             }
@@ -583,11 +603,15 @@ impl Batcher {
         let size_bytes = old_bytes - session.queued_bytes();
         self.queued_bytes -= size_bytes;
         if !receipts.is_empty() {
+            if let Some(producer) = producer {
+                self.backpressure.handle_admission(producer);
+            }
             self.virtual_time = self.virtual_time.max(turn.finish_time);
             turn.finish_time = self.virtual_time + session.count_turn_bytes();
             *self.in_flight_bytes.entry(client).or_default() += size_bytes;
             let height = draft.height();
             self.admissions.push_back(Admission {
+                admitted_at: now,
                 height,
                 session: id,
                 client,

@@ -312,6 +312,8 @@ pub(super) struct CheckSender {
     sent_rounds: VecDeque<SentRound>,
     /// The siblings that have not responded since they were last asked.
     silent_siblings: BTreeSet<NodeId>,
+    /// The index of the last round that each peer has responded to, however late.
+    answered_indexes: BTreeMap<NodeId, u64>,
     lease_duration: Duration,
     renew_at: Option<Duration>,
     pub(super) reservations: Reservations,
@@ -331,12 +333,34 @@ impl CheckSender {
         self.renew_at
     }
 
+    pub(super) fn next_round_index(&self) -> u64 {
+        self.round.index
+    }
+
+    /// Whether enough peers for a check have responded to round `index` or a later one.
+    pub(super) fn has_responses_since(&self, index: u64, state: &DurableState) -> bool {
+        let has_responded = |node| self.answered_indexes.get(&node).is_some_and(|&it| it >= index);
+        has_agreement(|node| node == state.node() || has_responded(node), state)
+    }
+
+    /// Whether too few peers have responded to the rounds that can still give a reservation.
+    pub(super) fn lacks_timely_responses(&self, now: Duration, state: &DurableState) -> bool {
+        let max_age = get_reservation_duration(CheckKind::Retry, state.committee());
+        let oldest = self.sent_rounds.iter().find(|it| now < it.sent_at + max_age);
+        oldest.is_some_and(|it| {
+            now >= it.sent_at + self.lease_duration && !self.has_responses_since(it.index, state)
+        })
+    }
+
     /// Returns `None` for a response that is too old, or is for an earlier process.
     pub(super) fn accept_response(&mut self, peer: NodeId, round: CheckRound) -> Option<SentRound> {
         self.silent_siblings.remove(&peer);
+        if round.nonce != self.round.nonce {
+            return None;
+        }
+        self.answered_indexes.insert(peer, round.index);
         let round_count = self.sent_rounds.partition_point(|it| it.index <= round.index);
-        let sent_round = self.sent_rounds[round_count.checked_sub(1)?];
-        (round.nonce == self.round.nonce).then_some(sent_round)
+        Some(self.sent_rounds[round_count.checked_sub(1)?])
     }
 
     /// Starts a check if none, passed or pending, covers the session's first queued message.
