@@ -15,7 +15,7 @@ with harness.create_cluster(4, nodes_per_firm=2, start=False) as cluster:
     cluster.configure_nodes(cluster.nodes, disk_budget="256MiB")
     proxy = network.route_peers(cluster)
     cluster.start_nodes(cluster.nodes)
-    arguments = ["publish", "--subject", "order", "--producer", "payments", "--lines"]
+    arguments = ["publish", "--subject", "settlement.order", "--producer", "payments", "--lines"]
     command = harness.build_command(*arguments, "--profile", cluster.get_path(0, "client.toml"))
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
