@@ -20,4 +20,24 @@ batch that the common peer has not acked 0.5 s after the reservation's end. A ly
 | Peers refuse to ack a second content | The honest chain then holds a batch that is never certified, and needs a recovery that drops it. That batch may have other producers' messages. A lying sibling could force this at will. |
 | Subscribers skip the second content | Nodes deliver the two in different orders, so it would be a fork. |
 
+## Checking again before sending
+
+Three variants of the script ran once each on real processes:
+
+| Variant | Contents |
+|---|---|
+| Node 0 is only cut off, and never restarts | Two |
+| It restarts, and the batch's first transmission is discarded | Two |
+| The same, but it restarts with `--restored` | One |
+
+In the first, the batch leaves under a valid reservation and is delayed in the network. Every check by the sender would pass, so no rule for
+the sender closes the bug. Only the peers could refuse that batch, which is the second option above.
+
+In the second, a check after the restart would find the conflict. But the node cannot tell whether the batch and its own vote have left,
+so signing another at that height may be an equivocation (B1). It can drop the batch only with an opening from `q` other nodes' reports
+(S5), as the third variant does. Recovering after every such crash would stop the committee after a power loss of over `f` nodes.
+
+A narrower rule was not built: withhold the batch, keep acking, catch up, and open a new incarnation only after a conflict. It would
+close the second variant while `q` peers respond. It needs a chain whose acked tip its sender withholds, and a fallback without those peers.
+
 An application that stores each instruction before publishing it, and retries with that content, is not affected.
