@@ -47,7 +47,8 @@ impl<'a> StatusView<'a> {
         } else if self.is_disk_full() {
             Some(RefusalReason::DiskFull { holders: self.list_holders() })
         } else if retention.shares.is_own_firm_refused(peers, state) {
-            Some(RefusalReason::ShareExceeded { holders: self.list_holders() })
+            let objecting_peers = retention.shares.list_objecting_peers(peers).collect();
+            Some(RefusalReason::ShareExceeded { holders: self.list_holders(), objecting_peers })
         } else {
             retention.find_digest_limit(state).map(RefusalReason::LimitReached)
         }

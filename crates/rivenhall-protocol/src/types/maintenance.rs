@@ -208,6 +208,18 @@ pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
     )
 }
 
+/// G6: this node knows only its own `holders`, and not those of the peers that have sent notices.
+pub(crate) fn describe_share_remedy(holders: &[Holder], objecting_peers: &[NodeId]) -> String {
+    let peers =
+        Vec::from_iter(objecting_peers.iter().map(|peer| format!("node {peer}"))).join(", ");
+    let peer_remedy = format!("`rivenhall status` names the holders at {peers}");
+    match (holders, objecting_peers) {
+        (_, []) => describe_remedy(holders),
+        ([], _) => peer_remedy,
+        _ => format!("{}; {peer_remedy}", describe_remedy(holders)),
+    }
+}
+
 /// G5: the most that a node is known to have released.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerRelease {

@@ -8,7 +8,9 @@ use crate::crypto::Digest;
 use crate::types::consumer::CommitId;
 use crate::types::counters::Counters;
 use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
-use crate::types::maintenance::{Holder, MaintenanceRequest, RetentionStatus, describe_remedy};
+use crate::types::maintenance::{
+    Holder, MaintenanceRequest, RetentionStatus, describe_remedy, describe_share_remedy,
+};
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::query::Query;
 use crate::types::range::RangeRequest;
@@ -156,9 +158,9 @@ pub enum RefusalReason {
     DiskFull { holders: Vec<Holder> },
     #[error(
         "this firm's messages exceed its share of the disk space on too many nodes: {}",
-        describe_remedy(holders)
+        describe_share_remedy(holders, objecting_peers)
     )]
-    ShareExceeded { holders: Vec<Holder> },
+    ShareExceeded { holders: Vec<Holder>, objecting_peers: Vec<NodeId> },
     #[error("timed out waiting for message {0}, which `after` names and is not delivered")]
     MissingMessage(MessageId),
     #[error("timed out waiting for {0}, which `requires` names and is not delivered")]

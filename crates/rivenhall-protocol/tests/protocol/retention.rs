@@ -407,16 +407,19 @@ fn g5_release_below_the_stable_heights_does_not_replace_their_proof() {
 #[test]
 fn g6_notices_refuse_publishes_only_while_no_quorum_is_left_without_them() {
     let mut node = Node::new(&Fixture::new(), 0);
-    let expected = Some(RefusalReason::ShareExceeded { holders: Vec::new() });
     for (peer, is_exceeded, is_refused) in
         [(1, true, false), (1, true, false), (2, true, true), (2, false, false), (3, true, true)]
     {
         node.receive_frame(peer, &PeerMessage::ShareExceeded(is_exceeded));
-        assert_eq!(
-            node.replica.status_view().find_outage(),
-            expected.clone().filter(|_| is_refused)
-        );
+        let objecting_peers = vec![NodeId(1), NodeId(peer)];
+        let expected = RefusalReason::ShareExceeded { holders: Vec::new(), objecting_peers };
+        assert_eq!(node.replica.status_view().find_outage(), is_refused.then_some(expected));
     }
+    let text = node.replica.status_view().find_outage().unwrap().to_string();
+    assert!(
+        text.ends_with("nodes: `rivenhall status` names the holders at node 1, node 3"),
+        "{text}"
+    );
     node.run_for(6000 * MILLISECOND);
     report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES, None);
     assert_eq!(node.replica.status_view().find_outage(), None);

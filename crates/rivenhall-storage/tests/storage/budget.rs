@@ -73,13 +73,11 @@ fn ten_budgets_pass_through_and_a_restart_reads_less_than_one() {
 }
 
 fn assert_refusal_names_holder(cluster: &mut Cluster, holder: Holder) {
-    let holders = vec![holder];
-    let expected = if cluster.is_charging_firms {
-        RefusalReason::ShareExceeded { holders }
-    } else {
-        RefusalReason::DiskFull { holders }
-    };
-    assert_eq!(cluster.run_until_refusal(), expected);
+    match (cluster.run_until_refusal(), cluster.is_charging_firms) {
+        (RefusalReason::ShareExceeded { holders, .. }, true)
+        | (RefusalReason::DiskFull { holders }, false) => assert_eq!(holders, [holder]),
+        unexpected => panic!("{unexpected:?}"),
+    }
 }
 
 #[test]

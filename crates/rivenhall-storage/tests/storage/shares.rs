@@ -107,9 +107,11 @@ fn g6_honest_firm_is_refused_before_its_acks_are_delayed_whatever_its_own_budget
         cluster.publish_next(FLOODER);
         cluster.run_until_delivered();
     }
-    let expected = Some(RefusalReason::ShareExceeded { holders: vec![Holder::Node(NodeId(1))] });
-    cluster
-        .run_until(|it| it.nodes[FLOODER.index()].replica.status_view().find_outage() == expected);
+    cluster.run_until(|it| {
+        let outage = it.nodes[FLOODER.index()].replica.status_view().find_outage();
+        let Some(RefusalReason::ShareExceeded { holders, .. }) = outage else { return false };
+        holders == [Holder::Node(NodeId(1))]
+    });
     cluster.assert_other_firm_continues();
 
     cluster.nodes[1].replica.declare_consumers([].into());

@@ -150,13 +150,17 @@ impl Shares {
         }
     }
 
+    /// The connected peers at which this node's firm exceeds its share.
+    pub(crate) fn list_objecting_peers(&self, peers: &Peers) -> impl Iterator<Item = NodeId> {
+        self.received_at.keys().copied().filter(|&peer| peers[peer].is_connected)
+    }
+
     /// Whether no quorum has space for this node's firm. Budgets differ, so its own disk cannot tell.
     /// R3: a false notice has no more effect than a withheld ack.
     pub(crate) fn is_own_firm_refused(&self, peers: &Peers, state: &DurableState) -> bool {
         let committee = state.committee();
         let is_exceeded = self.usage.is_exceeded(committee.firm_name(state.node()));
-        let objector_count = usize::from(is_exceeded)
-            + self.received_at.keys().filter(|&&peer| peers[peer].is_connected).count();
+        let objector_count = usize::from(is_exceeded) + self.list_objecting_peers(peers).count();
         objector_count > 0 && peers.count_reachable() < committee.quorum() + objector_count
     }
 }
