@@ -64,6 +64,8 @@ impl StoreWriter {
             }
             let first_index = store.catalog.read().active.first_index();
             if first_index != self.segment.first_index {
+                // A start removes an unreadable spare, so no record may be under that name.
+                store.directory.sync_entries()?;
                 self.segment = store.open_segment(first_index)?;
             }
             let (group, rest) = remaining.split_at(self.count_fitting(remaining));
@@ -140,8 +142,8 @@ impl Store {
 
     /// The caller holds the lock of `sync_mark`.
     ///
-    /// With a spare, this syncs nothing: if a power loss reverts the rename, recovery recognizes
-    /// the file by its first record. Maintenance writes the sealed segment's index.
+    /// With a spare, this syncs nothing: the writer syncs the rename before the first record.
+    /// Maintenance writes the sealed segment's index.
     fn seal_active_segment(&self) -> Result<()> {
         let next_index = self.catalog.read().active.get_end().index;
         let name = FileName::Segment(next_index);

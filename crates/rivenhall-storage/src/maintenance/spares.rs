@@ -12,6 +12,8 @@ use crate::identity::Identity;
 use crate::store::Store;
 use crate::summary::SegmentSummary;
 
+/// Earlier releases numbered spares from 1, and wrote records to one before its rename was durable.
+pub(super) const MAX_LEGACY_NUMBER: u64 = 1_000_000_000_000;
 /// With fewer, a busy log gets a new one. The second covers a step that is a segment late.
 const MIN_SPARE_COUNT: usize = 2;
 /// Deletions come in bursts. With no space for them, files would be removed and then created.
@@ -84,7 +86,7 @@ impl SparePool {
         let has_sealed_segment = !store.catalog.read().sealed.is_empty();
         let min_count = if self.is_log_busy { MIN_SPARE_COUNT } else { has_sealed_segment.into() };
         if self.incomplete.is_empty() && self.count_spares(store) < min_count {
-            self.last_number += 1;
+            self.last_number = self.get_next_number();
             store.identity.create_file(&store.directory, FileName::Spare(self.last_number))?;
             self.incomplete
                 .push(Spare { number: self.last_number, size_bytes: Identity::ENCODED_BYTES });
@@ -99,7 +101,7 @@ impl SparePool {
         segment: &SegmentSummary,
     ) -> Result<Option<Spare>> {
         let (directory, name) = (&store.directory, FileName::Segment(segment.first_index));
-        let spare = Spare { number: self.last_number + 1, size_bytes: segment.segment_bytes };
+        let spare = Spare { number: self.get_next_number(), size_bytes: segment.segment_bytes };
         if self.count_spares(store) >= MAX_SPARE_COUNT
             || segment.segment_bytes < store.get_segment_bytes() / 2
             || Identity::read(directory, name)? != Some(store.identity)
@@ -108,7 +110,7 @@ impl SparePool {
         {
             return directory.remove_file(name).map(|()| None);
         }
-        self.last_number += 1;
+        self.last_number = spare.number;
         Ok(Some(spare))
     }
 
@@ -164,6 +166,10 @@ impl SparePool {
         if is_busy || now >= self.sampled_at + BUSY_INTERVAL {
             (self.is_log_busy, self.sampled_at, self.sampled_bytes) = (is_busy, now, logged_bytes);
         }
+    }
+
+    fn get_next_number(&self) -> u64 {
+        self.last_number.max(MAX_LEGACY_NUMBER) + 1
     }
 
     fn count_spares(&self, store: &Store) -> usize {

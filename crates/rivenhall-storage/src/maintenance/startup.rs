@@ -4,6 +4,7 @@
 use bytes::Buf;
 use rivenhall_protocol::LogIndex;
 
+use super::spares::MAX_LEGACY_NUMBER;
 use crate::directory::{Directory, FileName, IoMode};
 use crate::error::Result;
 use crate::identity::{Identity, Salt};
@@ -19,8 +20,9 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
     let has_first_segment = files.contains(&FileName::Segment(first_index));
     for &name in &files {
         let is_obsolete = match name {
+            FileName::Spare(number) if number > MAX_LEGACY_NUMBER => true,
             FileName::Spare(_) => match read_spare(directory, name, salt)? {
-                // A power loss reverted the writer's rename.
+                // A power loss reverted an earlier release's rename.
                 Some(index)
                     if index >= first_index && !files.contains(&FileName::Segment(index)) =>
                 {

@@ -140,7 +140,7 @@ fn subscription_fails_if_deletion_overtakes_it_and_only_then() {
 }
 
 #[test]
-fn commit_that_switches_to_a_spare_adds_no_sync_and_grows_no_file() {
+fn commit_that_switches_to_a_spare_adds_one_sync_and_grows_no_file() {
     let file_system = format_node(NODE);
     let options = StoreOptions { segment_bytes: 4 << 10, ..OPTIONS };
     let mut store = open_store(file_system.clone(), options).unwrap();
@@ -151,8 +151,10 @@ fn commit_that_switches_to_a_spare_adds_no_sync_and_grows_no_file() {
         group.iter().for_each(|(_, record)| store.state.apply(record));
         let (sync_count, used_bytes) = measure();
         let expected_count = sync_count + count_commit_syncs(&group);
+        let segment_count = list_files(&file_system, ".log").len();
         store.writer.commit(group).unwrap();
-        assert_eq!(measure(), (expected_count, used_bytes));
+        let switch_count = (list_files(&file_system, ".log").len() - segment_count) as u64;
+        assert_eq!(measure(), (expected_count + switch_count, used_bytes));
     }
     assert_ne!(store.reader.get_earliest_cursor(), Cursor::default());
 }

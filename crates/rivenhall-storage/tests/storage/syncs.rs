@@ -8,8 +8,8 @@ use rivenhall_storage::{FileSystem, MemoryFileSystem, OsFileSystem, StoreOptions
 use crate::cluster::Cluster;
 use crate::disk_loss::{assert_loss_after, start_store, store_own_batch};
 use crate::fixture::{
-    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SMALL_OPTIONS, format_node, list_files, read_file,
-    remove_saved_releases, store_history,
+    FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, format_node,
+    list_files, read_file, remove_saved_releases, store_history,
 };
 use crate::sync_failure::run_with_failing_syncs;
 
@@ -78,6 +78,26 @@ fn commits_spares_and_deletions_are_durable_when_reported() {
         has_carried |= !list_files(&file_system, ".carry").is_empty();
     }
     assert!(has_carried);
+}
+
+#[test]
+fn start_after_a_power_loss_needs_no_unreadable_spare() {
+    let (file_system, mut store) = create_store(SMALL_OPTIONS);
+    let mut spare_count = 0;
+    while let Some(group) = store.get_next_group() {
+        group.iter().for_each(|(_, record)| store.state.apply(record));
+        store.writer.commit(group).unwrap();
+        let disk = file_system.copy_disk();
+        disk.lose_power(|_| false);
+        for name in list_files(&disk, ".spare") {
+            disk.fail_reads_at(&name, SEGMENT_HEADER_BYTES).unwrap();
+            spare_count += 1;
+        }
+        let state = start_store(&disk, false).unwrap().state;
+        assert_eq!((state.last_index(), state.is_recovering()), (store.state.last_index(), false));
+        store.run_maintenance().unwrap();
+    }
+    assert!(spare_count > 0);
 }
 
 #[test]
