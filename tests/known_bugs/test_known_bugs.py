@@ -21,6 +21,7 @@ SCRIPT_PATHS = [
 # Apart from the ports of `LocalCluster` and of the Rust tests.
 FIRST_PORT, PORTS_PER_WORKER = 2000, 1000
 TIMEOUT_SECONDS = 280
+RELEASE_VARIABLE = "RIVENHALL_RELEASED_BINARY_DIRECTORY"
 # The others take many minutes together.
 DEFAULT_NAMES = [
     "old_disk_forks_id",
@@ -37,6 +38,8 @@ class BugShownError(Exception):
 def test_bug_is_fixed(path, tmp_path):
     if path.stem not in DEFAULT_NAMES and not os.environ.get("RIVENHALL_ALL_KNOWN_BUGS"):
         pytest.skip("set RIVENHALL_ALL_KNOWN_BUGS=1 to run it")
+    if RELEASE_VARIABLE in path.read_text() and RELEASE_VARIABLE not in os.environ:
+        pytest.skip(f"set {RELEASE_VARIABLE} to the directory with the binary of 7fc9b6a")
     first_port = FIRST_PORT + PORTS_PER_WORKER * int(
         os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]
     )
