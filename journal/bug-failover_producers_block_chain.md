@@ -8,6 +8,6 @@ Found by a model tester of the core. The fix of [`producers_fill_every_disk`](bu
 - **Fix.** The common quota is removed. Each chain has an equal part of the same total, as with `max_producers`. Its limit depends only on the
   capacity, and a peer's is twice that.
 - **Rejected** (reasoned). With the other chains' counts at the batch's dependencies, or with the whole quota for each chain, `f` liars get `f` quotas.
-- **Test.** `d4_new_producer_within_its_senders_limit_is_acked_however_other_chains_grow`.
+- **Test.** `d4_new_producer_within_its_senders_limit_is_acked_however_other_chains_grow` fails with a mutant that shares the quota.
 - **Cost** (calculated). Below 6 GiB, a single busy node may have `4/3n` of its former producers: about 1,800 instead of 5,500 in this case.
   The total is unchanged, and the default budget is not affected.

@@ -7,5 +7,5 @@ Found by a model that read the fix of [`transient_read_error_discards_log`](bug-
 - **Fix.** The first commit to a segment syncs the directory, so a start removes spares unread. Their numbers now start above 10^12. A lower
   number is from an earlier release, and is treated as before.
 - **Rejected** (reasoned). `sync-mark` cannot rule out records in the spare, because it is not durable for acks.
-- **Test.** `start_after_a_power_loss_needs_no_unreadable_spare`. The test of a switch's cost now expects exactly one more sync.
+- **Test.** `start_after_a_power_loss_needs_no_unreadable_spare` fails without either change. The test of a switch's cost now expects exactly one more sync.
 - **Cost** (not measured). One directory sync per segment, which a commit waits for.
