@@ -18,4 +18,5 @@ Fixed for up to 1,024 new producers; open beyond that. Found by a model while it
   every firm; if it signs, a finite disk must stop acking at some count. Two designs would end that, and neither was built. A limit from the committee
   file alone gives either a minimum budget of 6 GiB or every node the limit of the smallest valid budget, and both break released deployments.
   A batch that can be withdrawn needs an opening (S5) without a disk loss, and final refusals for its messages.
-  `tests/known_bugs/scripts/new_producer_waits_for_large_peer.py` now sends 1,500 new producers, and is expected to fail.
+  The protocol test `new_producer_waits_for_large_peer` is expected to fail. A script with 1,500 concurrent new producers was
+  inconclusive: on a debug build and an overloaded machine, it passed twice and timed out three times, twice with an unresponsive sender.

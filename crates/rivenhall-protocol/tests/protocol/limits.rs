@@ -359,6 +359,18 @@ fn d4_small_peer_acks_a_bounded_number_of_new_producers_of_a_stalled_chain() {
     assert_eq!(counts, [300, 300, 300, 0]);
 }
 
+/// An open bug: `journal/bug-new_producer_waits_for_large_peer.md`.
+#[test]
+#[should_panic(expected = "the chain waits for node 2")]
+fn new_producer_waits_for_large_peer() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
+    publish_with_new_producers(&mut cluster, [large, large, large, small]);
+    let counts = [(); 4].map(|()| publish_beside_silent_nodes(&mut cluster, &[2]));
+    assert_eq!(counts[..3], [300; 3]);
+    assert_eq!(counts[3], 300, "the chain waits for node 2");
+}
+
 #[test]
 fn d4_small_peer_acks_no_new_producer_that_only_its_sender_has_acked() {
     let mut cluster = Cluster::new(&Fixture::new());
