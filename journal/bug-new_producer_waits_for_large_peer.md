@@ -11,7 +11,7 @@ Fixed for up to 1,024 new producers; open beyond that. Found by a model while it
 - **Fix.** The second rejected rule, with a bound. A peer that is over its limit acks a batch that `f+1` nodes have acked and that has had no
   certificate for 2 s, for at most 1,024 new producers per chain and start. The wait keeps ordinary traffic from using that overdraft up.
 - **Tests.** `d4_small_peer_acks_a_bounded_number_of_new_producers_of_a_stalled_chain` and
-  `d4_small_peer_acks_no_new_producer_that_only_its_sender_has_acked`.
+  `d4_small_peer_acks_no_new_producer_that_only_its_sender_has_acked`. The original script, with one new producer, passes.
 - **Cost** (reasoned). The chain waits 2 to 3 s. A lying sender that one honest node has space for gains 192 KiB at each start of a smaller peer.
 - **What remains.** More new producers may be in flight, or a liar may announce a large capacity and withhold its acks for good. A sender
   cannot tell a small honest peer beside a lying large one from a lying small peer beside honest large ones. If it refuses, one liar limits
