@@ -31,6 +31,14 @@ pub(crate) async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 
 pub(crate) fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
+    // The other threads keep running until one of them is scheduled to handle `SIGSTOP`.
+    while signal == Signal::STOP && !is_stopped(pid) {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn is_stopped(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tT")
 }
 
 /// Returns one field of every line.
