@@ -32,7 +32,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
 | [simulator](simulator.md) | Assert each rule on the step that could break it |
-| [changed-tests](changed-tests.md) | Whether the tests that changed with confirmations are as strict as before |
+| [changed-tests](changed-tests.md) | Whether the tests that changed with confirmations and later fixes are as strict as before |
 | [sync-mutants](sync-mutants.md) | A targeted test for each sync, instead of more seeds |
 | [wan-emulation](wan-emulation.md) | TCP proxies instead of netem |
 | [power-loss-emulation](power-loss-emulation.md) | An undo log at the node's system calls |

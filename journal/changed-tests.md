@@ -51,3 +51,63 @@ a peer's vote can leave only inside its report. The node then had neither a quor
 `b9_one_report_lets_a_node_without_any_vote_deliver_but_not_confirm` forces that order. Without reports the node does not deliver, and with the
 one that the present filter passes it does. The hang itself was not reproduced. The present test passed 20 of 20 runs at a load
 average of about 30 on 8 cores.
+
+## Tests that changed from def3f22 to b55ea40
+
+Each was checked by a model that did not write the change. It only read the code, and ran nothing. The figures are the authors'.
+
+### `retention.toml` with `--max-backlog 2000`: weaker
+
+The old run was wrong to forbid every refusal at 9,400 messages/s on any machine, because backpressure may refuse. It failed with four
+`OVERLOADED` at 8,023/s, on a host with 2.4 cores of steal. With 10 ms more per sync, both 7fc9b6a (4,410 to 4,547/s) and def3f22
+(3,952 to 4,139/s) fail. That difference of 10% may have contributed to the failure.
+
+The new run is a change of the workload, and is not as strict. It still passes every message through the budget without a refusal, under
+the checker. It still fails if no message can be offered for 10 s. But each offer restarts `drain_timeout`, so it no longer detects:
+
+- A loss of throughput of any size, or repeated stalls below 10 s. A backlog of 3 s caused a refusal before.
+- Deletion or compaction that is too slow for 9,400/s, if delivery slows with it.
+- Memory above 512 MiB, disk use above the budget or a false refusal that needs a backlog above 2,000 messages, which is about 4 MB.
+
+No other scenario of `scripts/test` limits refusals, latency, memory or disk use. The promise test checks the last two under its own load.
+
+A rate in real time has no form that is independent of the machine. The bounds do: a second run at the full rate, with every expectation
+except `refusals`. A run of the simulator could check the rate in simulated time, though not the cost of the real code. Neither exists.
+
+### The other tests
+
+| Test | Was the old one wrong or outdated? | The replacement |
+|---|---|---|
+| `check_own_batch` | Outdated: a liar's forged message has no recorded `after`. | Slightly weaker. It also skips a real client's `after` if a liar's superseded batch has that message, even in that client's own retry. |
+| `check_acked_numbers` | Outdated: a copy must reuse an acked number. | Slightly weaker. A copy from one sibling is exempt for every sibling, also an honest one with other content under that number. The republisher can do that only if both are superseded, which the check does not require. |
+| `damage_object` | Wrong: it could destroy the last intact copy of an index, contrary to its comment. | As strict within the promises. No recorded seed needs the change. |
+| `d6_superseded_batch_keeps_its_numbers_until_the_opening` | Outdated: it required the refusal that was the bug. | Stricter: it checks the copy's content, and one duplicate at each node. |
+| `s2_recovering_node_without_a_quorum_compares_no_retry` | Wrong: it forbade a promised receipt. | Stricter: four cases, exact reasons, and neither a conflict nor a confirmed next number. A gRPC test sends other content. |
+| `read_whose_end_may_cover_an_undelivered_copy_waits_and_says_so` | Outdated: a running sender now ends the wait. | The same assertions with a stopped sender. A new test has the running one. |
+| `assert_refused` | Incomplete: `RECOVERING` is temporary. | As strict. |
+| `send_signal` | Wrong: it returned before `SIGSTOP` had taken effect. | As strict. Its loop has no timeout, so a zombie process would hang the test. |
+| `unsent_batch_two_contents.py` | Wrong: two subjects caused a conflict at number 1, before the trigger. | Stricter. |
+| `b9_node_with_an_unconfirmed_delivery_is_not_current` | Outdated: peers forward reports. | As strict. |
+| `g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks` | Too weak, and outdated by forwarded reports. | Stricter. |
+| `g4_disk_loss_ends_every_abandonment` | Outdated by G7. | As strict. |
+| `commit_that_switches_to_a_spare_adds_one_sync_and_grows_no_file` | Outdated: the missing sync was the bug. | As strict: an exact count. |
+| The assertions of `ShareExceeded` | Outdated by a new field. | As strict in storage, and stricter in the protocol. |
+| The `d4_` tests of the producer limit | No; only the set-up moved to a function. | The same assertions, and more tests. |
+| `server_that_never_answers_delays_neither_clients_nor_shutdown` | Too weak: `dev` hid a hung shutdown. | Stricter. |
+| `inject_at_each_request`, `assert_recovery`, `check_disk_replacement`, the fuzz seeds | Too weak. | Stricter. |
+| Seed 205, `distant_followers_catch_up_with_other_seeds` | Outdated: they expected a failure. | Stricter. |
+| `d3_read_keeps_the_causal_order_while_the_node_is_still_delivering_its_end`, `check_incomplete_copy`, three mutants | No; they follow changed code. | As strict. |
+| Seven deleted scripts of `tests/known_bugs` | Outdated by fixes. | Each has Rust tests, which use no separate processes. CI had skipped the scripts. |
+| `test_references_to_a_reused_number_follow_their_instruction` | Wrong: it required a guess that could cancel another order. | As strict. New tests cover the question and both answers. |
+| The tester's script of `restore_partial_profile` | Outdated: a publisher now waits for every node after a start of its database. | As strict: one wait precedes the fault. |
+| The tester's script of `interrupted_calls` | It tested a released promise that CPython cannot keep. | Weaker: it tests a new recipe. An application that only repeats an interrupted `publish` can still pay twice. |
+
+### Promises that became narrower
+
+| In 7fc9b6a | Now |
+|---|---|
+| An interrupted Python `publish` queues nothing. | The application must compare `publish_count`. This changed before def3f22. |
+| A client's flood affects only itself. | It can [suspend every client's unnamed producers](bug-bulk_traffic_starves_named_producer.md). No test has two clients in that case. |
+| An honest node sends only what its own clients have published. | It may copy what a lying sibling has made up. |
+| A recovery within `f` faults needs no operator, given a sufficient budget. | With an archive that ends before the log's start, it needs an adoption. |
+| The runbook's procedure for a lost disk works for every consumer. | A filtered one [needs `--from earliest`](bug-filtered_consumer_stuck_after_lost_disk.md), which would not report a gap. No test covers that. |
