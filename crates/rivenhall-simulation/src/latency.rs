@@ -56,6 +56,8 @@ pub struct LatencyRun {
     pub ingress_limits: Vec<IngressLimit>,
     pub cpu_limits: Vec<CpuLimit>,
     pub disk_limits: Vec<DiskLimit>,
+    /// Of each node, divided by `byte_scale`. The ranges are then as large as it allows.
+    pub disk_budget_bytes: Option<u64>,
     pub duration: Duration,
 }
 
@@ -192,6 +194,11 @@ impl LatencyRun {
             ..Config::draw(&mut random, Some(self.round_trips.len()))
         };
         let byte_scale = self.byte_scale.inspect(|&scale| config.divide_sizes(scale));
+        if let Some(budget_bytes) = self.disk_budget_bytes {
+            config.store_options.disk_budget_bytes = budget_bytes;
+            config.store_options.replay_retention = StoreOptions::default().replay_retention;
+            config.limits.range_bytes = budget_bytes as usize / (8 * config.node_count);
+        }
         let mut world = World::new(config, random, false);
         world.network.has_false_timestamps = false;
         world.network.tcp_model = self.tcp_model;

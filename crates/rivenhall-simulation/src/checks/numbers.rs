@@ -115,12 +115,14 @@ fn check_acked_numbers(world: &World, batch: &VerifiedBatch, copies: &Superseded
     let siblings = world.committee.get_firm_of(node).iter().copied();
     for sibling in siblings.filter(|&it| it != node && !world.config.is_faulty(it)) {
         let Some(acked) = find_acked_batch(world, node, sibling) else { continue };
+        let state = &world.machines[node.index()].log.replayed_state;
+        let is_superseded = acked.header().incarnation < state.get_incarnation(sibling);
         let messages = batch.messages().zip(batch.fingerprints());
         for (message, fingerprint) in messages.filter(|(it, _)| !it.producer.starts_with('~')) {
             let (producer, number) = (message.producer, message.producer_sequence);
             assert!(
                 acked.numbers.get(producer).is_none_or(|&highest| highest < number)
-                    || copies.contains_key(fingerprint),
+                    || (is_superseded && copies.contains_key(fingerprint)),
                 "D6: node {node} sends number {number} of {producer}, which it has acked on chain \
                  {sibling}"
             );

@@ -32,7 +32,9 @@ pub(crate) async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 pub(crate) fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
     // The other threads keep running until one of them is scheduled to handle `SIGSTOP`.
+    let started_at = std::time::Instant::now();
     while signal == Signal::STOP && !is_stopped(pid) {
+        assert!(started_at.elapsed() < TEST_TIMEOUT, "process {pid} has not stopped");
         std::thread::sleep(POLL_INTERVAL);
     }
 }
