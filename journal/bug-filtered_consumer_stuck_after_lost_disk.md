@@ -10,4 +10,5 @@ Found by a model tester of the operator's tools.
 **Fix.** The runbook adds `--from earliest` for that one start, and says when that skips nothing unread. The snapshot is within the node's former
 release (G5), and the consumer holds everything after it. The node cannot do this by itself, because an abandonment was on the lost disk too.
 
-**Test.** The tester's script passes with those flags: it gets exactly the five new messages. No test in the repository runs it.
+**Test.** The tester's script passes with those flags: it gets exactly the five new messages.
+`filtered_consumer_misses_nothing_from_earliest_after_its_node_loses_the_disk` runs the old recipe, which fails, and the new one.

@@ -1,5 +1,6 @@
 //! G5 with real processes: an empty disk and an abandoned node, after the peers have deleted data.
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
@@ -102,6 +103,32 @@ async fn named_consumer_continues_from_its_cursor_after_its_node_loses_the_disk(
     let result = cluster.run(&format!("{SUBSCRIBE} --cursor {cursor} --count 20")).await;
     assert_eq!(get_column(&result.expect_json_lines(), "sequence"), Vec::from_iter(101..=120));
     cluster.wait_for_status(1, "ready", true).await;
+}
+
+/// The runbook's "Lost disk". Such a consumer has committed past the cursor of its last line.
+#[tokio::test]
+async fn filtered_consumer_misses_nothing_from_earliest_after_its_node_loses_the_disk() {
+    const SUBSCRIBE: &str =
+        "subscribe --profile node-1/client.toml --consumer ledger --subject orders";
+    let cluster = start_small_cluster(&["ledger"]).await;
+    let publish_order = async |payload: &str| {
+        let publisher = cluster.spawn("publish --profile node-0/client.toml --subject orders");
+        publisher.finish_with_input(payload).await.expect_success();
+    };
+    let mut subscriber = cluster.spawn(SUBSCRIBE);
+    publish_order("read").await;
+    let cursor = subscriber.read_json_line().await["cursor"].as_str().unwrap().to_owned();
+    exceed_budget(&cluster).await;
+    subscriber.send_signal(Signal::TERM);
+    subscriber.wait_for_exit().await.expect_success();
+    publish_order("unread").await;
+    cluster.kill_node(1).await;
+    std::fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
+    let _node = cluster.spawn_node(1);
+    let resume = format!("{SUBSCRIBE} --cursor {cursor} --count 1");
+    cluster.run(&resume).await.expect_failure(FAILED, &["deleted"]);
+    let lines = cluster.run(&format!("{resume} --from earliest")).await.expect_json_lines();
+    assert_eq!(get_column(&lines, "payload"), ["unread"]);
 }
 
 #[tokio::test]
