@@ -757,3 +757,22 @@ fn d6_check_passes_although_a_round_trip_exceeds_every_reservation() {
     }
     assert!(client.outcome.is_some(), "a named producer has no receipt");
 }
+
+#[test]
+fn d6_suspension_ends_while_the_node_is_idle() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    let producer = ProducerName::new_unnamed(1, [1; 16]);
+    let publish_message = |cluster: &mut Cluster, session, producer, number| {
+        let message = create_message(producer, number, "order");
+        cluster.nodes[0].queue_messages(session, &[message], Cursor::default());
+        cluster.nodes[0].advance_replica();
+    };
+    publish_message(&mut cluster, 1000, producer.as_str(), 1);
+    publish_message(&mut cluster, 1001, "orders", 1);
+    cluster.run_with_network(3000 * MILLISECOND, |_, _, _| Some(3000 * MILLISECOND));
+    assert!(matches!(cluster.nodes[0].take_events(1001)[..], [SessionEvent::Refused(_)]));
+    cluster.run_with_network(15_000 * MILLISECOND, |_, _, _| Some(MILLISECOND));
+    publish_message(&mut cluster, 1000, producer.as_str(), 2);
+    cluster.run_with_network(1000 * MILLISECOND, |_, _, _| Some(MILLISECOND));
+    assert_eq!(cluster.nodes[0].get_member(0).delivered_sequence.0, 2);
+}

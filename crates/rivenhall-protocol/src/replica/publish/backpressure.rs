@@ -20,8 +20,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug)]
 struct Suspension {
     producer: ProducerKey,
-    /// The first round that follows all batches from before the suspension.
-    round_index: u64,
     deadline: Duration,
 }
 
@@ -41,8 +39,7 @@ impl Backpressure {
         state: &DurableState,
     ) {
         if now >= self.next_suspension_at && checks.lacks_timely_responses(now, state) {
-            let (round_index, deadline) = (checks.next_round_index(), now + MAX_SUSPENSION);
-            self.suspension.get_or_insert(Suspension { producer, round_index, deadline });
+            self.suspension.get_or_insert(Suspension { producer, deadline: now + MAX_SUSPENSION });
         }
     }
 
@@ -51,14 +48,9 @@ impl Backpressure {
     }
 
     /// Returns whether the unnamed producers are suspended.
-    pub(super) fn advance(
-        &mut self,
-        now: Duration,
-        checks: &CheckSender,
-        state: &DurableState,
-    ) -> bool {
+    pub(super) fn advance(&mut self, now: Duration, state: &DurableState) -> bool {
         let Some(suspension) = &mut self.suspension else { return false };
-        if checks.has_responses_since(suspension.round_index, state) {
+        if state.own_chain().pending_bytes() == 0 {
             suspension.deadline = suspension.deadline.min(now + RETRY_TIMEOUT);
         }
         if let Some(expired) = self.suspension.take_if(|it| now >= it.deadline) {

@@ -401,6 +401,8 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         self.check_sender.send_requests(now, lineages, state, outbox);
+        // A suspension also ends without a draft.
+        self.backpressure.advance(now, state);
         if self.has_queue_capacity() {
             self.republisher.submit_query(outbox);
         }
@@ -524,7 +526,7 @@ impl Batcher {
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
         let mut turns = std::mem::take(&mut self.run_queue);
         turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
-        let is_suspending = self.backpressure.advance(now, &self.check_sender, draft.state());
+        let is_suspending = self.backpressure.advance(now, draft.state());
         let is_suspended = |batcher: &Self, turn: &Turn| {
             is_suspending && batcher.sessions[&turn.session].1.clearance.is_none()
         };

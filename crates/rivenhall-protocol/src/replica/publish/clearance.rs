@@ -333,12 +333,8 @@ impl CheckSender {
         self.renew_at
     }
 
-    pub(super) fn next_round_index(&self) -> u64 {
-        self.round.index
-    }
-
     /// Whether enough peers for a check have responded to round `index` or a later one.
-    pub(super) fn has_responses_since(&self, index: u64, state: &DurableState) -> bool {
+    fn has_responses_since(&self, index: u64, state: &DurableState) -> bool {
         let has_responded = |node| self.answered_indexes.get(&node).is_some_and(|&it| it >= index);
         has_agreement(|node| node == state.node() || has_responded(node), state)
     }
