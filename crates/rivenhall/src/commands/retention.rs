@@ -65,13 +65,17 @@ fn print_results<T>(
     results: Vec<(NodeId, Result<T, rivenhall_client::Error>)>,
     describe_change: impl Fn(T) -> String,
 ) -> Result<()> {
-    let mut errors = Vec::new();
+    let (mut errors, mut output_result) = (Vec::new(), Ok(()));
     for (node, result) in results {
         match result.map(&describe_change) {
-            Ok(change) => print_line(format_args!("node {node} has {change}"))?,
+            Ok(change) => {
+                output_result =
+                    output_result.and(print_line(format_args!("node {node} has {change}")))
+            }
             Err(error) => errors.push(error.to_string()),
         }
     }
+    // A closed pipe means exit status 0, so it must not hide a node's failure.
     ensure!(errors.is_empty(), errors.join("; "));
-    Ok(())
+    output_result
 }

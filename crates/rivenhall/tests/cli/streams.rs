@@ -13,7 +13,9 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::consumer::{SUBSCRIBE, spawn_with_output, start_with_consumer};
-use crate::process::{BINARY_PATH, assert_contains, get_column, run_with_timeout, wait_until};
+use crate::process::{
+    BINARY_PATH, FAILED, assert_contains, get_column, run_with_timeout, wait_until,
+};
 use crate::script::run_script;
 
 const PUBLISH: &str = "publish --profile node-0/client.toml --subject test --producer orders";
@@ -38,6 +40,15 @@ async fn command_fails_if_its_result_goes_to_an_unusable_output() {
         let output = run_script(&cluster, &script).await;
         assert_contains(&output, &["cannot write to standard output", "status 1\n"]);
     }
+}
+
+#[tokio::test]
+async fn closed_pipe_hides_no_failure_of_a_retention_command() {
+    let cluster = Cluster::start().await;
+    cluster.kill_node(0).await;
+    let mut command = cluster.spawn("retention reinstate --profile firm-0/client.toml --node 3");
+    command.close_stdout();
+    command.wait_for_exit().await.expect_failure(FAILED, &["node 0"]);
 }
 
 #[tokio::test]
