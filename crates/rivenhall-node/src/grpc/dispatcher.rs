@@ -16,7 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use super::TARGET_RESPONSE_BYTES;
 use super::deliveries::{ResponseBuilder, View};
 use super::matcher::{EntryId, Matcher, ScanId};
-use super::reads::limit_read_time;
+use super::reads::{MAX_READ_TIME, limit_read_time};
 use crate::supervisor::Supervisor;
 
 /// This many subscriptions advance their cursors per interval: each of 2,000 once in 4 s.
@@ -110,10 +110,12 @@ impl Dispatcher {
             } else {
                 tokio::task::yield_now().await;
             }
+            let started_at = Instant::now();
             let Some((opened, batches)) = self.read_batches(subscription, cursor).await else {
                 *self.unreadable.lock() = self.store.get_delivered_cursor();
                 return self.matcher.lock().remove_scan(scan_id);
             };
+            self.matcher.lock().set_scan_slow(scan_id, started_at.elapsed() >= MAX_READ_TIME);
             self.match_batches(scan_id, batches).await;
             self.progress_notify.notify_one();
             subscription = Some(opened);
@@ -189,6 +191,10 @@ impl Registration {
     /// Whether the scan has passed `cursor`. `None` once the entry is removed.
     pub(super) fn has_passed(&self, cursor: &Cursor) -> Option<bool> {
         self.dispatcher.matcher.lock().get_end_cursor(self.id).map(|end| !cursor.includes(end))
+    }
+
+    pub(super) fn is_scan_slow(&self) -> bool {
+        self.dispatcher.matcher.lock().is_scan_slow(self.id)
     }
 
     pub(super) async fn wait_for_change(&self) {

@@ -43,6 +43,7 @@ struct Scan {
     entry_count: usize,
     /// Until then, it can move back for a new entry.
     is_started: bool,
+    was_read_slow: bool,
 }
 
 #[derive(Clone)]
@@ -99,6 +100,7 @@ impl Matcher {
             index: PatternIndex::default(),
             entry_count: 0,
             is_started: false,
+            was_read_slow: false,
         });
         scan.end.cursor = scan.end.cursor.intersect(cursor);
         scan.insert_filter(id, &view);
@@ -201,6 +203,14 @@ impl Matcher {
     }
 
     /// Covers what has been matched for the entry. `None` once that is removed.
+    pub(super) fn set_scan_slow(&mut self, scan_id: ScanId, is_slow: bool) {
+        self.scans.entry(scan_id).and_modify(|scan| scan.was_read_slow = is_slow);
+    }
+
+    pub(super) fn is_scan_slow(&self, id: EntryId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| self.scans[&entry.scan_id].was_read_slow)
+    }
+
     pub(super) fn get_end_cursor(&self, id: EntryId) -> Option<&Cursor> {
         Some(&self.scans[&self.entries.get(&id)?.scan_id].end.cursor)
     }

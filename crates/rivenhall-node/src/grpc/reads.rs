@@ -20,8 +20,9 @@ use super::service::NodeService;
 /// After this wait for earlier reads of the archive, another node is likely to answer sooner.
 const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A client leaves a node that stays silent, which discards its read.
-const MAX_READ_TIME: Duration = Duration::from_millis(250);
+/// A client leaves a node that stays silent, which discards its read. After a read that takes this
+/// long, a subscription reports that the node is not ready, so that its client prefers a sibling.
+pub(super) const MAX_READ_TIME: Duration = Duration::from_millis(250);
 
 /// Ends the read with the first batch after [`MAX_READ_TIME`].
 pub(super) fn limit_read_time(mut visit: impl BatchVisitor) -> impl BatchVisitor {

@@ -19,7 +19,7 @@ use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
 use super::filter_budget::FilterBudget;
 use super::lag_probe::LagProbe;
-use super::reads::{limit_read_time, read_filtered};
+use super::reads::{MAX_READ_TIME, limit_read_time, read_filtered};
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
@@ -51,6 +51,8 @@ pub(super) struct SubscribeStream {
     /// After it has lost a registration, it reads the log by itself until it is current.
     has_lost_registration: bool,
     registration_failed_at: Option<Instant>,
+    /// Whether the last response took [`MAX_READ_TIME`] to read.
+    was_read_slow: bool,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
     /// For the first response: advances the cursor past what is deleted, if the client asked.
@@ -95,6 +97,7 @@ impl SubscribeStream {
             registration: None,
             has_lost_registration: false,
             registration_failed_at: None,
+            was_read_slow: false,
             deliveries: service.engine.watch_deliveries(),
             readiness: service.engine.watch_ready(),
             skipped,
@@ -114,7 +117,10 @@ impl SubscribeStream {
                 self.subscription.as_ref().and_then(|it| it.get_awaited_id(&delivered));
             let waiting_for =
                 self.cursor.entries().find(|&id| !delivered.covers(id)).or(awaited_id);
-            let ready = self.readiness.borrow_and_update().is_ready();
+            let is_slow = self.cursor < delivered
+                && (self.was_read_slow
+                    || self.registration.as_ref().is_some_and(Registration::is_scan_slow));
+            let ready = self.readiness.borrow_and_update().is_ready() && !is_slow;
             let availability = Availability { waiting_for, ready };
             let is_reported =
                 self.reported_availability.replace(availability) == Some(availability);
@@ -175,6 +181,7 @@ impl SubscribeStream {
     ) -> Result<(), Status> {
         let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
         let has_filter = !self.view.patterns.is_empty();
+        self.was_read_slow = false;
         if self.subscription.is_none() {
             self.subscription =
                 self.service.store.subscribe_cached(self.cursor.clone(), self.until.as_ref());
@@ -204,6 +211,7 @@ impl SubscribeStream {
         // The next match may be far ahead of the one that is not in memory.
         let max_body_bytes = if self.registration.is_some() { 0 } else { TARGET_RESPONSE_BYTES };
         let read = move |store: &StoreReader| {
+            let started_at = Instant::now();
             if opened.is_none() {
                 opened = store.subscribe_until(cursor.clone(), until.as_ref())?;
             }
@@ -215,13 +223,18 @@ impl SubscribeStream {
             match result {
                 Err(error) if builder.is_empty() => Err(error),
                 // The next response starts at a batch that failed, and reports the error.
-                _ => Ok((opened.take().expect("it is open"), builder.encode_frame(&response))),
+                _ => Ok((
+                    opened.take().expect("it is open"),
+                    builder.encode_frame(&response),
+                    started_at.elapsed(),
+                )),
             }
         };
-        let ((subscription, frame), _permit) =
+        let ((subscription, frame, read_time), _permit) =
             read_filtered(&self.service, responses, has_filter, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
+        self.was_read_slow = read_time >= MAX_READ_TIME;
         responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
         Ok(())
     }

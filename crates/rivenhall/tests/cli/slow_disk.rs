@@ -2,12 +2,15 @@
 
 use std::process::Stdio;
 
+use futures::stream::{BoxStream, StreamExt};
 use rivenhall_api::Connector;
-use rivenhall_api::proto::SubscribeRequest;
+use rivenhall_api::proto::{SubscribeRequest, SubscribeResponse};
 use tokio::process::{Child, Command};
 
 use crate::cluster::{Cluster, Workspace};
 use crate::process::{BINARY_PATH, run_with_timeout};
+
+const BATCH_COUNT: u64 = 50;
 
 /// Starts node 0 with 100 ms more for each read. With `-D`, the child is the node and not `strace`.
 fn spawn_node_with_slow_reads(workspace: &Workspace) -> Child {
@@ -18,29 +21,61 @@ fn spawn_node_with_slow_reads(workspace: &Workspace) -> Child {
     command.stderr(Stdio::null()).kill_on_drop(true).spawn().expect("cannot run strace")
 }
 
-/// A client leaves a node that is silent, which discards its read.
-#[tokio::test]
-async fn node_responds_before_it_has_read_the_whole_backlog() {
-    const BATCH_COUNT: u64 = 50;
+async fn create_backlog_of_stopped_node() -> Cluster {
     let cluster = Cluster::start().await;
     for _ in 0..BATCH_COUNT {
         cluster.publish("node-0", "", "order").await.expect_success();
     }
     cluster.kill_node(0).await;
+    cluster
+}
+
+fn list_filters() -> [Vec<String>; 2] {
+    [vec![], vec!["other".into()]]
+}
+
+/// Starts node 0, with an empty batch cache.
+async fn subscribe_to_slow_node(
+    cluster: &Cluster,
+    subject_patterns: Vec<String>,
+) -> (Child, BoxStream<'static, SubscribeResponse>) {
+    let node = spawn_node_with_slow_reads(cluster);
+    cluster.wait_for_status(0, "ready", true).await;
     let connector = Connector::load(cluster.get_path("node-0/client.toml")).unwrap();
+    let mut client = connector.connect(&connector.endpoints()[0]).await.unwrap();
+    let request = SubscribeRequest { subject_patterns, ..Default::default() };
+    (node, client.subscribe(request).await.unwrap().into_inner().map(Result::unwrap).boxed())
+}
+
+async fn read_response(responses: &mut BoxStream<'static, SubscribeResponse>) -> SubscribeResponse {
+    run_with_timeout(responses.next()).await.unwrap()
+}
+
+/// A client leaves a node that is silent, which discards its read.
+#[tokio::test]
+async fn node_responds_before_it_has_read_the_whole_backlog() {
+    let cluster = create_backlog_of_stopped_node().await;
     let mut batch_counts = [0, 0];
-    for (count, subject_patterns) in batch_counts.iter_mut().zip([vec![], vec!["other".into()]]) {
-        // The restart empties the batch cache.
-        let mut node = spawn_node_with_slow_reads(&cluster);
-        cluster.wait_for_status(0, "ready", true).await;
-        let mut client = connector.connect(&connector.endpoints()[0]).await.unwrap();
-        let request = SubscribeRequest { subject_patterns, ..Default::default() };
-        let mut responses = client.subscribe(request).await.unwrap().into_inner();
+    for (count, subject_patterns) in batch_counts.iter_mut().zip(list_filters()) {
+        let (mut node, mut responses) = subscribe_to_slow_node(&cluster, subject_patterns).await;
         while *count == 0 {
-            let response = run_with_timeout(responses.message()).await.unwrap().unwrap();
+            let response = read_response(&mut responses).await;
             *count = response.batches.last().map_or(0, |batch| batch.last_sequence);
         }
         node.kill().await.unwrap();
     }
     assert!(batch_counts.iter().all(|&count| count < BATCH_COUNT), "{batch_counts:?}");
+}
+
+/// Otherwise its steady responses would keep the client from a sibling with a fast disk.
+#[tokio::test]
+async fn subscription_is_not_ready_until_its_slow_backlog_is_read() {
+    let cluster = create_backlog_of_stopped_node().await;
+    for subject_patterns in list_filters() {
+        let (mut node, mut responses) = subscribe_to_slow_node(&cluster, subject_patterns).await;
+        for expected in [false, true] {
+            while read_response(&mut responses).await.ready != expected {}
+        }
+        node.kill().await.unwrap();
+    }
 }
