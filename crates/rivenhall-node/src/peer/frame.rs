@@ -18,9 +18,10 @@ use tokio::time::Instant;
 
 use super::error::ConnectionError;
 
-/// The most that one system call writes, and that TLS buffers for a stalled peer. A relay's bundle
-/// at 100 MB/s is a quarter of this.
+/// The most that one system call writes, and that TLS buffers for a stalled peer.
 pub(super) const MAX_WRITE_BYTES: usize = 512 << 10;
+/// Gathered frames are written at this size, because a priority message cannot overtake them.
+const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FrameHeader {
@@ -124,7 +125,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             self.push_frame(FrameHeader::Timestamp { time_ms }, Encoded::default());
         }
         self.push_frame(header, body);
-        if self.size_bytes >= MAX_WRITE_BYTES { self.flush().await } else { Ok(()) }
+        if self.size_bytes >= FLUSH_THRESHOLD_BYTES { self.flush().await } else { Ok(()) }
     }
 
     pub(super) fn has_frames(&self) -> bool {

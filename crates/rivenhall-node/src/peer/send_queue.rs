@@ -3,10 +3,26 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{NodeId, Outgoing, SendQueue};
+use rivenhall_protocol::{NodeId, NumberCheck, Outgoing, PeerMessage, SendQueue};
 use tokio::sync::{Notify, mpsc};
 
 use super::frame::FrameHeader;
+
+/// R4. The requester repeats a check or probe whose message was dropped.
+const MAX_PRIORITY_COUNT: usize = 4096;
+
+/// Whether `message` is sent ahead of queued batches and acks. These state the numbers or heights
+/// for which their receiver must wait, so their order does not matter.
+///
+/// D6: a check's request keeps its order. A grant starts when the request arrives, and outlasts the
+/// transit of the holder's batches only if the request has waited in the same queue.
+fn has_priority(message: &PeerMessage) -> bool {
+    matches!(
+        message,
+        PeerMessage::Probe(_)
+            | PeerMessage::NumberCheck(NumberCheck::Response { .. } | NumberCheck::Denied { .. })
+    )
+}
 
 /// Everything that is sent ahead of fetch responses.
 #[derive(Default)]
@@ -20,6 +36,7 @@ pub(super) struct LiveFrames {
 #[derive(Default)]
 pub(super) struct LiveQueue {
     frames: Mutex<LiveFrames>,
+    priority_messages: Mutex<Vec<PeerMessage>>,
     notify: Notify,
 }
 
@@ -42,6 +59,22 @@ impl LiveQueue {
     /// never send one.
     pub(super) fn take_frames(&self) -> LiveFrames {
         std::mem::take(&mut self.frames.lock())
+    }
+
+    pub(super) fn take_priority_messages(&self) -> Vec<PeerMessage> {
+        std::mem::take(&mut self.priority_messages.lock())
+    }
+
+    fn push_message(&self, own_node: NodeId, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::Message(message) if has_priority(&message) => {
+                let mut messages = self.priority_messages.lock();
+                if messages.len() < MAX_PRIORITY_COUNT {
+                    messages.push(message);
+                }
+            }
+            _ => self.frames.lock().messages.push(own_node, outgoing),
+        }
     }
 }
 
@@ -68,7 +101,7 @@ impl PeerSender {
             // A dropped response times out at the peer, which asks again.
             let _ = self.responses.try_send(outgoing);
         } else {
-            self.live.frames.lock().messages.push(self.own_node, outgoing);
+            self.live.push_message(self.own_node, outgoing);
             self.has_new_frames = true;
         }
     }
@@ -77,5 +110,35 @@ impl PeerSender {
         if std::mem::take(&mut self.has_new_frames) {
             self.live.notify.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rivenhall_protocol::{CheckKind, CheckRound, LogIndex, Probe};
+
+    use super::*;
+
+    #[test]
+    fn d6_reservation_request_does_not_overtake_a_batch() {
+        for kind in [CheckKind::Reserve, CheckKind::Retry] {
+            let (queue, round) = (LiveQueue::default(), CheckRound::default());
+            let request =
+                NumberCheck::Request { round, kind, producers: vec![], known_slots: vec![] };
+            queue.push_message(NodeId(0), Outgoing::Batch(LogIndex(1)));
+            queue.push_message(NodeId(0), Outgoing::Message(PeerMessage::NumberCheck(request)));
+            let messages = Vec::from_iter(queue.take_frames().messages.into_messages());
+            assert!(matches!(messages[..], [Outgoing::Batch(_), Outgoing::Message(_)]));
+        }
+    }
+
+    #[test]
+    fn full_priority_queue_drops_new_messages() {
+        let queue = LiveQueue::default();
+        for _ in 0..=MAX_PRIORITY_COUNT {
+            let probe = PeerMessage::Probe(Probe::Request(CheckRound::default()));
+            queue.push_message(NodeId(0), Outgoing::Message(probe));
+        }
+        assert_eq!(queue.take_priority_messages().len(), MAX_PRIORITY_COUNT);
     }
 }

@@ -1,4 +1,4 @@
-//! The TCP congestion control, receive window and statistics of peer connections.
+//! The TCP congestion control, buffers and statistics of peer connections.
 //!
 //! The options are set before a connection is established. A socket that starts with BBR keeps
 //! pacing its packets on some kernels, whatever replaces it.
@@ -24,6 +24,8 @@ const BBR: &str = "bbr";
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
 /// The most that a sender has in flight with Linux's default limits.
 const RECEIVE_WINDOW_BYTES: libc::c_int = 4 << 20;
+/// A third of a second at 100 kB/s. Bytes in flight do not count.
+const MAX_UNSENT_BYTES: libc::c_int = 32 << 10;
 
 pub(crate) struct SocketOptions {
     /// `None` leaves the system's default.
@@ -38,6 +40,7 @@ impl SocketOptions {
         listener: &(impl AsFd + AsRawFd),
     ) -> Result<Self, InvalidInput> {
         open_receive_window(listener);
+        limit_unsent_bytes(listener);
         let name = config.congestion_control.as_deref().unwrap_or(BBR);
         let Err(error) = set_tcp_congestion(listener, name) else {
             return Ok(Self {
@@ -76,6 +79,7 @@ impl SocketOptions {
     pub(super) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = create_socket(address)?;
         open_receive_window(&socket);
+        limit_unsent_bytes(&socket);
         if let Some(name) = &self.congestion_control {
             self.log_failure(set_tcp_congestion(&socket, name));
         }
@@ -100,22 +104,10 @@ impl SocketOptions {
 /// A connection that takes over from a failed relay would need five round trips to grow its window
 /// from 64 KiB. Raising the low-water mark enlarges the buffer, which takes no memory while empty.
 /// `SO_RCVBUF` would instead fix it at `net.core.rmem_max`, often 208 KiB.
-#[expect(unsafe_code, reason = "neither rustix nor socket2 has SO_RCVLOWAT")]
 fn open_receive_window(socket: &impl AsRawFd) {
     for value in [RECEIVE_WINDOW_BYTES, 1] {
-        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `value`.
-        let status = unsafe {
-            libc::setsockopt(
-                socket.as_raw_fd(),
-                libc::SOL_SOCKET,
-                libc::SO_RCVLOWAT,
-                pointer,
-                length,
-            )
-        };
         // Without the first call the window only grows later. Without the second, reads would block.
-        if status != 0 {
+        if set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value).is_err() {
             assert_eq!(
                 value, RECEIVE_WINDOW_BYTES,
                 "a socket that raised SO_RCVLOWAT can lower it"
@@ -123,6 +115,25 @@ fn open_receive_window(socket: &impl AsRawFd) {
             return;
         }
     }
+}
+
+/// Keeps a slow link's backlog in the send queue, where a priority message can overtake it.
+fn limit_unsent_bytes(socket: &impl AsRawFd) {
+    // A failure affects only the latency of a saturated link.
+    let _ = set_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+}
+
+#[expect(unsafe_code, reason = "rustix has neither SO_RCVLOWAT nor TCP_NOTSENT_LOWAT")]
+fn set_option(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `value`.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// The counts wrap.

@@ -67,6 +67,7 @@ async fn write_live_frames(
     for header in pong.into_iter().chain(frames.heartbeat) {
         stream.push_frame(header, Encoded::default());
     }
+    write_priority_messages(connection, stream).await?;
     let mut block = connection.datagram_path.as_ref().and_then(Path::start_block);
     for outgoing in frames.messages.into_messages() {
         if block.as_mut().is_some_and(|it| it.push_message(&outgoing, &connection.transport.store))
@@ -88,9 +89,20 @@ async fn write_live_frames(
                 send_message(connection, stream, message).await?;
             }
         }
+        write_priority_messages(connection, stream).await?;
     }
     if let Some((path, block)) = connection.datagram_path.as_ref().zip(block) {
         path.send_block(block).await;
+    }
+    Ok(())
+}
+
+async fn write_priority_messages(
+    connection: &Connection,
+    stream: &mut BufferedStream,
+) -> Result<(), ConnectionError> {
+    for message in connection.live.take_priority_messages() {
+        send_message(connection, stream, message.encode()).await?;
     }
     Ok(())
 }

@@ -5,7 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rivenhall_node::testing::wait_until;
-use rivenhall_protocol::{Fetch, FetchKind, Height, NodeId, PeerMessage};
+use rivenhall_protocol::{
+    CheckKind, CheckRound, Fetch, FetchKind, Height, NodeId, NumberCheck, PeerMessage, Probe,
+    ProducerKey, SessionId,
+};
 use tokio::io::AsyncWriteExt;
 
 use crate::cluster::{generate_four_firms, get_connected_peers, publish_message};
@@ -103,6 +106,38 @@ async fn peer_that_does_not_read_delays_no_other() {
         () = send_pings => panic!("the node closed a connection that was not silent"),
         () = publish_messages => {}
     }
+    cluster.stop_all_nodes().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn check_and_probe_responses_overtake_queued_batches() {
+    const BATCH_COUNT: u64 = 16;
+    let mut cluster = generate_four_firms();
+    cluster.start_nodes(1..4).await;
+    wait_until(async || get_connected_peers(&cluster, TESTED_NODE).await == [2, 3]).await;
+    let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
+    // The mock reads nothing yet. The node handles its requests during the second half.
+    for number in 1..=2 * BATCH_COUNT {
+        publish_message(&cluster, TESTED_NODE, number, &vec![0; 64 << 10]).await.unwrap();
+        connection.send_frame(PING_KIND, 0, &[]).await.unwrap();
+        if number == BATCH_COUNT {
+            let (round, kind) = (CheckRound::default(), CheckKind::Reserve);
+            let producers = vec![(SessionId(1), ProducerKey::new("payments"))];
+            let request = NumberCheck::Request { round, kind, producers, known_slots: vec![] };
+            connection.send_message(PeerMessage::NumberCheck(request)).await.unwrap();
+            connection.send_message(PeerMessage::Probe(Probe::Request(round))).await.unwrap();
+        }
+    }
+    let (mut batch_count, mut response_count) = (0, 0);
+    while response_count < 2 {
+        match connection.receive_message(&cluster.committee).await {
+            PeerMessage::Batch(_) => batch_count += 1,
+            PeerMessage::NumberCheck(NumberCheck::Response { .. } | NumberCheck::Denied { .. })
+            | PeerMessage::Probe(Probe::Response { .. }) => response_count += 1,
+            _ => {}
+        }
+    }
+    assert!(batch_count < BATCH_COUNT, "{batch_count} batches preceded the responses");
     cluster.stop_all_nodes().await;
 }
 
