@@ -8,4 +8,4 @@ Found by a model tester of the command line's fixes.
 
 **Fix.** A node's error takes precedence.
 
-**Test.** `closed_pipe_hides_no_failure_of_a_retention_command`.
+**Test.** `closed_pipe_hides_no_failure_of_a_retention_command` failed on the old binary. The tester's script now passes.

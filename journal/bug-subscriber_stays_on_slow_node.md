@@ -8,6 +8,6 @@ Found by a model tester of the fix of [slow_disk_replay_never_starts](bug-slow_d
 
 **Fix.** After a read or scan of 250 ms, a subscription that is behind reports `ready = false`. Clients already move to a ready sibling then.
 
-**Test.** `subscription_is_not_ready_until_its_slow_backlog_is_read`. The tester's script now gets all messages in 2 s.
+**Test.** `subscription_is_not_ready_until_its_slow_backlog_is_read` failed on the old binary. Without a filter, the tester's script now gets all messages in 2 s.
 
 **Cost.** If all of a firm's nodes read slowly, a subscriber may alternate between them, with progress on each.

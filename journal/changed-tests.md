@@ -72,7 +72,8 @@ the checker. It still fails if no message can be offered for 10 s. But each offe
 No other scenario of `scripts/test` limits refusals, latency, memory or disk use. The promise test checks the last two under its own load.
 
 A rate in real time has no form that is independent of the machine. The bounds do: a second run at the full rate, with every expectation
-except `refusals`. A run of the simulator could check the rate in simulated time, though not the cost of the real code. Neither exists.
+except `refusals`. A run of the simulator could check the rate in simulated time, though not the cost of the real code. Neither existed at
+that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md).
 
 ### The other tests
 
