@@ -341,6 +341,24 @@ fn g1_empty_disk_learns_without_a_snapshot_what_an_absent_node_has_released() {
 }
 
 #[test]
+fn g1_lagging_node_learns_what_an_absent_node_has_released() {
+    let mut cluster = create_seven_nodes(SMALL_OPTIONS);
+    cluster.blocked_link = Some((ABSENT, RECOVERING));
+    publish_batches(&mut cluster, 1..=30);
+    run_for(&mut cluster, 3);
+    cluster.isolate_node(ABSENT);
+    let get_held_bytes = |cluster: &Cluster| {
+        let status = cluster.nodes[RECOVERING.index()].replica.status_view().get_status();
+        status.retention.shares.held_bytes.get("firm-0").copied().unwrap_or(0)
+    };
+    assert_ne!(get_held_bytes(&cluster), 0);
+    cluster.nodes[RECOVERING.index()].replica.handle_disk_full(true);
+    cluster.publish(NodeId(0), "backlog", 1..=1, create_payload);
+    run_for(&mut cluster, 10);
+    assert_eq!(get_held_bytes(&cluster), 0);
+}
+
+#[test]
 fn g5_log_before_a_snapshot_is_served_up_to_the_gap() {
     let mut cluster =
         Cluster::with_options(|node| if node == ABSENT { SMALL_OPTIONS } else { OPTIONS });

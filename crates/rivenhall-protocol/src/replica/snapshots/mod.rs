@@ -242,13 +242,14 @@ impl Snapshots {
         let (committee, delivered) = (state.committee(), state.get_position());
         let is_lagging = !is_within(&self.target, &delivered);
         self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
-        // After a disk loss or a skip, only offers can show what an absent node has released.
-        if self.is_release_lost || report.is_missing_shards {
+        let is_polling = is_lagging || self.is_release_lost || report.is_missing_shards;
+        // After an outage, a disk loss or a skip, only offers can show what an absent node has released.
+        if is_polling {
             self.adopt_released_by_all(None, state);
             self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
         outbox.space.delivery_limit = self.selection.select_delivery_limit(&self.target, state);
-        if is_lagging || self.is_release_lost || report.is_missing_shards {
+        if is_polling {
             let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
             outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
         } else {
