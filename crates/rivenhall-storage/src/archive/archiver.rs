@@ -69,7 +69,7 @@ impl Archiver {
             && (context.is_recovering
                 || saved.as_ref().map_or(has_recovered, |it| it.is_provisional));
         let min_end = is_provisional.then(|| reader.get_floor_cursor());
-        let provisional = ProvisionalCheck::new(context.is_recovering, min_end);
+        let provisional = ProvisionalCheck::new(&context, min_end);
         let known = saved.as_ref().filter(|saved| saved.has_layout());
         let archive =
             Arc::new(Archive::new(backend, store, &context, known, provisional, &options));

@@ -6,24 +6,27 @@
 
 use rivenhall_protocol::{Cursor, Record, RecoveryRecord};
 
+use super::ArchiveContext;
 use super::layout::Layout;
 use crate::error::{Result, StorageError};
 
 pub(crate) struct ProvisionalCheck {
     is_recovering: bool,
+    /// `--adopt-archive` also covers a disk loss that the peers reveal after the start.
+    is_adopting: bool,
     /// What the archive must reach. `None` unless it is provisional.
     min_end: Option<Cursor>,
 }
 
 impl ProvisionalCheck {
-    pub(super) fn new(is_recovering: bool, min_end: Option<Cursor>) -> Self {
-        Self { is_recovering, min_end }
+    pub(super) fn new(context: &ArchiveContext, min_end: Option<Cursor>) -> Self {
+        Self { is_recovering: context.is_recovering, is_adopting: context.is_adopting, min_end }
     }
 
     /// The log's writer calls it before any reader can see `record`.
     pub(crate) fn apply_record(&mut self, record: &Record) {
         match record {
-            Record::DiskLoss => {
+            Record::DiskLoss if !self.is_adopting => {
                 self.is_recovering = true;
                 self.min_end.get_or_insert_default();
             }

@@ -461,6 +461,28 @@ fn g3_recovery_refuses_an_outdated_copy_of_the_archive() {
 }
 
 #[test]
+fn g3_adoption_applies_if_the_peers_reveal_an_old_disk() {
+    let (mut cluster, _) = create_cluster();
+    cluster.archive_rounds(2);
+    let backup = cluster.nodes[0].file_system.copy_disk();
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+    cluster.nodes[0].file_system = backup;
+    let empty = MemoryArchive::default();
+    for is_adopting in [true, false] {
+        cluster.restart_with_archive(ArchiveSettings {
+            is_adopting,
+            ..ArchiveSettings::new(empty.clone())
+        });
+        cluster.run_until_ready();
+        cluster.publish_rounds(4);
+        cluster.run_idle_steps();
+        assert_eq!(cluster.get_archive_status(0).error, None);
+        cluster.run_until_archived();
+    }
+}
+
+#[test]
 fn g3_outdated_copy_is_refused_if_it_answers_only_after_the_recovery() {
     for disk in [Disk::Empty, Disk::Restored, Disk::Undeclared] {
         check_outdated_copy(disk, true);
