@@ -382,6 +382,35 @@ fn d4_small_peer_acks_no_new_producer_that_only_its_sender_has_acked() {
     assert_eq!(cluster.nodes[3].get_member(0).acked_height, height);
 }
 
+/// Node 0 has 2,400 producers, and signs a batch with one more before any node limits producers, as
+/// 7fc9b6a did. Returns whether it delivers that batch once every node has `capacity_bytes`.
+fn is_signed_producer_delivered(capacity_bytes: u64) -> bool {
+    let mut cluster = Cluster::new(&Fixture::new());
+    assert_eq!(publish_with_new_producers(&mut cluster, [LARGE_CAPACITY_BYTES; 4]), 2400);
+    let sequence = cluster.list_sequences(0)[0];
+    assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(9000, 0)), None);
+    report_capacities(&mut cluster, [capacity_bytes; 4]);
+    assert_eq!(cluster.list_sequences(0)[0], sequence);
+    (0..10).for_each(|_| report_capacities(&mut cluster, [capacity_bytes; 4]));
+    cluster.list_sequences(0)[0] > sequence
+}
+
+#[test]
+fn d4_signed_producer_beyond_every_peers_limit_is_acked_within_the_total_quota() {
+    // A peer's limit is 2,048 per chain, and 6,826 for all chains.
+    assert!(is_signed_producer_delivered(5 << 20));
+}
+
+/// An open bug: `journal/bug-upgrade_producers_block_chain.md`.
+#[test]
+#[should_panic(expected = "the chain waits for larger budgets")]
+fn upgrade_producers_block_chain() {
+    assert!(
+        is_signed_producer_delivered(SMALL_CAPACITY_BYTES),
+        "the chain waits for larger budgets"
+    );
+}
+
 #[test]
 fn d4_capacity_notice_ends_only_after_a_reconnection_without_one() {
     let mut cluster = Cluster::new(&Fixture::new());

@@ -18,7 +18,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Default)]
 pub(super) struct ProducerOverdraft {
     producer_count: usize,
-    /// What `f + 1` nodes had acked at `sampled_at`.
+    /// Whether the producers of all chains together are within twice the quota.
+    pub(super) has_spare_quota: bool,
+    /// What `f + 1` nodes, or with `has_spare_quota` the sender, had acked at `sampled_at`.
     awaited_height: Height,
     sampled_at: Duration,
     /// The batches up to this height may use the overdraft.
@@ -27,6 +29,7 @@ pub(super) struct ProducerOverdraft {
 
 impl ProducerOverdraft {
     /// One of `f + 1` voters is honest, so no chain gets an overdraft unless an honest node has space.
+    /// With `has_spare_quota`, this node has. 7fc9b6a signed without a limit, so no peer may have acked.
     pub(super) fn detect_stall(
         &mut self,
         now: Duration,
@@ -35,7 +38,10 @@ impl ProducerOverdraft {
         state: &DurableState,
     ) {
         let (committee, claims) = (state.committee(), tally.get_claims(sender).acked);
-        let height = select_height(claims.iter().copied(), committee.max_faulty() + 1);
+        let mut height = select_height(claims.iter().copied(), committee.max_faulty() + 1);
+        if self.has_spare_quota {
+            height = height.max(claims[sender.index()]);
+        }
         if self.awaited_height <= state.get_chain(sender).certified_height() {
             (self.awaited_height, self.sampled_at) = (height, now);
         } else if now >= self.sampled_at + STALL_TIMEOUT * committee.period_factor() {

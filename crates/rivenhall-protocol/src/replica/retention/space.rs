@@ -245,6 +245,12 @@ impl DiskSpace {
             .filter(|chain| counts[chain.index()] > limit)
             .map(|chain| (chain, overdrafts.remove(&chain).unwrap_or_default()))
             .collect();
+        // Each chain counts with at least its sender's limit, which it may still reach.
+        let total_count: u64 = counts.iter().map(|&count| count.max(limit / 2)).sum();
+        let quota_bytes = self.usage.get_unit_bytes() * 2 * PRODUCER_QUOTA;
+        for overdraft in self.producer_limited_chains.values_mut() {
+            overdraft.has_spare_quota = total_count < quota_bytes / PRODUCER_BYTES;
+        }
     }
 
     /// `state` must not have stored `batch` yet.
