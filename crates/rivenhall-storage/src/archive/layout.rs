@@ -51,9 +51,11 @@ impl Layout {
     }
 
     /// Whether chunk `number` exists, and no newer generation has everything that its own has.
+    /// A generation's last chunk is always needed, because a new disk reads the layout from its index.
     pub(super) fn is_chunk_needed(&self, number: u64) -> bool {
         self.find_generation(number).is_some_and(|own| {
-            !self.generations.iter().any(|it| it.first_number > number && it.includes(own))
+            number == own.last_number
+                || !self.generations.iter().any(|it| it.first_number > number && it.includes(own))
         })
     }
 

@@ -58,7 +58,8 @@ impl Repairer {
         }
         for index in (0..self.rebuilds.len()).rev() {
             let rebuild = &self.rebuilds[index];
-            let is_needed = archive.get_layout()?.is_chunk_needed(*rebuild.numbers.start());
+            let layout = archive.get_layout()?;
+            let is_needed = rebuild.numbers.clone().any(|number| layout.is_chunk_needed(number));
             if (rebuild.is_impossible() && !is_needed) || rebuild.has_readable_index(archive)? {
                 self.rebuilds.remove(index);
             }

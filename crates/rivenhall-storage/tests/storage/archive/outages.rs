@@ -649,6 +649,31 @@ fn g3_lost_indexes_of_a_replaced_generation_cause_no_error() {
 }
 
 #[test]
+fn g3_last_index_of_a_replaced_generation_is_rebuilt_for_the_next_disk() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_ready();
+    cluster.publish_rounds(3);
+    cluster.run_until_archived();
+    let last_number = cluster.get_archive_status(0).chunk_count;
+    let replace_disk = |cluster: &mut Cluster| {
+        cluster.nodes[0].file_system = MemoryFileSystem::new();
+        cluster.reopen_node(NODE, Some(&archive));
+        cluster.run_until_ready();
+        cluster.publish_rounds(1);
+        cluster.run_idle_steps();
+        assert_eq!(cluster.get_archive_status(0).error, None);
+        cluster.run_until_archived();
+    };
+    replace_disk(&mut cluster);
+    remove_objects(&archive, &format!("/chunks/000/000/{last_number:03}."));
+    cluster.reopen_node(NODE, Some(&archive));
+    (0..20).for_each(|_| cluster.run_idle_steps());
+    replace_disk(&mut cluster);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn restart_before_the_first_upload_checks_the_copy_again() {
     (0..40).step_by(2).for_each(|request_count| {
         check_incomplete_copy(|copy| drop(remove_objects(copy, "/parts/")), request_count)
