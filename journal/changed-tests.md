@@ -112,3 +112,9 @@ that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md)
 | An honest node sends only what its own clients have published. | It may copy what a lying sibling has made up. |
 | A recovery within `f` faults needs no operator, given a sufficient budget. | With an archive that ends before the log's start, it needs an adoption. |
 | The runbook's procedure for a lost disk works for every consumer. | A filtered one [needs `--from earliest`](bug-filtered_consumer_stuck_after_lost_disk.md), which would not report a gap. No test covers that. |
+
+## `check_held_space`
+
+Seed 978 failed at b55ea40, because a node charged a chain for bytes "that nobody holds". That node had just started from a backup. Its log had
+released the batches, but its archive's saved position was behind them and not yet verified, so the archive held them (G3). The check knew
+only peers and consumers as holders. It now applies once the archive has the batches too.

@@ -77,6 +77,8 @@ pub(crate) fn check_held_space(
     let has_shards = || machine.disk.list_files().unwrap().iter().any(|it| it.ends_with(".shards"));
     let is_released = covers_heights(&request.stable, delivered)
         && (request.lagging_cursor.is_none() || !world.history.is_consumer_abandoned)
+        // G3: after a restore, the archive's verified position can be behind the node's release.
+        && request.archived.as_ref().is_none_or(|archived| covers_heights(archived, delivered))
         && !has_shards();
     for (chain, (&size_bytes, height)) in
         report.held.chain_bytes.iter().zip(&world.history.certified).enumerate()
