@@ -51,12 +51,16 @@ impl Layout {
     }
 
     /// Whether chunk `number` exists, and no newer generation has everything that its own has.
+    pub(super) fn is_chunk_served(&self, number: u64) -> bool {
+        self.find_generation(number).is_some_and(|own| {
+            !self.generations.iter().any(|it| it.first_number > number && it.includes(own))
+        })
+    }
+
     /// A generation's last chunk is always needed, because a new disk reads the layout from its index.
     pub(super) fn is_chunk_needed(&self, number: u64) -> bool {
-        self.find_generation(number).is_some_and(|own| {
-            number == own.last_number
-                || !self.generations.iter().any(|it| it.first_number > number && it.includes(own))
-        })
+        self.find_generation(number).is_some_and(|own| number == own.last_number)
+            || self.is_chunk_served(number)
     }
 
     /// The lowest cursor from which the generations continue to `floor`.

@@ -53,7 +53,7 @@ impl Archive {
         let layout = self.get_layout()?;
         let (mut number, mut result) = (layout.last_number, Ok(false));
         while number > 0 {
-            if layout.is_chunk_needed(number) {
+            if layout.is_chunk_served(number) {
                 match self.load_header(number)? {
                     Some(header) if self.lacks_deliveries(&header)? => {
                         result = Err(self.describe_damage(number))
