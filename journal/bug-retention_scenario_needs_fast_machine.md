@@ -18,9 +18,12 @@ So the fixes cost about 7% there, and by extrapolation both commits need syncs o
 **Fix.** The test was wrong. The scenario is unchanged, and three checks replace its single run:
 
 - With `--max-backlog 2000`, it allows no refusal.
-- At its full rate, it has every other expectation.
-- `deletion_keeps_up_while_ten_times_the_budget_passes` requires that rate in simulated time. It has no named consumer, and a maintenance step
+- At its full rate, it has every other expectation. That also allows a final refusal whose retry succeeds, and by calculation
+  its `drain_timeout` needs a machine that sustains 3,300 messages/s.
+- `deletion_keeps_up_while_ten_times_the_budget_passes` requires that rate in simulated time. It has no named consumer or sibling, and a maintenance step
   takes the same time whatever it syncs. So no test in `scripts/test` now fails if the real code merely becomes slower.
+
+A model that did not write them accepted the three as the replacement, and as not quite as strict, for those reasons.
 
 **Failed attempts.** On a machine with a load average of 100, a run on a tmpfs got `SHARE_EXCEEDED` too, since its consumers were a second behind.
 So neither a tmpfs nor allowing only `OVERLOADED` suffices. The backlog limit alone was [judged weaker](changed-tests.md).

@@ -11,3 +11,4 @@ Found by a model tester of the fix of [slow_disk_replay_never_starts](bug-slow_d
 **Test.** `subscription_is_not_ready_until_its_slow_backlog_is_read` failed on the old binary. Without a filter, the tester's script now gets all messages in 2 s.
 
 **Cost.** If all of a firm's nodes read slowly, a subscriber may alternate between them, with progress on each.
+A single read of over 1 s can then make it reconnect, even if the sibling is down.

@@ -12,7 +12,7 @@ const INTERVAL: Duration = Duration::from_millis(4);
 fn deletion_keeps_up_while_ten_times_the_budget_passes() {
     let interval_bytes = (INTERVAL * BYTES_PER_SECOND).as_secs() as usize;
     let run = LatencyRun {
-        // Three firms in a Zipf distribution, of which the first has two nodes.
+        // The scenario's load per node. Here, each node is its own firm.
         payload_sizes: [3, 3, 3, 2].map(|share| interval_bytes * share / 11).into(),
         byte_scale: Some(BYTE_SCALE),
         disk_budget_bytes: Some(u64::from((64 << 20) / BYTE_SCALE)),

@@ -202,7 +202,6 @@ impl Matcher {
         count > 0
     }
 
-    /// Covers what has been matched for the entry. `None` once that is removed.
     pub(super) fn set_scan_slow(&mut self, scan_id: ScanId, is_slow: bool) {
         self.scans.entry(scan_id).and_modify(|scan| scan.was_read_slow = is_slow);
     }
@@ -211,6 +210,7 @@ impl Matcher {
         self.entries.get(&id).is_some_and(|entry| self.scans[&entry.scan_id].was_read_slow)
     }
 
+    /// Covers what has been matched for the entry. `None` once that is removed.
     pub(super) fn get_end_cursor(&self, id: EntryId) -> Option<&Cursor> {
         Some(&self.scans[&self.entries.get(&id)?.scan_id].end.cursor)
     }

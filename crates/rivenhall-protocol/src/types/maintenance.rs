@@ -37,7 +37,7 @@ pub struct MaintenanceRequest {
     pub holding_peers: Vec<NodeId>,
     /// G4: what has been committed by all consumers that hold data and are behind `released`.
     pub lagging_cursor: Option<Cursor>,
-    /// G5: what peers attest that every node has released. Empty without a disk loss or a snapshot.
+    /// G5: what peers attest that every node has released. Empty until the node polls them.
     pub released_by_all: Vec<Height>,
     /// G5: by node, what its newest ack has released. Empty if `stable` is that of an earlier request.
     pub peer_releases: Vec<Option<ReleaseProof>>,
