@@ -116,5 +116,6 @@ that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md)
 ## `check_held_space`
 
 Seed 978 failed at b55ea40, because a node charged a chain for bytes "that nobody holds". That node had just started from a backup. Its log had
-released the batches, but its archive's saved position was behind them and not yet verified, so the archive held them (G3). The check knew
-only peers and consumers as holders. It now applies once the archive has the batches too.
+released the batches, but the upload of a new generation was unfinished, so the archive held them (G3). The check knew only peers and
+consumers as holders. A model that did not write the change confirmed that from the trace, and found the first replacement weaker: it exempted
+any archive that was behind. As that model proposed, the exemption now needs a restart, damage or a fault of the archive.

@@ -63,11 +63,12 @@ pub(crate) fn check_expiry(world: &mut World, id: ProcessId, retired_index: LogI
 
 /// G6: a firm is charged nothing for what it has not published, or once everything is released.
 pub(crate) fn check_held_space(
-    world: &World,
+    world: &mut World,
     id: ProcessId,
     request: &MaintenanceRequest,
     report: &MaintenanceReport,
 ) {
+    let has_archive_fault = world.get_archive(id.machine).is_some_and(|it| it.has_had_fault);
     let machine = &world.machines[id.machine];
     if machine.is_faulty {
         return;
@@ -75,10 +76,12 @@ pub(crate) fn check_held_space(
     let delivered = &machine.log.delivered;
     // Shards count until their files are deleted.
     let has_shards = || machine.disk.list_files().unwrap().iter().any(|it| it.ends_with(".shards"));
+    // G3: after a restart or a fault, the archive's position can be behind the node's release.
+    let is_held_by_archive = (id.start_count > 1 || machine.is_damaged || has_archive_fault)
+        && request.archived.as_ref().is_some_and(|archived| !covers_heights(archived, delivered));
     let is_released = covers_heights(&request.stable, delivered)
         && (request.lagging_cursor.is_none() || !world.history.is_consumer_abandoned)
-        // G3: after a restore, the archive's verified position can be behind the node's release.
-        && request.archived.as_ref().is_none_or(|archived| covers_heights(archived, delivered))
+        && !is_held_by_archive
         && !has_shards();
     for (chain, (&size_bytes, height)) in
         report.held.chain_bytes.iter().zip(&world.history.certified).enumerate()
