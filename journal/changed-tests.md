@@ -108,7 +108,7 @@ that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md)
 | In 7fc9b6a | Now |
 |---|---|
 | An interrupted Python `publish` queues nothing. | The application must compare `publish_count`. This changed before def3f22. |
-| A client's flood affects only itself. | It can [suspend every client's unnamed producers](bug-bulk_traffic_starves_named_producer.md). No test has two clients in that case. |
+| A client's flood affects only itself. | It could suspend every client's unnamed producers, which is [fixed](bug-flood_suspends_other_clients.md). On a saturated link, their messages still queue behind it, as in 7fc9b6a. |
 | An honest node sends only what its own clients have published. | It may copy what a lying sibling has made up. |
 | A recovery within `f` faults needs no operator, given a sufficient budget. | With an archive that ends before the log's start, it needs an adoption. |
 | The runbook's procedure for a lost disk works for every consumer. | A filtered one [needs `--from earliest`](bug-filtered_consumer_stuck_after_lost_disk.md), which would not report a gap. No test covers that. |

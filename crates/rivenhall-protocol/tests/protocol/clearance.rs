@@ -776,3 +776,102 @@ fn d6_suspension_ends_while_the_node_is_idle() {
     cluster.run_with_network(1000 * MILLISECOND, |_, _, _| Some(MILLISECOND));
     assert_eq!(cluster.nodes[0].get_member(0).delivered_sequence.0, 2);
 }
+
+/// A client of node 0 whose unnamed producer sends one message per step, within its window.
+#[derive(Debug, Default)]
+struct UnnamedClient {
+    payload_bytes: usize,
+    max_in_flight_count: u64,
+    sent_count: u64,
+    receipt_count: u64,
+    refusal_count: u64,
+}
+
+impl UnnamedClient {
+    fn new(payload_bytes: usize, max_in_flight_count: u64) -> Self {
+        Self { payload_bytes, max_in_flight_count, ..Self::default() }
+    }
+
+    fn advance(&mut self, node: &mut Node, id: u8) {
+        let first_session = 1000 * u64::from(id);
+        for session in first_session..=first_session + self.refusal_count {
+            for event in node.take_events(session) {
+                match event {
+                    SessionEvent::Certified(receipts) => {
+                        self.receipt_count += receipts.len() as u64;
+                    }
+                    SessionEvent::Refused(refusal) => {
+                        self.refusal_count += 1;
+                        self.sent_count = refusal.first_number - 1;
+                    }
+                    event => panic!("unexpected {event:?}"),
+                }
+            }
+        }
+        if self.sent_count < self.receipt_count + self.max_in_flight_count {
+            self.sent_count += 1;
+            let committee = node.replica.durable_state().committee().clone();
+            let (producer, after) = (ProducerName::new_unnamed(1, [id; 16]), Cursor::default());
+            let number = self.sent_count;
+            let mut builder =
+                SubmissionBuilder::new(&committee, node.id, producer, number, after, SECOND)
+                    .unwrap();
+            builder.push("orders", Vec::new(), &vec![0; self.payload_bytes]).unwrap();
+            let submission = builder.finish().unwrap().with_client(ClientId(id.into()));
+            let session = SessionId(first_session + self.refusal_count);
+            node.replica.handle_submission(session, submission);
+        }
+    }
+}
+
+/// Runs `clients` for 45 s while node 0 sends 30 kB/s of batches to each peer. Returns the time
+/// that a named producer, which starts after 15 s, has waited for its receipt.
+fn run_on_slow_uplink(clients: &mut [UnnamedClient]) -> Duration {
+    const BYTES_PER_SECOND: u32 = 30_000;
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    let (mut named_client, mut wait_time) = (RetryingClient::new(0), Duration::ZERO);
+    let mut idle_times = [Duration::ZERO; 4];
+    for step in 0..900 {
+        let node = &mut cluster.nodes[0];
+        (1..).zip(&mut *clients).for_each(|(id, client)| client.advance(node, id));
+        node.advance_replica();
+        let now = node.now;
+        if step >= 300 && named_client.outcome.is_none() {
+            named_client.advance(&mut cluster);
+            wait_time += STEP;
+        }
+        cluster.run_with_network(STEP, |source, destination, message| {
+            if source != 0 {
+                return Some(MILLISECOND);
+            }
+            let idle_at = &mut idle_times[destination];
+            *idle_at = now.max(*idle_at);
+            if let PeerMessage::Batch(batch) = message {
+                *idle_at += SECOND * batch.body().len() as u32 / BYTES_PER_SECOND;
+            }
+            Some(*idle_at - now + MILLISECOND)
+        });
+    }
+    assert!(matches!(named_client.outcome, Some(SessionEvent::Certified(_))), "{clients:?}");
+    wait_time
+}
+
+#[test]
+fn d6_flood_suspends_no_client_with_a_small_share_of_the_backlog() {
+    let mut clients = [UnnamedClient::new(3000, 50), UnnamedClient::new(10, 1000)];
+    run_on_slow_uplink(&mut clients);
+    let [flooder, bystander] = clients;
+    assert!(flooder.refusal_count > 0 && flooder.receipt_count > 300, "{flooder:?}");
+    assert!(bystander.refusal_count == 0 && bystander.receipt_count > 700, "{bystander:?}");
+}
+
+#[test]
+fn d6_floods_of_several_clients_starve_no_check() {
+    // The second of the unequal clients has a fifth of the backlog, and saturates the link alone.
+    for window_sizes in [&[4; 12][..], &[100, 25]] {
+        let mut clients =
+            Vec::from_iter(window_sizes.iter().map(|&it| UnnamedClient::new(3000, it)));
+        let wait_time = run_on_slow_uplink(&mut clients);
+        assert!(wait_time < 25 * SECOND, "{wait_time:?} with windows of {window_sizes:?}");
+    }
+}

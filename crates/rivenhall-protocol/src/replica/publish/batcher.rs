@@ -402,7 +402,7 @@ impl Batcher {
     ) {
         self.check_sender.send_requests(now, lineages, state, outbox);
         // A suspension also ends without a draft.
-        self.backpressure.advance(now, state);
+        self.backpressure.advance(now, &self.in_flight_bytes);
         if self.has_queue_capacity() {
             self.republisher.submit_query(outbox);
         }
@@ -526,9 +526,10 @@ impl Batcher {
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
         let mut turns = std::mem::take(&mut self.run_queue);
         turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
-        let is_suspending = self.backpressure.advance(now, draft.state());
+        self.backpressure.advance(now, &self.in_flight_bytes);
         let is_suspended = |batcher: &Self, turn: &Turn| {
-            is_suspending && batcher.sessions[&turn.session].1.clearance.is_none()
+            batcher.backpressure.is_suspended(turn.client)
+                && batcher.sessions[&turn.session].1.clearance.is_none()
         };
         turns.sort_by_key(|turn| is_suspended(self, turn));
         for turn in turns {
@@ -582,7 +583,13 @@ impl Batcher {
                         .front()
                         .is_some_and(|it| now >= it.admitted_at + MIN_BACKLOG_AGE)
                 {
-                    self.backpressure.handle_refusal(now, producer, &self.check_sender, state);
+                    self.backpressure.handle_refusal(
+                        now,
+                        producer,
+                        &self.in_flight_bytes,
+                        &self.check_sender,
+                        state,
+                    );
                 }
                 let clearance = session.clearance.as_ref();
                 self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
