@@ -1,6 +1,7 @@
 //! A subscriber's task: receives one node's Subscribe stream, and resumes it on another node.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,8 +47,9 @@ pub(super) struct SubscriptionStream {
     /// One permit per free byte in `updates`.
     queue_capacity: Arc<Semaphore>,
     progress: watch::Sender<Progress>,
-    /// A node may stay silent for this many failover timeouts. It doubles with each stall without
-    /// progress, because a failover discards a read that every node may need longer for.
+    /// A node may stay silent for this many failover timeouts. It doubles with each stall during
+    /// which the node may be reading, because a failover discards a read that every node may need
+    /// longer for.
     stall_factor: u32,
 }
 
@@ -213,12 +215,11 @@ impl SubscriptionStream {
 
     /// Runs while the selected node is silent, and returns unless that means it has no message. A
     /// healthy node's read of its disk or archive may hang.
-    async fn wait_until_stalled(&mut self, mut is_healthy: bool) {
-        let failover_timeout = self.options.failover_timeout;
+    async fn wait_until_stalled(&mut self, was_healthy: bool) {
+        let (failover_timeout, mut is_healthy) = (self.options.failover_timeout, was_healthy);
         while is_healthy {
             sleep(failover_timeout.saturating_mul(PROBE_INTERVAL_FACTOR)).await;
-            let status = self.selector.call_without_failover(&request_availability).await;
-            let delivered = status.ok().and_then(|status| decode_cursor(&status.delivered).ok());
+            let delivered = self.request_delivered_cursor().await;
             is_healthy =
                 delivered.is_some_and(|delivered| self.options.cursor.includes(&delivered));
             if is_healthy {
@@ -226,8 +227,27 @@ impl SubscriptionStream {
             }
         }
         let stall_timeout = failover_timeout.saturating_mul(self.stall_factor);
-        self.selector.get_input_monitor().wait_for_stall(stall_timeout).await;
-        self.stall_factor = MAX_STALL_FACTOR.min(2 * self.stall_factor);
+        let (input, mut may_be_reading) = (self.selector.get_input_monitor(), true);
+        // A node without a quorum is silent too. The delay avoids a call for each response.
+        let probe_backlog = async {
+            sleep(failover_timeout / 2).await;
+            let delivered = self.request_delivered_cursor().await;
+            may_be_reading = delivered.is_none_or(|delivered| self.options.cursor < delivered);
+            pending().await
+        };
+        tokio::select! {
+            () = input.wait_for_stall(stall_timeout) => {}
+            () = probe_backlog, if !was_healthy => {}
+        }
+        if may_be_reading {
+            self.stall_factor = MAX_STALL_FACTOR.min(2 * self.stall_factor);
+        }
+    }
+
+    /// Returns `None` unless the selected node responds with a valid cursor.
+    async fn request_delivered_cursor(&mut self) -> Option<Cursor> {
+        let status = self.selector.call_without_failover(&request_availability).await.ok()?;
+        decode_cursor(&status.delivered).ok()
     }
 
     /// Advances the cursor past `response`, and returns its messages and the last ID of each batch.

@@ -75,6 +75,30 @@ async fn subscriber_gets_a_message_that_every_node_reads_slowly() {
 }
 
 #[tokio::test]
+async fn quorum_outage_does_not_delay_the_failover_from_a_hung_read() {
+    /// If each of these stalls doubled the stall timeout, they would take over 2 minutes.
+    const OUTAGE_STALL_COUNT: usize = 20;
+    let mut firm = ScriptedFirm::start().await;
+    let failover_timeout = Duration::from_millis(200);
+    let options = SubscribeOptions { failover_timeout, ..Default::default() };
+    let mut subscriber = firm.client.subscribe(options).unwrap();
+    run_with_timeout(async {
+        for index in 0..OUTAGE_STALL_COUNT {
+            let call = firm.nodes[index % 2].accept_subscribe().await;
+            call.send_response(proto::SubscribeResponse::default());
+            call.responses.closed().await;
+        }
+        firm.nodes[0].status.send_replace(create_current_status("2:1", 0));
+        let hung_call = firm.nodes[0].accept_subscribe().await;
+        hung_call.send_response(proto::SubscribeResponse { ready: true, ..Default::default() });
+        let call = firm.nodes[1].accept_subscribe().await;
+        call.send_response(create_response(2, &[1], 1));
+        assert_eq!(subscriber.read_message().await.unwrap().id(), parse_id("2:1"));
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn idle_timeout_waits_for_the_messages_of_the_current_node() {
     let mut firm = ScriptedFirm::start().await;
     firm.nodes[1].status.send_replace(create_current_status("2:2", 0));
