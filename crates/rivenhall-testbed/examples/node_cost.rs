@@ -210,6 +210,7 @@ async fn main() -> Result<()> {
 
     let (counters, mut tasks, mut peers) = (Arc::<Counters>::default(), JoinSet::new(), Vec::new());
     for config in &configs[1..] {
+        // Bounded by the frames of `steps`, which are in memory already, and one pong per ping.
         let (writes, receiver) = mpsc::unbounded_channel();
         let peer = MockPeer { committee: committee.clone(), counters: counters.clone(), writes };
         peer.send_message(regions.create_relay_request(config.node_id));

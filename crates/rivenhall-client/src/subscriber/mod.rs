@@ -113,6 +113,7 @@ impl Subscriber {
         let selector = client.create_selector(options.preferred_node)?;
         let (cursor, input) = (options.cursor.clone(), selector.active_input.clone());
         client.observed.register_starting_cursor(&cursor);
+        // Bounded by `MAX_QUEUED_BYTES`: each update holds permits, and an error is the last entry.
         let (sender, updates) = mpsc::unbounded_channel();
         let stream = SubscriptionStream::new(client.clone(), selector, options, sender);
         Ok(Self {

@@ -48,6 +48,7 @@ impl RequestReceiver {
         task: Arc<Task>,
         max_request_bytes: usize,
     ) -> (Self, impl Future<Output = ()>) {
+        // Bounded by `account`: each request holds a charge, and an error is the last entry.
         let (sender, queue) = mpsc::unbounded_channel();
         let receiver = Self { queue, flow_control: body.flow_control().clone() };
         let mut reader =

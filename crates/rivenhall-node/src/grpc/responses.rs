@@ -68,6 +68,7 @@ impl Responder {
         let Ok(stream) = self.response.send_response(head, false) else { return };
         let (stream, client) = (Arc::new(Mutex::new(stream)), self.client.clone());
         let slots = Arc::new(Semaphore::new(MAX_UNSENT_RESPONSES));
+        // Bounded by the client's `active_bytes`, of which each write holds a permit.
         let (writes, write_receiver) = mpsc::unbounded_channel();
         let target_bytes = Arc::new(AtomicUsize::new(MIN_TARGET_BYTES));
         let sender = ResponseSender {

@@ -54,6 +54,7 @@ impl Scheduler {
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let start_queue = |runtime: &Handle| {
+            // Bounded by the number of tasks: `Task::is_queued` admits each at most once.
             let ((queue, waiting), _context) = (mpsc::unbounded_channel(), runtime.enter());
             supervisor.spawn_service("gRPC scheduler", release_tasks(waiting, group_length));
             queue
@@ -275,7 +276,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn queued_task_is_promoted_by_credit_for_any_number_of_turns_until_it_expires() {
-        // Nothing releases the queue.
+        // Nothing releases the queue, which holds the only task at most once.
         let (queue, _waiting) = mpsc::unbounded_channel();
         let scheduler = Arc::new(Scheduler {
             queues: vec![queue],
