@@ -15,8 +15,23 @@ latencies only show that nothing stopped. The liars' runs had 7 nodes in 3 regio
 | Many short-lived producers | 79,000 producers, over 4,096 per segment; 1,000 conflicting retries at once | They took 1.2 s, and another client's publish 0.6 s |
 | Dense lagging filters | 1,000 on that log | Another client's publishes took 0.2 to 1.0 s; 206 MiB |
 
-No node exited, and no node of the liars' runs exceeded 80 MiB. Not tried: faked congestion and packet loss, a slowly growing flood, a
-load above the guaranteed rate, wrong shards during a rebuild, and searches of a large log.
+No node exited, and no node of the liars' runs exceeded 80 MiB.
+
+## Further trials
+
+Each ran once, with 7 release processes of 4f361cd, at a load average of 70 to 110. Every message completed, and no node exited.
+
+| Limit | Trial | Result |
+|---|---|---|
+| Faked congestion under a light load | 3 regions, 10 messages/s; two liars with `replay`, `flood`, `selective_batches`, `lossy_relay`, `delay_frames` | p99 of 2.2 s, at most 3.5 s |
+| False lag reports above the guaranteed rate | Two liars with `flood`; 2.4 times a guaranteed rate of 1 MiB/s for 20 s | 1.7 MiB/s completed, with 9 refusals and a p99 of 13 s; 0.9 s afterwards |
+| A flood that becomes its firm's usual share | Two liars with `selective_batches`; one offers 1.4 times that rate for 120 s, and never throttles itself | Its flood was certified. The others had no refusal, and a p99 of 1.7 s. |
+| Wrong shards during a rebuild | 128 MiB budgets; a node misses 94 MiB; one liar with `wrong_shards` | Current 31 s after its return; 13 temporary refusals; at most 300 MiB of memory |
+| Searches and snapshot requests on a longer log | 150,000 retained messages; then two liars with `reuse_numbers`, `conflicting_content`, `wrong_attestations` | p99 of 0.9 s, against 0.6 s before |
+| A missed quorum with few later batches | 3 regions, 1 message/s; two liars with `false_progress`, `selective_acks`, `selective_certificates` | At most 0.7 s |
+
+The trials measure only what clients see, so they do not prove that congestion was detected or a quorum was missed.
+Not tried, because no liar has that behavior: faked packet loss, and a request for all feeds. Nor were logs of gigabytes, or 64 nodes.
 
 ## Unbounded channels
 
