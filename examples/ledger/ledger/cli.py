@@ -4,7 +4,9 @@ import argparse
 import logging
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
+from typing import TextIO
 
 import psycopg
 from rivenhall import Client, RivenhallError
@@ -79,9 +81,20 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def write_line(stream: TextIO | None, line: str) -> None:
+    """Bypasses the buffer of `stream`, whose failed flush at exit would change the status to 120.
+
+    `stream` is `None` if its descriptor was closed at the start.
+    """
+    if stream is not None:
+        with open(stream.fileno(), "wb", closefd=False) as output:
+            output.write(f"{line}\n".encode(stream.encoding, "backslashreplace"))
+
+
 def run_single_command(connection: Connection, options: argparse.Namespace) -> None:
     def submit_instruction(submit: Callable[..., str], *arguments: str | int) -> None:
-        print(submit_once(connection, options.request_id, submit, *arguments))
+        report_key = partial(write_line, sys.stdout)
+        submit_once(connection, options.request_id, report_key, submit, *arguments)
 
     match options.command:
         case "init":
@@ -123,7 +136,8 @@ def main() -> int:
         print(f"error: {error.diag.message_primary}; run `ledger init`", file=sys.stderr)
         return 1
     except (LedgerError, InvalidInstruction, RivenhallError, psycopg.Error) as error:
-        print(f"error: {error}", file=sys.stderr)
+        with suppress(OSError):
+            write_line(sys.stderr, f"error: {error}")
         if isinstance(error, UnknownOutcomeError):
             return UNKNOWN_OUTCOME_EXIT_STATUS
         return FENCED_EXIT_STATUS if isinstance(error, FencedError) else 1

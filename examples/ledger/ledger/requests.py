@@ -37,10 +37,11 @@ def check_restored_instructions(connection: Connection, key: str) -> None:
 def submit_once(
     connection: Connection,
     request_id: str | None,
+    report_key: Callable[[str], None],
     submit: Callable[..., str],
     *arguments: str | int,
-) -> str:
-    """Returns the key from `submit(connection, *arguments)`, or from an earlier equal call.
+) -> None:
+    """Reports the key from `submit(connection, *arguments)`, or from an earlier equal call.
 
     If `request_id` is `None`, the call is not a repetition, and gets a random one.
     """
@@ -65,11 +66,11 @@ def submit_once(
                 check_restored_instructions(connection, key)
             statement = "UPDATE outbox_requests SET key = %s WHERE request_id = %s"
             connection.execute(statement, (key, request_id))
-    except (psycopg.Error, KeyboardInterrupt) as error:
+        report_key(key)
+    except (psycopg.Error, OSError, KeyboardInterrupt) as error:
         if key is None:
             raise
         raise UnknownOutcomeError(
-            f"it is unknown whether {key} was submitted; repeat the command with "
+            f"{key} may have been submitted; repeat the command with "
             f"--request-id={request_id} ({error!r})"
         ) from error
-    return key

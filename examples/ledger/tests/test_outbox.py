@@ -62,3 +62,18 @@ def test_command_whose_commit_is_unconfirmed_can_be_repeated(firm: Firm) -> None
     assert firm.run_command(*order, option) == "firm-0/payments/1"
     assert "was used" in firm.run_command("limit", "fx", "1", option, expected_status=1)
     assert firm.run_command(*order) == "firm-0/payments/2"
+
+
+def test_command_whose_output_is_unwritable_can_be_repeated(firm: Firm) -> None:
+    firm.run_command("limit", "fx", "500")
+    order = ["order", "fx", "firm-1", "100"]
+
+    def run_order(redirection: str) -> subprocess.CompletedProcess[str]:
+        command = ["sh", "-c", f'"$@" {redirection}', "sh", *firm.build_command(*order)]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    results = [run_order(redirection) for redirection in (">/dev/full", ">/dev/full 2>&1", ">&-")]
+    assert [result.returncode for result in results] == [4, 4, 0]
+    [option] = [word for word in results[0].stderr.split() if word.startswith("--request-id=")]
+    assert firm.run_command(*order, option) == "firm-0/payments/1"
+    assert firm.query_rows("SELECT count(*) FROM outbox WHERE producer = 'payments'") == [(3,)]
