@@ -53,7 +53,15 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, log_format } = Cli::parse();
+    let Cli { command, log_format } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() || io::stdout().is_terminal() => error.exit(),
+        // Clap ignores a failure to write the help or the version.
+        Err(text) => {
+            return output::print_line(text.to_string().trim_end())
+                .map_or_else(|error| exit_status::report_error(&error), |()| ExitCode::SUCCESS);
+        }
+    };
     init_logging(command.get_default_log_level(), log_format);
     let exit_code = match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -11,7 +11,7 @@ use rustix::io::{ioctl_fionbio, ioctl_fionread};
 use tokio::process::Command;
 use tokio::time::sleep;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Workspace};
 use crate::consumer::{SUBSCRIBE, spawn_with_output, start_with_consumer};
 use crate::process::{
     BINARY_PATH, FAILED, assert_contains, get_column, run_with_timeout, wait_until,
@@ -28,6 +28,18 @@ async fn closed_output_is_refused_and_nothing_is_committed() {
     assert_contains(&run_script(&cluster, &script).await, &["it is closed", "status 1\n"]);
     let lines = cluster.run(&format!("{SUBSCRIBE} --count 1")).await.expect_json_lines();
     assert_eq!(get_column(&lines, "payload"), ["order"]);
+}
+
+#[tokio::test]
+async fn help_and_version_fail_with_an_unusable_output() {
+    let workspace = Workspace::new();
+    for option in ["--version", "--help"] {
+        for redirection in [">&-", "1</dev/null", ">/dev/full"] {
+            let script = format!("rivenhall {option} 2>&1 {redirection} || echo status $?");
+            let output = run_script(&workspace, &script).await;
+            assert_contains(&output, &["cannot write to standard output", "status 1\n"]);
+        }
+    }
 }
 
 #[tokio::test]
