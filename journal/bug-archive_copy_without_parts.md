@@ -15,6 +15,7 @@ log again as a new generation. That needs an adoption if the archive also has ol
 **Cost.** One index read per chunk of the log, before the first upload at such a start. Not measured.
 
 **What remains.** Parts of older chunks, and a copy behind an unchanged `url` without an adoption are left to the scrub.
+The second became [unchanged_url_hides_missing_parts](bug-unchanged_url_hides_missing_parts.md).
 
 ## Two gaps in that fix
 

@@ -9,6 +9,7 @@ was mounted, it served 110 of 710 messages without an error.
 
 **Fix.** That of [lost_disk_accepts_stale_archive](bug-lost_disk_accepts_stale_archive.md). A replacement must reach the start of the log.
 
-**Test.** `g3_archive_that_is_mounted_after_deletions_must_reach_the_log`.
+**Test.** `g3_archive_that_is_mounted_after_deletions_must_reach_the_log`. It fails if the provisional state outlasts the recovery and
+`raise_min_end` does nothing. Either half of the fix alone passes it.
 
 **Cost.** The node reports the mismatch, and cannot merge the two archives. The one on the mount point has the whole history.

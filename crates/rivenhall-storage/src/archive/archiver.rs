@@ -45,6 +45,7 @@ pub struct Archiver {
     position: Option<LogProgress>,
     flush_at: Duration,
     recheck_at: Duration,
+    sample_at: Duration,
     scrubber: Scrubber,
     repairer: Repairer,
     failed_base_attempts: u32,
@@ -92,6 +93,7 @@ impl Archiver {
             position: None,
             flush_at: Duration::ZERO,
             recheck_at: Duration::ZERO,
+            sample_at: Duration::ZERO,
             scrubber: Scrubber::new(),
             repairer: Repairer::default(),
             failed_base_attempts: 0,
@@ -130,6 +132,7 @@ impl Archiver {
     /// G3: the log may be the only copy of what was archived, also after a restart.
     fn record_mismatch(&mut self) {
         self.archive.status.lock().heights.clear();
+        self.must_verify_parts = true;
         if let Some(saved) = self.saved.as_mut().filter(|saved| !saved.must_verify_parts) {
             saved.must_verify_parts = true;
             // After a failure, the next step writes the file again.
@@ -196,12 +199,21 @@ impl Archiver {
 
     /// Returns whether an upload was due.
     fn advance_position(&mut self, now: Duration) -> Result<bool> {
-        let start = match self.position.take() {
+        let mut start = match self.position.take() {
             Some(position) => self.clip_to_floor(position),
             None => self.open_archive()?,
         };
+        let mut is_due = self.is_upload_due(&start, now);
+        if !self.must_verify_parts && (is_due || now >= self.sample_at) {
+            self.sample_at = now + self.options.scrub_interval;
+            // A part that cannot be read must not stop the uploads. The scrub reports its error.
+            if self.archive.detect_missing_parts(&self.reader).unwrap_or(false) {
+                self.record_mismatch();
+                start = self.open_archive()?;
+                is_due = self.is_upload_due(&start, now);
+            }
+        }
         self.report_position(&start)?;
-        let is_due = self.is_upload_due(&start, now);
         let position = if is_due { self.upload_deliveries(start, now)? } else { start };
         // The new generation now replaces what was incomplete.
         self.must_verify_parts &= !is_due;
@@ -213,11 +225,14 @@ impl Archiver {
     /// Saves the layout before it allows the deletion of anything up to `position`.
     fn report_position(&mut self, position: &LogProgress) -> Result<()> {
         let layout = self.archive.get_layout()?;
-        self.archive.provisional.lock().accept_layout(&layout);
+        let mut provisional = self.archive.provisional.lock();
+        provisional.accept_layout(&layout);
+        let is_provisional = provisional.is_provisional();
+        drop(provisional);
         let file = LayoutFile {
             url: self.context.url.clone(),
             layout,
-            is_provisional: self.archive.provisional.lock().is_provisional(),
+            is_provisional,
             must_verify_parts: self.must_verify_parts,
         };
         let get_version =
@@ -327,10 +342,19 @@ impl Archiver {
                 archive.find_incomplete_chunk(&self.reader, self.incomplete_number)?
         {
             self.incomplete_number = Some(number);
-            if !self.context.is_adopting && !self.is_in_log(&layout) {
+            // In an outage, every part is missing.
+            objects.verify_id()?;
+            // At an unchanged URL there may be no complete original, and an error stops the repairs.
+            let is_moved =
+                self.saved.as_ref().is_some_and(|it| it.has_layout() && it.url != self.context.url);
+            if is_moved && !self.context.is_adopting && !self.is_in_log(&layout) {
                 let reason = format!("chunk {number} lacks parts or its index");
                 return Err(StorageError::WrongArchive { reason });
             }
+            tracing::error!(
+                number,
+                "an archived chunk lacks parts or its index; uploading the log again. Restore any older objects that are missing"
+            );
             return Ok(self.clip_to_floor(LogProgress::default()));
         }
         self.must_verify_parts = false;

@@ -112,7 +112,11 @@ impl Objects {
 
     fn list_digits(&self, directory: &str) -> Result<BTreeSet<u64>> {
         let names = add_context("list", directory, self.backend.list_directory(directory))?;
-        let digits = names.iter().filter_map(|name| name.split('.').next()?.parse().ok());
+        // A copy may include staging files, such as `005.index#1`.
+        let digits = names.iter().filter_map(|name| match name.split_once('.') {
+            Some((digit, "index" | "copy" | "rebuilt")) => digit.parse().ok(),
+            _ => name.parse().ok(),
+        });
         Ok(digits.filter(|&digit| digit < NAMES_PER_LEVEL).collect())
     }
 

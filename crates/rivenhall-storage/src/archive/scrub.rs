@@ -12,6 +12,8 @@ use crate::reader::{Extract, StoreReader};
 
 /// Bounds the requests per interval. By default, a quiet node adds 6 chunks in that time.
 const MAX_CHUNKS_PER_INTERVAL: usize = 64;
+/// If the last chunk lacks a part, this many of its predecessors are sampled for a second one.
+const MAX_SAMPLED_PREDECESSORS: usize = 8;
 
 /// In each interval, half of the budget is for the chunks since the previous one, and half for a
 /// pass over all chunks. Both go newest first, because peers are most likely to have those batches.
@@ -83,6 +85,32 @@ impl Scrubber {
 }
 
 impl Archive {
+    /// Whether the last chunk overlaps the log, and both it and a predecessor lack their last part,
+    /// as in a copy without parts. A single lost object is left to the scrub and its patches.
+    pub(super) fn detect_missing_parts(&self, reader: &StoreReader) -> Result<bool> {
+        let layout = self.get_layout()?;
+        let Some(last) = layout.generations.last() else { return Ok(false) };
+        if reader.get_floor_cursor().includes(&last.end.to_cursor())
+            || !self.lacks_last_part(reader, last.last_number)?
+        {
+            return Ok(false);
+        }
+        for number in (last.first_number..last.last_number).rev().take(MAX_SAMPLED_PREDECESSORS) {
+            if self.lacks_last_part(reader, number)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// False if patches replace the part, or if chunk `number` has no readable index.
+    fn lacks_last_part(&self, reader: &StoreReader, number: u64) -> Result<bool> {
+        let hash = self.read_chunk(number)?.and_then(|it| it.records.part_hashes.last().copied());
+        let Some(hash) = hash else { return Ok(false) };
+        Ok(self.objects.read_object(&self.objects.get_part_key(number, &hash))?.is_none()
+            && self.read_complete_chunk(reader, number)?.is_none())
+    }
+
     /// A chunk that must serve a part of the log, and lacks its index or records. The last result,
     /// `previous_number`, is checked first, so that a retry does not download the others again.
     pub(super) fn find_incomplete_chunk(
@@ -121,9 +149,12 @@ impl Archive {
             self.report_lost_index(number);
             return Ok(None);
         };
-        let is_complete = self.objects.has_parts(number, &chunk.records.part_hashes)?
-            || check_deliveries(reader, &chunk)?;
-        Ok(is_complete.then_some(chunk))
+        if self.objects.has_parts(number, &chunk.records.part_hashes)? {
+            return Ok(Some(chunk));
+        }
+        // The cache may have the parts from the volume that was mounted before.
+        chunk.records.part_hashes.iter().for_each(|&hash| self.parts.remove(hash));
+        Ok(check_deliveries(reader, &chunk)?.then_some(chunk))
     }
 
     /// Reads every object of the chunk, and returns the size of its records. Its damaged batches

@@ -631,6 +631,97 @@ fn g3_copy_with_truncated_parts_is_completed_before_the_log_is_deleted() {
     check_incomplete_copy(truncate_parts, 0);
 }
 
+/// How a copy replaces the archive behind an unchanged URL.
+#[derive(Clone, Copy, Debug)]
+enum Remount {
+    AfterError,
+    BetweenRequests,
+    WhileStopped,
+}
+
+fn check_remounted_copy(remount: Remount) {
+    for has_deletions in [false, true] {
+        let (mut cluster, archive) = (Cluster::new(OPTIONS), FaultyArchive::default());
+        if has_deletions {
+            cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+            cluster.archive_rounds(4);
+        }
+        cluster.nodes[0].options = SMALL_OPTIONS;
+        cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+        cluster.publish_rounds(60);
+        let older_keys = list_keys(&archive.objects, "/parts/");
+        cluster.publish_rounds(4);
+        cluster.run_until_archived();
+        let floor = cluster.reader().get_floor_cursor();
+
+        if let Remount::AfterError = remount {
+            archive.start_fault(Fault::Unmounted);
+            cluster.run_until(|it| it.get_archive_status(0).heights.is_empty());
+            older_keys.iter().for_each(|key| archive.objects.remove_object(key));
+            archive.clear_fault();
+        } else {
+            remove_objects(&archive.objects, "/parts/");
+        }
+        match remount {
+            Remount::AfterError => cluster.run_until_archived(),
+            Remount::BetweenRequests => cluster.publish_rounds(2),
+            Remount::WhileStopped => {}
+        }
+        cluster.nodes[0].options = OPTIONS;
+        cluster.restart_with_archive(ArchiveSettings::new(archive));
+        cluster.archive_rounds(1);
+        let mut cursor = floor.clone();
+        cursor.extend(read_from_cursor(cluster.reader(), floor));
+        assert_eq!(cursor, cluster.published);
+    }
+}
+
+#[test]
+fn g3_parts_are_verified_once_a_missing_archive_returns() {
+    check_remounted_copy(Remount::AfterError);
+}
+
+#[test]
+fn g3_copy_without_parts_is_detected_before_an_upload() {
+    check_remounted_copy(Remount::BetweenRequests);
+}
+
+#[test]
+fn g3_copy_without_parts_is_detected_at_a_start_with_an_unchanged_url() {
+    check_remounted_copy(Remount::WhileStopped);
+}
+
+#[test]
+fn staging_file_in_a_copied_archive_is_not_an_index() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(2);
+    cluster.run_until_archived();
+    let next_number = cluster.get_archive_status(0).chunk_count + 1;
+    let key = list_keys(&archive, "/001.index")[0]
+        .replace("/001.index", &format!("/{next_number:03}.index#1"));
+    archive.put_objects(&[(key, Bytes::from_static(b"partial"))]).unwrap();
+    cluster.restart_with_archive(ArchiveSettings { url: "copy", ..ArchiveSettings::new(archive) });
+    cluster.run_idle_steps();
+    assert_eq!(cluster.get_archive_status(0).error, None);
+    cluster.archive_rounds(1);
+    cluster.assert_history_is_complete();
+}
+
+#[test]
+fn retry_needs_no_index_of_a_replaced_generation() {
+    let (mut cluster, archive) = create_cluster_with_lost_indexes();
+    cluster.run_idle_steps();
+    let last_number = cluster.get_archive_status(0).chunk_count;
+    let unknown = Comparison { producer: "unknown".parse().unwrap(), ..create_retry(&cluster) };
+    let settings = || ArchiveSettings { url: "copy", ..ArchiveSettings::new(archive.clone()) };
+    cluster.nodes[0].options = OPTIONS;
+    cluster.restart_with_archive(settings());
+    cluster.archive_rounds(1);
+    remove_objects(&archive, &format!("/chunks/000/000/{last_number:03}."));
+    cluster.restart_with_archive(settings());
+    assert!(cluster.reader().resolve_comparison(&unknown).unwrap().1.is_some());
+}
+
 #[test]
 fn g3_lost_indexes_of_a_replaced_generation_cause_no_error() {
     let (mut cluster, archive) = create_cluster_with_lost_indexes();
