@@ -710,16 +710,21 @@ fn staging_file_in_a_copied_archive_is_not_an_index() {
 #[test]
 fn retry_needs_no_index_of_a_replaced_generation() {
     let (mut cluster, archive) = create_cluster_with_lost_indexes();
-    cluster.run_idle_steps();
+    (0..3).for_each(|_| cluster.run_idle_steps());
+    let number = cluster.published.get(NODE).0 + 1;
+    cluster.publish(NODE, "producer-0", number..=number + 1, create_payload);
+    (0..3).for_each(|_| cluster.run_idle_steps());
     let last_number = cluster.get_archive_status(0).chunk_count;
-    let unknown = Comparison { producer: "unknown".parse().unwrap(), ..create_retry(&cluster) };
+    // Its numbers are in the last chunk, so no filter skips that one, and no match ends the search.
+    let mut conflict = list_retries(&cluster).pop().unwrap();
+    conflict.fingerprints.reverse();
     let settings = || ArchiveSettings { url: "copy", ..ArchiveSettings::new(archive.clone()) };
     cluster.nodes[0].options = OPTIONS;
     cluster.restart_with_archive(settings());
     cluster.archive_rounds(1);
     remove_objects(&archive, &format!("/chunks/000/000/{last_number:03}."));
     cluster.restart_with_archive(settings());
-    assert!(cluster.reader().resolve_comparison(&unknown).unwrap().1.is_some());
+    assert!(cluster.reader().resolve_comparison(&conflict).unwrap().1.is_some());
 }
 
 #[test]
