@@ -94,6 +94,14 @@ impl IndexRebuild {
         self.redelivery.is_none()
     }
 
+    /// Whether it waits for a batch that every peer was asked for without success.
+    pub(super) fn is_stalled(&self, archive: &Archive) -> bool {
+        self.next_batches.iter().any(|&(id, _)| {
+            id.height <= self.generation.end.get_chain(id.chain).height
+                && archive.damage.has_failed(id)
+        })
+    }
+
     pub(super) fn has_readable_index(&self, archive: &Archive) -> Result<bool> {
         let header = self.numbers.clone().find_map(|it| reload_header(archive, it).transpose());
         Ok(header.transpose()?.is_some())

@@ -69,11 +69,11 @@ impl Repairer {
 
     /// For the status: a lost index that only the operator can replace or give up.
     pub(super) fn describe_lost_index(&self, archive: &Archive) -> Option<String> {
-        let failed = self.rebuilds.iter().find(|rebuild| rebuild.is_impossible());
+        let failed = self.rebuilds.iter().find(|it| it.is_impossible() || it.is_stalled(archive));
         let number = self.unknown_number.or(failed.map(|rebuild| *rebuild.numbers.start()))?;
         let [key, _] = archive.objects.get_index_keys(number);
         Some(format!(
-            "{key} is lost and cannot be rebuilt; restore it, or restart with --adopt-archive to continue without it"
+            "{key} is lost and cannot be rebuilt; start any stopped peer, restore the index, or restart with --adopt-archive to continue without it"
         ))
     }
 

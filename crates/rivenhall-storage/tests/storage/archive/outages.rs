@@ -948,6 +948,21 @@ fn many_lost_indexes_are_reported_and_an_adoption_uploads_them_from_the_log() {
 }
 
 #[test]
+fn lost_index_is_reported_while_no_peer_supplies_its_batches() {
+    let (mut cluster, archive) = create_cluster();
+    cluster.archive_rounds(18);
+    cluster.delete_history();
+    let objects = remove_objects(&archive, "/chunks/000/000/002.");
+    cluster.run_until(|it| {
+        it.get_archive_status(0).error.is_some_and(|it| it.contains("002.index is lost"))
+    });
+    cluster.archive_rounds(1);
+    archive.put_objects(&objects).unwrap();
+    cluster.run_until(|it| it.get_archive_status(0).error.is_none());
+    cluster.assert_history_is_complete();
+}
+
+#[test]
 fn newest_indexes_that_are_lost_at_a_start_are_rebuilt() {
     let (mut cluster, archive) = start_faulty_archive(create_cluster_with_retaining_peer(), 6);
     cluster.run_until_archived();

@@ -1,0 +1,16 @@
+# Bug: lost_index_hides_older_generation
+
+Found by a model tester of the fixes.
+
+**Symptom.** An index lost both copies after every log had deleted its batches. A replay got 0 of 300 messages, and `status` had no archive
+error and no remedy. An adoption served all 300, because an older generation had them.
+
+**Cause.** `status` reported only a rebuild that could not be planned or ordered. This one waited indefinitely for a batch that no peer had.
+
+**Fix.** It also reports a rebuild for whose next batch every peer was asked without success. The rebuild continues, because a stopped peer may have the batch.
+
+**Test.** `lost_index_is_reported_while_no_peer_supplies_its_batches`, which fails without the fix.
+
+**Cost.** None.
+
+**What remains.** A replay uses the older generation only after the adoption, as the archive's limits say. A fallback was not attempted.
