@@ -1,11 +1,12 @@
 //! A pending batch against the other chains of its firm: reused numbers (D2), copies (D3), and the
 //! limits on what those chains keep alive (D4).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::DurableState;
-use crate::state::copies::{Copies, CopySearch, Overlap, find_overlaps};
+use crate::state::chain::PendingBatch;
+use crate::state::copies::{Copies, CopySearch, LowestNumbers, Overlap, find_overlaps};
 use crate::state::producers::Horizon;
 use crate::types::header::{Slot, get_producer_expiry};
 use crate::types::ids::{Height, LogIndex, NodeId, Sequence};
@@ -27,6 +28,16 @@ pub(super) struct Findings {
     is_reuse_found: bool,
     /// The expiry time of the firm at which the batch last exceeded `max_producers`.
     rejected_expiry_unix_ms: Option<u64>,
+}
+
+fn create_outline(batch: &PendingBatch) -> Outline {
+    Outline {
+        chain: batch.header.sender,
+        height: batch.header.height,
+        runs: batch.summary.runs.clone(),
+        fingerprints: Arc::clone(&batch.fingerprints),
+        body_bytes: batch.header.body_bytes,
+    }
 }
 
 impl DurableState {
@@ -98,14 +109,86 @@ impl DurableState {
 
     /// D6: the producer's highest number that this node has acked on the chain of `sender`. A forked
     /// batch counts only once delivered, which it may never be. A superseded one counts until the
-    /// opening certifies or drops it (S5).
+    /// opening certifies or drops it (S5), but only below a conflict, where its copies end.
     pub(crate) fn get_used_number(&self, sender: NodeId, producer: ProducerKey) -> u64 {
         let chain = self.get_chain(sender);
         if chain.evidence.is_some() {
             chain.get_delivered_number(producer)
+        } else if let Some(number) = self.find_superseded_conflict(sender, producer) {
+            number - 1
         } else {
             chain.get_acked_number(producer)
         }
+    }
+
+    /// The acked and undelivered batches of `sender`, if they are superseded.
+    fn list_superseded_batches(&self, sender: NodeId) -> impl Iterator<Item = &PendingBatch> {
+        let chain = self.get_chain(sender);
+        let max_height = self.is_superseded(sender).then(|| chain.acked_tip().height);
+        chain.pending_batches().take_while(move |it| Some(it.header.height) <= max_height)
+    }
+
+    /// D6: the number from which no superseded message of `producer` on the chain of `sender` may be
+    /// copied. A copy would precede a message that only the opening can deliver.
+    pub(crate) fn find_superseded_conflict(
+        &self,
+        sender: NodeId,
+        producer: ProducerKey,
+    ) -> Option<u64> {
+        self.list_superseded_batches(sender)
+            .find_map(|it| it.findings.copies.conflicts.get(producer))
+    }
+
+    /// D6: records that a message in the superseded batch at `index` requires a conflicting one.
+    pub(crate) fn insert_superseded_conflict(
+        &mut self,
+        (sender, index): (NodeId, LogIndex),
+        producer: ProducerKey,
+        number: u64,
+    ) {
+        let batch = self.list_superseded_batches(sender).find(|it| it.index == index);
+        if let Some(height) = batch.map(|it| it.header.height) {
+            self.get_pending_mut(sender, height).findings.copies.conflicts.insert(producer, number);
+        }
+    }
+
+    /// D6: compares the siblings' superseded messages with those that are delivered or in this node's
+    /// chain. Returns the numbers from which that awaits a search.
+    pub(crate) fn compare_superseded_batches(&mut self) -> LowestNumbers {
+        let own_outlines = Vec::from_iter(self.own_chain().pending_batches().map(create_outline));
+        let mut own_runs = BTreeMap::<_, Vec<_>>::new();
+        for outline in &own_outlines {
+            for run in &outline.runs {
+                own_runs.entry(run.producer).or_default().push((outline, run));
+            }
+        }
+        let siblings = self.committee.list_siblings(self.node);
+        let batches = siblings.flat_map(|sibling| self.list_superseded_batches(sibling));
+        let mut uncompared = LowestNumbers::default();
+        for outline in Vec::from_iter(batches.map(create_outline)) {
+            self.check_copies(outline.chain, outline.height);
+            let overlaps = self.list_overlaps(outline.chain, &outline.runs);
+            let findings = &mut self.get_pending_mut(outline.chain, outline.height).findings;
+            let searched_overlaps = BTreeSet::from_iter(&findings.overlaps);
+            for overlap in overlaps.iter().filter(|it| !searched_overlaps.contains(it)) {
+                let run = outline.runs[overlap.run_index];
+                uncompared.insert(run.producer, run.first_number);
+            }
+            let mut copies = Copies::default();
+            for run in &outline.runs {
+                for &own_run in own_runs.get(&run.producer).into_iter().flatten() {
+                    copies.compare_runs((&outline, run), own_run);
+                }
+            }
+            findings.copies.conflicts.merge(copies.conflicts);
+        }
+        uncompared
+    }
+
+    fn list_overlaps(&self, sender: NodeId, runs: &[ProducerRun]) -> Vec<Overlap> {
+        (self.committee.list_siblings(sender))
+            .flat_map(|sibling| find_overlaps(runs, sibling, &self.get_chain(sibling).producers))
+            .collect()
     }
 
     /// D3: whether all delivered copies of the batch's messages are known. Otherwise a search is
@@ -115,10 +198,7 @@ impl DurableState {
         if batch.findings.is_searching {
             return false;
         }
-        let runs = &batch.summary.runs;
-        let overlaps: Vec<_> = (self.committee.list_siblings(sender))
-            .flat_map(|sibling| find_overlaps(runs, sibling, &self.get_chain(sibling).producers))
-            .collect();
+        let overlaps = self.list_overlaps(sender, &batch.summary.runs);
         if overlaps == batch.findings.overlaps {
             return true;
         }
@@ -127,13 +207,7 @@ impl DurableState {
         for Overlap { sibling, .. } in &overlaps {
             until[sibling.index()] = self.get_chain(*sibling).delivered_height();
         }
-        let outline = Outline {
-            chain: sender,
-            height,
-            runs: runs.clone(),
-            fingerprints: Arc::clone(&batch.fingerprints),
-            body_bytes: batch.header.body_bytes,
-        };
+        let outline = create_outline(batch);
         let search = CopySearch { batch: batch.index, outline, overlaps, after, until };
         self.new_searches.push(search);
         self.get_pending_mut(sender, height).findings.is_searching = true;
@@ -161,6 +235,7 @@ impl DurableState {
             findings.searched.is_none() && copies.concurrent_overlap_count < search.overlaps.len();
         findings.copies.duplicates.extend(copies.duplicates);
         findings.copies.conflict_count += copies.conflict_count;
+        findings.copies.conflicts.merge(copies.conflicts);
         (findings.overlaps, findings.searched) = (search.overlaps, Some(search.until));
         findings.is_searching = false;
     }

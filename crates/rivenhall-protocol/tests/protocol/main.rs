@@ -25,6 +25,7 @@ mod refetch;
 mod regions;
 mod relaying;
 mod repair;
+mod republishing;
 mod retention;
 mod sending;
 mod sessions;

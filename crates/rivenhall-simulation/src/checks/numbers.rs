@@ -1,7 +1,7 @@
 //! D6, D7: no honest node sends a message whose number had a receipt when it was first submitted,
 //! or that it has acked with other content on an honest sibling's chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rivenhall_protocol::{
     Digest, NodeId, ProducerName, Receipt, Record, RecoveryRecord, VerifiedBatch,
@@ -122,12 +122,48 @@ fn check_acked_numbers(world: &World, batch: &VerifiedBatch, copies: &Superseded
             let (producer, number) = (message.producer, message.producer_sequence);
             assert!(
                 acked.numbers.get(producer).is_none_or(|&highest| highest < number)
-                    || (is_superseded && copies.contains_key(fingerprint)),
+                    || (is_superseded && copies.contains_key(fingerprint))
+                    || (is_superseded && follows_conflict(world, node, acked, producer, number)),
                 "D6: node {node} sends number {number} of {producer}, which it has acked on chain \
                  {sibling}"
             );
         }
     }
+}
+
+/// Whether the message with `number` on the branch of `tip` depends on an undelivered one whose
+/// number has other content in the log of `node`. It then gets no copy, and its number is free.
+fn follows_conflict(
+    world: &World,
+    node: NodeId,
+    tip: &KnownBatch,
+    producer: &str,
+    number: u64,
+) -> bool {
+    let (history, log) = (&world.history, &world.machines[node.index()].log);
+    let (sender, firm) = (tip.header().sender, world.committee.get_firm_of(node));
+    let branch = std::iter::successors(Some(tip), |it| history.batches.get(&it.header().parent));
+    let undelivered = BTreeMap::from_iter(
+        (branch.take_while(|it| it.header().height > log.delivered[sender.index()]))
+            .flat_map(|it| it.batch.messages().zip(it.batch.fingerprints()))
+            .map(|it| ((it.0.producer, it.0.producer_sequence), it)),
+    );
+    let (mut dependencies, mut stack) = (BTreeSet::new(), vec![(producer, number)]);
+    while let Some(key) = stack.pop() {
+        let Some((message, _)) = undelivered.get(&key) else { continue };
+        let required = (message.requires.iter())
+            .filter(|it| world.committee.get_firm_nodes(&it.firm) == firm)
+            .map(|it| (it.producer.as_str(), it.producer_sequence));
+        stack.extend(required.chain([(key.0, key.1 - 1)]).filter(|&it| dependencies.insert(it)));
+    }
+    (log.digests.iter().filter_map(|digest| history.batches.get(digest)))
+        .filter(|it| it.header().sender != sender && firm.contains(&it.header().sender))
+        .flat_map(|it| it.batch.messages().zip(it.batch.fingerprints()))
+        .any(|(message, fingerprint)| {
+            let key = (message.producer, message.producer_sequence);
+            dependencies.contains(&key)
+                && undelivered.get(&key).is_some_and(|it| it.1 != fingerprint)
+        })
 }
 
 /// The tip of `chain` in the newest ack of `node`, unless the node has left that branch since (B4).

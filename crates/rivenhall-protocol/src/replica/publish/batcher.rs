@@ -459,6 +459,9 @@ impl Batcher {
             (now, now + pacer.batch_interval(), false);
         let split_bytes = self.choose_split_bytes(state);
         loop {
+            for id in self.republisher.check_conflicts(state) {
+                self.close_session(id);
+            }
             let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
             draft.limit_body(outbox.space.get_publishable_bytes(state));
             draft.split_at(split_bytes);
@@ -564,6 +567,9 @@ impl Batcher {
             self.close_republication(id, producer);
             return self.republisher.request_copies(producer, client, state);
         }
+        if republished.is_some_and(|(producer, _)| !self.republisher.is_compared(producer)) {
+            return self.run_queue.push(turn);
+        }
         let mut needs_copies = true;
         match session.fill_draft(now, draft, &mut receipts) {
             Some(Pause::Event(event)) if republished.is_some() => {
@@ -613,6 +619,7 @@ impl Batcher {
         self.queued_bytes -= size_bytes;
         if !receipts.is_empty() {
             if let Some(producer) = producer {
+                self.republisher.handle_admission(producer, receipts[0].producer_sequence);
                 self.backpressure.handle_admission(producer);
             }
             self.virtual_time = self.virtual_time.max(turn.finish_time);

@@ -1,0 +1,85 @@
+//! D6: which superseded messages of node 0 its sibling, node 1, may copy. Node 2 is a sibling too.
+
+use crate::harness::*;
+
+fn create_node(fixture: &Fixture) -> Node {
+    let mut node = Node::new(fixture, 1);
+    node.receive_frame(0, &fixture.sign_announcement(0, 1));
+    node
+}
+
+/// `requirement` is `PRODUCER/NUMBER` in the sender's firm.
+fn create_dependent<'a>(producer: &'a str, number: u64, requirement: &str) -> Message<'a> {
+    let requires = vec![format!("firm-0/{requirement}").parse().unwrap()].into();
+    Message { requires, ..create_message(producer, number, "a") }
+}
+
+/// As `PRODUCER/NUMBER/PAYLOAD`.
+fn list_sent_messages(node: &Node) -> Vec<String> {
+    (node.list_sent_batches(None).iter().flat_map(|batch| batch.messages()))
+        .map(|it| format!("{}/{}/{}", it.producer, it.producer_sequence, it.payload.escape_ascii()))
+        .collect()
+}
+
+#[test]
+fn d6_successor_of_a_delivered_number_is_copied_only_if_the_contents_are_equal() {
+    let fixture = Fixture::with_firms(7, 3);
+    let superseded = fixture.create_chain(0, 2, "a");
+    for (payload, expected) in [("a", "p/2/a"), ("b", "p/2/c")] {
+        for acked_count in [0, 2] {
+            let mut node = create_node(&fixture);
+            node.receive_batches(&superseded[..acked_count]);
+            node.receive_certified_batches(&fixture.create_chain(2, 1, payload));
+            node.receive_batches(&superseded[acked_count..]);
+            assert_eq!(node.get_member(0).acked_height, Height(2));
+            for mut node in node.list_restart_variants() {
+                node.submit_numbers(1, 2..=2, "c");
+                node.run_for(SECOND);
+                assert_eq!(list_sent_messages(&node), [expected], "acked_count = {acked_count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn d6_successor_of_an_undelivered_other_content_is_not_copied() {
+    let fixture = Fixture::with_firms(7, 3);
+    let mut node = create_node(&fixture);
+    node.submit_numbers(1, 1..=1, "b");
+    node.receive_batches(&fixture.create_chain(0, 2, "a"));
+    node.submit_numbers(2, 2..=2, "c");
+    node.run_for(SECOND);
+    assert_eq!(list_sent_messages(&node), ["p/1/b", "p/2/c"]);
+}
+
+#[test]
+fn d6_copies_end_at_a_message_that_indirectly_requires_a_conflicting_one() {
+    let fixture = Fixture::with_firms(7, 3);
+    let batch = (fixture.draft_first(0).add_message(create_message("order", 1, "a")))
+        .add_message(create_dependent("amendment", 1, "order/1"))
+        .add_message(create_message("p", 1, "a"))
+        .add_message(create_dependent("p", 2, "amendment/1"))
+        .sign();
+    let mut node = create_node(&fixture);
+    node.submit_messages(1, &[create_message("order", 1, "b")], Cursor::default());
+    node.receive_batches([&batch]);
+    node.submit_numbers(2, 2..=2, "c");
+    node.run_for(SECOND);
+    assert_eq!(list_sent_messages(&node), ["order/1/b", "p/1/a", "p/2/c"]);
+}
+
+#[test]
+fn d6_other_content_in_the_unsealed_batch_meets_no_requirement_of_a_copy() {
+    let fixture = Fixture::with_firms(7, 3);
+    let other = fixture.draft_first(0).add_message(create_message("order", 1, "b")).sign();
+    let batch = (fixture.draft_first(2).add_message(create_message("order", 1, "a")))
+        .add_message(create_dependent("p", 1, "order/1"))
+        .sign();
+    let mut node = create_node(&fixture);
+    node.receive_frame(2, &fixture.sign_announcement(2, 1));
+    node.receive_batches([&other, &batch]);
+    node.queue_messages(1, &[create_message("order", 1, "b")], Cursor::default());
+    node.submit_numbers(2, 1..=1, "c");
+    node.run_for(SECOND);
+    assert_eq!(list_sent_messages(&node), ["order/1/b", "p/1/c"]);
+}
