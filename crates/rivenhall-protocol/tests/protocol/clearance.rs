@@ -875,3 +875,21 @@ fn d6_floods_of_several_clients_starve_no_check() {
         assert!(wait_time < 25 * SECOND, "{wait_time:?} with windows of {window_sizes:?}");
     }
 }
+
+#[test]
+fn d6_reservation_is_used_although_it_expires_within_a_batch_interval() {
+    for delay in [MILLISECOND, 450 * MILLISECOND] {
+        let settings = Settings { batch_interval: Some(SECOND), ..Settings::default() };
+        let mut cluster = Cluster::with_settings(&Fixture::with_firms(4, 2), &settings);
+        let (mut named, mut unnamed) = (RetryingClient::new(0), UnnamedClient::new(10, 1000));
+        for step in 0..200 {
+            unnamed.advance(&mut cluster.nodes[0], 1);
+            cluster.nodes[0].advance_replica();
+            if step >= 50 && named.outcome.is_none() {
+                named.advance(&mut cluster);
+            }
+            cluster.run_with_network(STEP, |_, _, _| Some(delay));
+        }
+        assert!(matches!(named.outcome, Some(SessionEvent::Certified(_))), "delay: {delay:?}");
+    }
+}

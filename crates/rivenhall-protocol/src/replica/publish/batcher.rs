@@ -104,6 +104,8 @@ pub(crate) struct Batcher {
     is_striping: bool,
     drafted_at: Duration,
     next_draft_at: Duration,
+    /// D6: limits `next_draft_at`, because a batch interval can outlast a reservation.
+    draft_deadline: Option<Duration>,
     /// Whether the draft at `drafted_at` became a batch.
     has_sent_draft: bool,
     empty_batch_at: Option<Duration>,
@@ -299,6 +301,9 @@ impl Batcher {
             clearance.handle_claim(now, peer, claim, state).then_some(id)
         });
         let ids = BTreeSet::from_iter(passed);
+        let clearances = ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
+        self.draft_deadline =
+            clearances.filter_map(|it| it.get_turn_deadline(now)).chain(self.draft_deadline).min();
         // A draft that only started checks does not count against the batch interval.
         if !ids.is_empty() && !self.has_sent_draft {
             self.next_draft_at = self.drafted_at;
@@ -358,7 +363,8 @@ impl Batcher {
     fn get_draft_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
         let due_times = [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline()];
-        Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
+        let next_draft_at = self.next_draft_at.min(self.draft_deadline.unwrap_or(Duration::MAX));
+        Some(due_times.into_iter().flatten().min()?.max(next_draft_at))
     }
 
     pub(crate) fn issue_receipts(
@@ -457,6 +463,7 @@ impl Batcher {
         }
         (self.drafted_at, self.next_draft_at, self.has_sent_draft) =
             (now, now + pacer.batch_interval(), false);
+        self.draft_deadline = None;
         let split_bytes = self.choose_split_bytes(state);
         loop {
             for id in self.republisher.check_conflicts(state) {

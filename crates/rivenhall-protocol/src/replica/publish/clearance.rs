@@ -205,6 +205,11 @@ impl Clearance {
         self.is_waiting && self.is_reserved(now)
     }
 
+    /// When a session that is about to send needs its turn: halfway to its reservation's expiry.
+    pub(super) fn get_turn_deadline(&self, now: Duration) -> Option<Duration> {
+        self.is_about_to_send(now).then(|| (now + self.reservation.expires_at) / 2)
+    }
+
     /// This node has yielded the producer to a sibling.
     pub(super) fn cancel_reservation(&mut self) {
         (self.reservation, self.is_continuing) = (Reservation::default(), false);
