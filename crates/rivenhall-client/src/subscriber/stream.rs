@@ -27,6 +27,10 @@ const PROBE_INTERVAL_FACTOR: u32 = 5;
 /// The limit of [`SubscriptionStream::stall_factor`].
 const MAX_STALL_FACTOR: u32 = 64;
 
+/// How long a node that is not ready, but sends batches, is kept after a failover from it has failed.
+/// A sibling's status does not show whether its archive responds.
+const FAILOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
+
 /// Responses that wait for the application; beyond that, HTTP/2 flow control holds the node back.
 /// On a busy runtime, this is what a subscription receives per turn of its task.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -51,6 +55,8 @@ pub(super) struct SubscriptionStream {
     /// which the node may be reading, because a failover discards a read that every node may need
     /// longer for.
     stall_factor: u32,
+    /// The node that sent the last batch, if it was not ready then.
+    slow_node: Option<NodeId>,
 }
 
 struct OpenStream {
@@ -76,6 +82,7 @@ impl SubscriptionStream {
             queue_capacity,
             progress,
             stall_factor: 1,
+            slow_node: None,
         }
     }
 
@@ -97,6 +104,7 @@ impl SubscriptionStream {
         if self.options.from_earliest && self.selector.node_count() > 1 {
             self.select_longest_history().await?;
         }
+        let mut is_optional_failover = false;
         loop {
             let request = proto::SubscribeRequest {
                 cursor: encode_cursor(&self.options.cursor),
@@ -108,7 +116,14 @@ impl SubscriptionStream {
             };
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
             let call = move |connection| open_stream(connection, request.clone());
-            let stream = self.selector.call_until(deadline, call).await?;
+            let stream = if !std::mem::take(&mut is_optional_failover) {
+                self.selector.call_until(deadline, call).await?
+            } else if let Ok(stream) = self.selector.call_without_failover(&call).await {
+                stream
+            } else {
+                self.selector.skip_node(Duration::ZERO);
+                continue;
+            };
             let result = self.receive_responses(stream).await;
             // The node has deleted more between its first response and its first read.
             if self.options.from_earliest && matches!(result, Err(Error::Deleted(_))) {
@@ -116,7 +131,11 @@ impl SubscriptionStream {
             }
             self.options.from_earliest = false;
             match result {
-                Ok(ready_node) => self.selector.select_node(ready_node),
+                Ok(ready_node) => {
+                    // A node that sends batches is left only for one that needs no extended call timeout.
+                    is_optional_failover = self.slow_node == Some(self.selector.endpoint().node);
+                    self.selector.select_node(ready_node);
+                }
                 // Another node may retain more.
                 Err(error @ (Error::Unavailable(_) | Error::Deleted(_))) => {
                     tracing::debug!(%error, "resuming a subscription");
@@ -174,6 +193,8 @@ impl SubscriptionStream {
         };
         let has_other_node = self.selector.node_count() > 1;
         let mut search = pin!(None);
+        let failover_retry_time =
+            (self.slow_node == Some(endpoint.node)).then(|| Instant::now() + FAILOVER_RETRY_DELAY);
         loop {
             if let Some(cursor) = self.initial_cursor.take_if(|_| response.waiting_for.is_none()) {
                 self.client.observed.extend(cursor.entries());
@@ -184,7 +205,11 @@ impl SubscriptionStream {
             self.options.from_earliest &= messages.is_empty();
             if !batch_ends.is_empty() {
                 self.stall_factor = 1;
+                self.slow_node = (!is_healthy).then_some(endpoint.node);
             }
+            let is_slowness_tolerated = !is_healthy
+                && !batch_ends.is_empty()
+                && failover_retry_time.is_some_and(|it| Instant::now() < it);
             self.progress.send_modify(|it| it.received_count += messages.len());
             self.queue_messages(messages, batch_ends).await;
             self.progress.send_modify(|progress| {
@@ -197,15 +222,21 @@ impl SubscriptionStream {
             }
 
             // If no other node is ready either, this one is kept while it has messages to send.
-            let may_fail_over = !is_healthy && has_other_node;
+            let may_fail_over = !is_healthy && !is_slowness_tolerated && has_other_node;
             if search.is_some() != may_fail_over {
                 search.set(may_fail_over.then(start_search));
             }
+            let stall = async {
+                if is_slowness_tolerated {
+                    sleep(failover_timeout.saturating_mul(PROBE_INTERVAL_FACTOR)).await;
+                }
+                self.wait_until_stalled(is_healthy).await;
+            };
             tokio::select! {
                 biased;
                 Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => return Ok(node),
                 item = responses.message() => response = require_response(&endpoint, item)?,
-                () = self.wait_until_stalled(is_healthy), if has_other_node => {
+                () = stall, if has_other_node => {
                     return Err(Error::Unavailable(format!("{endpoint} has stopped sending")));
                 }
             }

@@ -49,6 +49,32 @@ async fn subscriber_leaves_a_node_that_is_catching_up_for_a_ready_one() {
 }
 
 #[tokio::test]
+async fn subscriber_stays_on_a_slow_node_after_a_ready_sibling_has_sent_nothing() {
+    const MESSAGE_COUNT: u64 = 3;
+    /// Above the default failover timeout.
+    const READ_TIME: Duration = Duration::from_millis(1200);
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_replace(create_current_status("2:1000", 0));
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let create_slow_response = |sequence| proto::SubscribeResponse {
+        ready: false,
+        ..create_response(2, &[sequence], sequence)
+    };
+    let first_call = firm.nodes[0].accept_subscribe().await;
+    first_call.send_response(create_slow_response(1));
+    let _hung_call = firm.nodes[1].accept_subscribe().await;
+    let call = firm.nodes[0].accept_subscribe().await;
+    for sequence in 2..=MESSAGE_COUNT {
+        call.send_response(create_slow_response(sequence));
+        assert!(timeout(READ_TIME, call.responses.closed()).await.is_err(), "it left node 0 again");
+    }
+    for sequence in 1..=MESSAGE_COUNT {
+        let message = run_with_timeout(subscriber.read_message()).await.unwrap();
+        assert_eq!(message.id().sequence.0, sequence);
+    }
+}
+
+#[tokio::test]
 async fn subscriber_gets_a_message_that_every_node_reads_slowly() {
     let mut firm = ScriptedFirm::start().await;
     let failover_timeout = Duration::from_millis(50);
