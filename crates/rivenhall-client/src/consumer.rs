@@ -1,5 +1,7 @@
 //! A named consumer: the cursor that each node of the firm keeps for it, and its commits.
 
+use std::future::pending;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Response};
 
+use crate::client::request_availability;
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Client, ConsumerStatus, Error};
 
@@ -17,6 +20,9 @@ use crate::{Client, ConsumerStatus, Error};
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// After this wait for a commit, a status request tells a stalled disk from an unreachable node.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
 
 /// An unchanged cursor is repeated, for a node that has lost its disk. It writes nothing otherwise.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -165,26 +171,14 @@ async fn commit_to_node(
     mut cursors: watch::Receiver<Cursor>,
     attempts: watch::Sender<Option<Attempt>>,
 ) {
-    let (endpoint, mut was_rejected) = (&selector.endpoint().to_string(), false);
+    let mut was_rejected = false;
     loop {
         let (cursor, started_at) = (cursors.borrow_and_update().clone(), Instant::now());
         let request = proto::CommitCursorRequest {
             consumer: name.to_string(),
             cursor: encode_cursor(&cursor),
         };
-        let call = move |mut connection: GrpcClient| {
-            let request = request.clone();
-            async move {
-                match connection.commit_cursor(request).await {
-                    Err(status) if status.code() == Code::ResourceExhausted => {
-                        let cause = format!("{endpoint}: {}", status.message());
-                        Ok(Response::new(CommitResponse::Deferred(cause)))
-                    }
-                    result => result.map(|_| Response::new(CommitResponse::Durable)),
-                }
-            }
-        };
-        let result = selector.call_without_failover(&call).await;
+        let result = send_commit(&mut selector, &request).await;
         let rejection = result.as_ref().err().filter(|error| !error.is_temporary());
         if let Some(error) = rejection.filter(|_| !was_rejected) {
             tracing::warn!(%error, "a node rejects the consumer's commits");
@@ -198,6 +192,41 @@ async fn commit_to_node(
         sleep(min_delay).await;
         let _ = timeout(max_idle_time, cursors.changed()).await;
     }
+}
+
+/// A timeout is a deferral if the node responds to a status request meanwhile.
+async fn send_commit(
+    selector: &mut NodeSelector,
+    request: &proto::CommitCursorRequest,
+) -> Result<CommitResponse, Error> {
+    let (endpoint, is_stalled) = (&selector.endpoint().to_string(), &AtomicBool::new(false));
+    let create_deferral = |cause: &str| CommitResponse::Deferred(format!("{endpoint}: {cause}"));
+    let call = |mut connection: GrpcClient| async move {
+        let status_call = request_availability(connection.clone());
+        let probe_node = async {
+            sleep(PROBE_DELAY).await;
+            is_stalled.store(status_call.await.is_ok(), Relaxed);
+            pending().await
+        };
+        let result = tokio::select! {
+            result = connection.commit_cursor(request.clone()) => result,
+            result = probe_node => result,
+        };
+        is_stalled.store(false, Relaxed);
+        match result {
+            Err(status) if status.code() == Code::ResourceExhausted => {
+                Ok(Response::new(create_deferral(status.message())))
+            }
+            result => result.map(|_| Response::new(CommitResponse::Durable)),
+        }
+    };
+    let result = selector.call_without_failover(&call).await;
+    if is_stalled.load(Relaxed) {
+        return Ok(create_deferral(
+            "the node responds, but has not stored the commit; check its disk",
+        ));
+    }
+    result
 }
 
 /// Repeats `call_nodes` while all of its results are temporary errors, and returns the successes.

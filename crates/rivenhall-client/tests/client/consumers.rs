@@ -166,3 +166,15 @@ async fn flush_asks_a_node_that_has_returned_and_fails_while_it_defers_the_commi
     firm.nodes[1].commit_error.send_replace(None);
     consumer.flush(TEST_TIMEOUT).await.unwrap();
 }
+
+#[tokio::test]
+async fn flush_fails_while_a_reachable_node_syncs_and_skips_a_paused_node() {
+    let mut firm = crate::scripted::ScriptedFirm::start().await;
+    firm.nodes[1].is_sync_stalled.send_replace(true);
+    let consumer = open_consumer(&firm.client).await;
+    consumer.commit(&Cursor::from_iter([parse_id("2:7")])).unwrap();
+    let error = consumer.flush(std::time::Duration::ZERO).await.unwrap_err();
+    assert!(error.to_string().contains("has not stored the commit"), "{error}");
+    firm.nodes[1].pause().await;
+    consumer.flush(TEST_TIMEOUT).await.unwrap();
+}

@@ -47,6 +47,8 @@ pub(crate) struct ScriptedNode {
     pub(crate) status: watch::Sender<proto::GetStatusResponse>,
     /// The error with which commits fail, if any.
     pub(crate) commit_error: watch::Sender<Option<Status>>,
+    /// Commits get no response while this is true.
+    pub(crate) is_sync_stalled: watch::Sender<bool>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -63,10 +65,12 @@ impl ScriptedNode {
         let (publish_sender, publish_calls) = mpsc::channel(CHANNEL_CAPACITY);
         let (subscribe_sender, subscribe_calls) = mpsc::channel(CHANNEL_CAPACITY);
         let (status, commit_error) = (watch::Sender::default(), watch::Sender::default());
+        let is_sync_stalled = watch::Sender::default();
         let service = BroadcastServiceServer::new(Service {
             node,
             status: status.subscribe(),
             commit_error: commit_error.subscribe(),
+            is_sync_stalled: is_sync_stalled.subscribe(),
             publish_sender,
             subscribe_sender,
         });
@@ -82,6 +86,7 @@ impl ScriptedNode {
         Self {
             status,
             commit_error,
+            is_sync_stalled,
             publish_calls,
             subscribe_calls,
             runtime: Some(runtime),
@@ -225,6 +230,7 @@ struct Service {
     node: u16,
     status: watch::Receiver<proto::GetStatusResponse>,
     commit_error: watch::Receiver<Option<Status>>,
+    is_sync_stalled: watch::Receiver<bool>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -273,6 +279,7 @@ impl BroadcastService for Service {
         &self,
         _: Request<proto::CommitCursorRequest>,
     ) -> Result<Response<proto::CommitCursorResponse>, Status> {
+        drop(self.is_sync_stalled.clone().wait_for(|is_stalled| !is_stalled).await);
         self.commit_error.borrow().clone().map_or(Ok(Response::new(Default::default())), Err)
     }
 
