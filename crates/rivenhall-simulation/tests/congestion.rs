@@ -104,7 +104,11 @@ fn distant_followers_catch_up_with_a_sender_that_is_faster_than_one_fetch() {
 /// One connection carries no more than one fetch does, so the ranges must come from several peers.
 #[test]
 fn distant_followers_catch_up_with_other_seeds() {
-    (1..=12).for_each(assert_distant_followers_catch_up);
+    std::thread::scope(|scope| {
+        for seed in 1..=12 {
+            scope.spawn(move || assert_distant_followers_catch_up(seed));
+        }
+    });
 }
 
 fn assert_distant_followers_catch_up(seed: u64) {
@@ -128,7 +132,7 @@ fn assert_distant_followers_catch_up(seed: u64) {
     };
     run.coalition.seed = seed;
     let Measurement { max_backlogs, .. } = run.measure_load();
-    println!("backlogs {max_backlogs:?}");
+    println!("seed {seed}: backlogs {max_backlogs:?}");
     assert!(max_backlogs[3] > 150, "the outage caused no backlog");
     assert!(max_backlogs[27] < 50, "the backlog exceeds one second of the load");
 }
