@@ -320,6 +320,25 @@ fn d4_sender_refuses_new_producers_that_no_quorum_has_capacity_for() {
 }
 
 #[test]
+fn d4_batch_that_crosses_the_producer_limits_of_sender_and_peers_blocks_no_chain() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    for sessions in [2..1000, 1000..3000] {
+        report_capacities(&mut cluster, [SMALL_CAPACITY_BYTES; 4]);
+        for session in sessions {
+            let producer = create_unnamed(session, 0);
+            let messages = [create_message(producer.as_str(), 1, "a")];
+            cluster.nodes[0].queue_messages(session, &messages, Cursor::default());
+        }
+        cluster.nodes[0].advance_replica();
+        cluster.run_for(SECOND);
+    }
+    report_capacities(&mut cluster, [SMALL_CAPACITY_BYTES; 4]);
+    assert_eq!(cluster.list_sequences(0), [2999; 4]);
+    assert_only_new_producer_is_refused(&mut cluster);
+}
+
+#[test]
 fn d4_small_capacity_of_one_peer_limits_producers_only_while_a_quorum_needs_that_peer() {
     let mut cluster = Cluster::new(&Fixture::new());
     let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
