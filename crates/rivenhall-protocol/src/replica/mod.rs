@@ -331,7 +331,10 @@ impl Replica {
             Answer::FindCopies(search, Some(copies)) => self.state.insert_copies(*search, copies),
             Answer::FindCopies(search, None) => snapshots.handle_failed_search(now, *search),
             Answer::LoadBatch(index, batch) => {
-                self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
+                if batch.is_some() || !self.fetcher.refetcher.request_superseded(index, &self.state)
+                {
+                    self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
+                }
             }
             Answer::Attest(attestation) => snapshots.handle_attestation(now, attestation, outbox),
             Answer::StoreOutlines { is_stored } => {
@@ -468,6 +471,9 @@ impl Replica {
         self.timeout = Some(now + IDLE_TIMEOUT);
         if self.recovery.is_halted() {
             return;
+        }
+        if let Some((index, batch)) = self.fetcher.refetcher.take_superseded() {
+            self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
         }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);

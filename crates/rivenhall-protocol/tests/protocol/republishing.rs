@@ -83,3 +83,22 @@ fn d6_other_content_in_the_unsealed_batch_meets_no_requirement_of_a_copy() {
     node.run_for(SECOND);
     assert_eq!(list_sent_messages(&node), ["order/1/b", "p/1/c"]);
 }
+
+#[test]
+fn d6_damaged_superseded_batch_is_copied_from_a_peer() {
+    let fixture = Fixture::with_firms(7, 3);
+    let superseded = fixture.create_chain(0, 1, "a");
+    let mut node = create_node(&fixture);
+    node.receive_batches(&superseded);
+    node.log.has_damaged_batches = true;
+    node.submit_numbers(1, 1..=1, "a");
+    node.run_for(4 * SECOND);
+    assert_eq!(node.list_requests(FetchKind::Batches).len(), 6);
+
+    node.submit_numbers(2, 1..=1, "a");
+    assert_eq!(node.list_requests(FetchKind::Batches)[6].1, 1..=1);
+    node.receive_batches(&fixture.create_chain(3, 1, "other"));
+    node.receive_frame(3, &superseded[0]);
+    node.run_for(SECOND);
+    assert_eq!(list_sent_messages(&node), ["p/1/a"]);
+}

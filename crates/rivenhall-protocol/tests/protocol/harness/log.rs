@@ -12,6 +12,8 @@ pub(crate) struct Log {
     pub(crate) records: Vec<Record>,
     /// G2: if set, closed ranges are served only as this node's shard.
     pub(crate) shard_holder: Option<NodeId>,
+    /// D6: if set, every [`Query::LoadBatch`] fails.
+    pub(crate) has_damaged_batches: bool,
 }
 
 impl Log {
@@ -61,7 +63,9 @@ impl Log {
                 let Ok(copies) = search.find_copies(self);
                 Answer::FindCopies(search, Some(copies))
             }
-            Query::LoadBatch(index) => Answer::LoadBatch(index, Some(self.get_batch(index))),
+            Query::LoadBatch(index) => {
+                Answer::LoadBatch(index, (!self.has_damaged_batches).then(|| self.get_batch(index)))
+            }
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(committee)),
             query => panic!("unexpected {query:?}"),
         }
