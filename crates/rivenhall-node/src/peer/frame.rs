@@ -59,7 +59,7 @@ pub(super) async fn read_header(
 pub(super) async fn read_body(
     stream: &mut (impl AsyncRead + Unpin),
     size_bytes: usize,
-    on_progress: impl Fn(),
+    mut on_progress: impl FnMut(),
 ) -> Result<Bytes, ConnectionError> {
     let mut body = Vec::with_capacity(size_bytes).limit(size_bytes);
     while body.has_remaining_mut() {

@@ -309,6 +309,11 @@ impl Replica {
         self.peers.handle_queue_delay(peer, queue_delay);
     }
 
+    /// D6: reports that bytes from `peer` are arriving, but long after it has sent them.
+    pub fn handle_late_input(&mut self, now: Duration, peer: NodeId) {
+        self.batcher.handle_late_input(now, peer, &self.state);
+    }
+
     /// C2: reports that a live subscriber is `lag` behind this node's deliveries.
     pub fn handle_subscriber_lag(&mut self, lag: Duration) {
         self.pacer.throttle.handle_subscriber_lag(lag);

@@ -291,6 +291,65 @@ fn d7_receipt_waits_for_a_lease_whose_first_message_is_still_in_flight() {
     }
 }
 
+/// Node 0 has signed number 1 under a yield of node 1, and no peer has received that batch.
+fn create_cluster_with_delayed_batch() -> Cluster {
+    let mut cluster = create_cluster();
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_with_network(STEP, |_, _, message| {
+        matches!(message, PeerMessage::NumberCheck(_)).then_some(MILLISECOND)
+    });
+    assert_eq!(cluster.nodes[0].get_member(0).stored_height, Height(1));
+    cluster
+}
+
+#[test]
+fn d6_yield_lasts_while_the_batch_of_the_sibling_is_arriving() {
+    for has_responses in [false, true] {
+        let (mut cluster, mut client) =
+            (create_cluster_with_delayed_batch(), RetryingClient::new(1));
+        for step in 0..160 {
+            if !has_responses {
+                let node = &mut cluster.nodes[1];
+                node.replica.handle_late_input(node.now, NodeId(0));
+            }
+            if has_responses || step >= 80 {
+                client.advance(&mut cluster);
+            }
+            cluster.run_with_network(STEP, |source, _, message| {
+                let is_response = matches!(
+                    message,
+                    PeerMessage::NumberCheck(
+                        NumberCheck::Response { .. } | NumberCheck::Denied { .. }
+                    )
+                );
+                (source != 0 || (has_responses && is_response)).then_some(MILLISECOND)
+            });
+        }
+        cluster.run_for(10 * SECOND);
+        let sequences = [0, 1].map(|chain| cluster.list_sequences(chain));
+        assert_eq!(sequences, [[1; 7], [0; 7]], "has_responses = {has_responses}");
+    }
+}
+
+#[test]
+fn d6_sibling_whose_input_is_always_late_blocks_no_producer() {
+    for request_interval_steps in [5, 160, 600] {
+        let (mut cluster, mut client) = (create_cluster(), RetryingClient::new(1));
+        for step in 0..600 {
+            let node = &mut cluster.nodes[1];
+            node.replica.handle_late_input(node.now, NodeId(0));
+            if step % request_interval_steps == 0 {
+                node.handle_frame(0, &PeerMessage::NumberCheck(create_request(CheckKind::Retry)));
+            }
+            if client.outcome.is_none() {
+                client.advance(&mut cluster);
+            }
+            run_without(&mut cluster, 0, STEP);
+        }
+        assert!(matches!(client.outcome, Some(SessionEvent::Certified(_))), "{:?}", client.outcome);
+    }
+}
+
 #[test]
 fn d6_only_one_of_several_racing_siblings_sends_a_number() {
     for (delay_ms, offset_ms) in [(1, 0), (40, 0), (40, 30), (40, 50), (40, 90), (150, 100)] {

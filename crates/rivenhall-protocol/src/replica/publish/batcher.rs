@@ -188,6 +188,10 @@ impl Batcher {
         self.check_sender.reservations.handle_disconnected(peer);
     }
 
+    pub(crate) fn handle_late_input(&mut self, now: Duration, peer: NodeId, state: &DurableState) {
+        self.check_sender.reservations.handle_late_input(now, peer, state);
+    }
+
     pub(crate) fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         self.check_sender.reservations.handle_wall_clock(now, unix_ms);
     }
@@ -298,7 +302,8 @@ impl Batcher {
     ) {
         let passed = claims.filter_map(|(id, claim)| {
             let clearance = self.sessions.get_mut(&id)?.1.clearance.as_mut()?;
-            clearance.handle_claim(now, peer, claim, state).then_some(id)
+            let reservations = &mut self.check_sender.reservations;
+            clearance.handle_claim(now, peer, claim, reservations, state).then_some(id)
         });
         let ids = BTreeSet::from_iter(passed);
         let clearances = ids.iter().flat_map(|id| &self.sessions[id].1.clearance);

@@ -222,13 +222,20 @@ impl Clearance {
         now: Duration,
         peer: NodeId,
         claim: Claim,
+        reservations: &mut Reservations,
         state: &DurableState,
     ) -> bool {
+        // A response can overtake the batch that has its number.
+        if claim.number > self.get_reached_number(state) {
+            reservations.handle_late_input(now, peer, state);
+        }
         let Some(check) =
             self.pending.as_mut().filter(|it| claim.round.index >= it.first_round_index)
         else {
             return false;
         };
+        check.yielded_until =
+            check.yielded_until.max(reservations.get_yielded_until(now, self.producer, state));
         check.record_number(peer, claim.number);
         check.claims.insert(peer, claim);
         let was_confirmed = self.is_confirmed();
@@ -419,7 +426,7 @@ impl CheckSender {
             is_reserving: request.kind != CheckKind::Query,
             started_at: now,
             first_round_index: self.round.index,
-            yielded_until: self.reservations.get_yielded_until(clearance.producer, state),
+            yielded_until: self.reservations.get_yielded_until(now, clearance.producer, state),
             claims: BTreeMap::new(),
             lowest_numbers: BTreeMap::from([(state.node(), own_number)]),
         });

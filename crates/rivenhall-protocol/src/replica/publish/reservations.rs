@@ -23,6 +23,10 @@ const LEASES_PER_TURN: u32 = 4;
 /// A node remains a contender while its client is refused, tries other nodes and returns.
 const LEASES_PER_CONTENTION: u32 = 10;
 
+/// A sibling's late input extends a yield by at most this, and only until this node has contended for
+/// as long. A liar can make its input late at will.
+const LEASES_PER_EXTENSION: u32 = 10;
+
 /// The order of turns shifts pseudo-randomly after this many. Wall clocks that differ by any
 /// constant then still agree on some turns.
 const TURNS_PER_SHIFT: u64 = 16;
@@ -35,12 +39,24 @@ struct Entry {
     yielded_until: Duration,
     /// Until then, the entry's node is a contender, unless the firm's highest number changes.
     contending_until: Duration,
+    contending_since: Duration,
     contended_number: u64,
+}
+
+impl Entry {
+    /// `yielded_until`, extended towards `late_until`.
+    fn get_extended_yield(&self, late_until: Option<&Duration>, committee: &Committee) -> Duration {
+        let max_time = self.yielded_until + LEASES_PER_EXTENSION * get_lease_duration(committee);
+        (late_until.filter(|_| !self.yielded_until.is_zero()))
+            .map_or(self.yielded_until, |&time| time.clamp(self.yielded_until, max_time))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reservations {
     entries: BTreeMap<NodeId, BTreeMap<ProducerKey, Entry>>,
+    /// By sibling, until when a batch that it has signed under a yield may still be arriving.
+    late_until: BTreeMap<NodeId, Duration>,
     has_restarted: bool,
     /// When all that an earlier process has granted or yielded has expired.
     forgotten_until: Option<Duration>,
@@ -58,14 +74,22 @@ impl Reservations {
         self.clock_reading = (now, Duration::from_millis(unix_ms));
     }
 
+    /// Has no effect unless `peer` is a sibling.
+    pub(super) fn handle_late_input(&mut self, now: Duration, peer: NodeId, state: &DurableState) {
+        if state.committee().get_firm_of(state.node()).contains(&peer) {
+            self.late_until.insert(peer, now + get_lease_duration(state.committee()));
+        }
+    }
+
     pub(super) fn advance(&mut self, now: Duration, committee: &Committee) {
         if self.has_restarted && self.forgotten_until.is_none() {
             self.forgotten_until = Some(now + get_grant_duration(CheckKind::Retry, committee));
         }
         if now >= self.prune_at {
-            for entries in self.entries.values_mut() {
+            for (node, entries) in &mut self.entries {
                 entries.retain(|_, it| {
-                    now < it.granted_until.max(it.yielded_until).max(it.contending_until)
+                    let yielded_until = it.get_extended_yield(self.late_until.get(node), committee);
+                    now < it.granted_until.max(yielded_until).max(it.contending_until)
                 });
             }
             self.prune_at = now + get_lease_duration(committee);
@@ -90,8 +114,12 @@ impl Reservations {
         let committee = state.committee();
         self.advance(now, committee);
         if kind == CheckKind::Retry
+            && let was_contender = self.is_contender(now, node, producer, state)
             && let Some(entry) = self.open_entry(node, producer, committee)
         {
+            if !was_contender {
+                entry.contending_since = now;
+            }
             entry.contending_until = now + LEASES_PER_CONTENTION * get_lease_duration(committee);
             entry.contended_number = get_firm_number(node, producer, state);
         } else if kind == CheckKind::Query
@@ -142,11 +170,19 @@ impl Reservations {
     /// From when this node may reserve `producer` without its siblings' responses.
     pub(super) fn get_yielded_until(
         &self,
+        now: Duration,
         producer: ProducerKey,
         state: &DurableState,
     ) -> Duration {
-        (state.committee().list_siblings(state.node()))
-            .map(|sibling| self.get_entry(sibling, producer).yielded_until)
+        let (node, committee) = (state.node(), state.committee());
+        let max_wait = LEASES_PER_EXTENSION * get_lease_duration(committee);
+        let may_extend = !self.is_contender(now, node, producer, state)
+            || now < self.get_entry(node, producer).contending_since + max_wait;
+        let get_yield = |sibling| {
+            let late_until = self.late_until.get(&sibling).filter(|_| may_extend);
+            self.get_entry(sibling, producer).get_extended_yield(late_until, committee)
+        };
+        (committee.list_siblings(node).map(get_yield))
             .fold(self.forgotten_until.unwrap_or_default(), Duration::max)
     }
 
