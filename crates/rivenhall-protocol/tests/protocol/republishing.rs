@@ -85,20 +85,41 @@ fn d6_other_content_in_the_unsealed_batch_meets_no_requirement_of_a_copy() {
 }
 
 #[test]
+fn d6_copy_waits_until_the_outlines_of_its_predecessors_are_readable() {
+    let fixture = Fixture::with_firms(7, 3);
+    let mut node = create_node(&fixture);
+    node.receive_batches(&fixture.create_chain(0, 2, "a"));
+    node.receive_certified_batches(&fixture.create_chain(2, 1, "b"));
+    node.log.has_damaged_outlines = true;
+    node.submit_numbers(1, 2..=2, "c");
+    node.run_for(SECOND / 4);
+    node.log.has_damaged_outlines = false;
+    node.run_for(SECOND / 2);
+    node.submit_numbers(2, 2..=2, "c");
+    node.run_for(SECOND / 2);
+    assert_eq!(list_sent_messages(&node), ["p/2/c"]);
+}
+
+#[test]
 fn d6_damaged_superseded_batch_is_copied_from_a_peer() {
     let fixture = Fixture::with_firms(7, 3);
-    let superseded = fixture.create_chain(0, 1, "a");
-    let mut node = create_node(&fixture);
-    node.receive_batches(&superseded);
-    node.log.has_damaged_batches = true;
-    node.submit_numbers(1, 1..=1, "a");
-    node.run_for(4 * SECOND);
-    assert_eq!(node.list_requests(FetchKind::Batches).len(), 6);
-
-    node.submit_numbers(2, 1..=1, "a");
-    assert_eq!(node.list_requests(FetchKind::Batches)[6].1, 1..=1);
-    node.receive_batches(&fixture.create_chain(3, 1, "other"));
-    node.receive_frame(3, &superseded[0]);
-    node.run_for(SECOND);
-    assert_eq!(list_sent_messages(&node), ["p/1/a"]);
+    let mut cluster = Cluster::new(&fixture);
+    for node in &mut cluster.nodes[1..] {
+        node.receive_frame(0, &fixture.sign_announcement(0, 1));
+        node.receive_batches(&fixture.create_chain(0, 1, "a"));
+    }
+    cluster.nodes[1].log.has_damaged_batches = true;
+    // No peer supplies the batch for the first publish, and only node 6 for the second.
+    for (session, supplier, expected) in [(1, None, 0), (2, Some(6), 1)] {
+        cluster.nodes[1].submit_numbers(session, 1..=1, "other");
+        cluster.run_with_network(10 * SECOND, |source, destination, message| {
+            let is_lost = destination == 1
+                && matches!(message, PeerMessage::Batch(_))
+                && supplier != Some(source);
+            (source.min(destination) > 0 && !is_lost).then_some(MILLISECOND)
+        });
+        assert_eq!(cluster.list_sequences(1)[1..], [expected; 6]);
+        let events = cluster.nodes[1].take_events(session);
+        assert!(!events.iter().any(|it| matches!(it, SessionEvent::Certified(_))), "{events:?}");
+    }
 }

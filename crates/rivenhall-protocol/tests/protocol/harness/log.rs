@@ -14,6 +14,8 @@ pub(crate) struct Log {
     pub(crate) shard_holder: Option<NodeId>,
     /// D6: if set, every [`Query::LoadBatch`] fails.
     pub(crate) has_damaged_batches: bool,
+    /// D3: if set, every [`Query::FindCopies`] fails.
+    pub(crate) has_damaged_outlines: bool,
 }
 
 impl Log {
@@ -61,7 +63,7 @@ impl Log {
         match query {
             Query::FindCopies(search) => {
                 let Ok(copies) = search.find_copies(self);
-                Answer::FindCopies(search, Some(copies))
+                Answer::FindCopies(search, (!self.has_damaged_outlines).then_some(copies))
             }
             Query::LoadBatch(index) => {
                 Answer::LoadBatch(index, (!self.has_damaged_batches).then(|| self.get_batch(index)))
