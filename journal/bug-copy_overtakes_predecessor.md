@@ -15,7 +15,8 @@ a message, a producer gets no copies, and those numbers no longer count as used.
 three options for that number: a copy (this bug), other content, or a refusal until the opening. It cannot tell an honest sender from a liar that never
 opens, so a refusal would let a liar block the producer for good. The outcome equals that of a run in which the batch stays hidden a little longer.
 It needs a lying sibling, or an application that has already given a number two contents: [unsent_batch_two_contents](bug-unsent_batch_two_contents.md).
+If the search takes over a third of a second, the waiting publish may get one temporary refusal.
 
-**Tests.** The four tests of conflicts in `tests/protocol/republishing.rs` failed before. They cover a conflict that is delivered before or after the ack, with
+**Tests.** Four tests of conflicts in `tests/protocol/republishing.rs` failed before. They cover a conflict that is delivered before or after the ack, with
 restarts, one that is undelivered or in the unsealed batch, and an indirect requirement. The tester's script failed before and passes.
 The simulator's `check_acked_numbers` now allows other content under exactly the freed numbers, which it computes from its own history.

@@ -40,4 +40,9 @@ so signing another at that height may be an equivocation (B1). It can drop the b
 A narrower rule was not built: withhold the batch, keep acking, catch up, and open a new incarnation only after a conflict. It would
 close the second variant while `q` peers respond. It needs a chain whose acked tip its sender withholds, and a fallback without those peers.
 
+## Waiting for a sender that is alive
+
+The fix of [burst_two_contents](bug-burst_two_contents.md) lets the sibling wait while the sender's bytes are still arriving. That closes the variant without
+a fault, for a backlog of up to 10 s. A node that has crashed or is cut off sends no bytes, so those variants remain.
+
 An application that stores each instruction before publishing it, and retries with that content, is not affected.
