@@ -33,8 +33,8 @@ pub struct SubscribeOptions {
     /// Returns [`Error::EndOfSubscription`] once no message has arrived for this long, and a current
     /// node has no further one. If no node is current, it returns [`Error::Unavailable`].
     pub idle_timeout: Option<Duration>,
-    /// Skips the messages that are deleted when the subscription starts. Otherwise, and at any later
-    /// time, a deleted message is [`Error::Deleted`].
+    /// Skips the messages that all reachable nodes have deleted when the subscription starts.
+    /// Otherwise, and at any later time, a deleted message is [`Error::Deleted`].
     pub from_earliest: bool,
     /// Returns the messages that match any pattern, or all messages if there is none.
     pub subjects: Vec<SubjectPattern>,

@@ -31,6 +31,9 @@ const MAX_STALL_FACTOR: u32 = 64;
 /// A sibling's status does not show whether its archive responds.
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
+/// Between two attempts to start at the node with the longest history.
+const START_RETRY_DELAY: Duration = Duration::from_millis(250);
+
 /// Responses that wait for the application; beyond that, HTTP/2 flow control holds the node back.
 /// On a busy runtime, this is what a subscription receives per turn of its task.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -117,7 +120,7 @@ impl SubscriptionStream {
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
             let call = move |connection| open_stream(connection, request.clone());
             let stream = if !std::mem::take(&mut is_optional_failover) {
-                self.selector.call_until(deadline, call).await?
+                self.open_on_any_node(deadline, call).await?
             } else if let Ok(stream) = self.selector.call_without_failover(&call).await {
                 stream
             } else {
@@ -143,6 +146,34 @@ impl SubscriptionStream {
                 }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// With `from_earliest`, a failover is accepted only if no reachable node retains more.
+    async fn open_on_any_node<F: Future<Output = Result<Response<OpenStream>, Status>>>(
+        &mut self,
+        deadline: Instant,
+        call: impl Fn(GrpcClient) -> F,
+    ) -> Result<OpenStream, Error> {
+        loop {
+            let first_node = self.selector.endpoint().node;
+            let stream = self.selector.call_until(deadline, &call).await?;
+            let node = self.selector.endpoint().node;
+            if self.options.from_earliest && node != first_node {
+                self.select_longest_history().await?;
+            }
+            let endpoint = self.selector.endpoint();
+            if endpoint.node == node {
+                return Ok(stream);
+            } else if deadline <= Instant::now() {
+                return Err(Error::Unavailable(format!(
+                    "{endpoint} retains the earliest messages, but has not sent them within {:?}; \
+                     see `rivenhall status`",
+                    self.options.timeout
+                )));
+            }
+            drop(stream);
+            sleep(START_RETRY_DELAY).await;
         }
     }
 

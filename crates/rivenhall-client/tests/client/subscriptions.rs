@@ -250,3 +250,33 @@ async fn subscription_from_the_earliest_message_avoids_a_history_that_no_current
         }
     }
 }
+
+#[tokio::test]
+async fn failed_first_read_moves_the_earliest_start_only_to_a_node_that_retains_as_much() {
+    for (sibling_earliest, expected_id) in [(4, "2:2"), (1, "2:3")] {
+        let mut firm = ScriptedFirm::start().await;
+        for (node, sequence) in firm.nodes.iter().zip([1, sibling_earliest]) {
+            let earliest = vec![proto::MessageId { sender: 2, sequence }];
+            node.status.send_modify(|status| {
+                status.retention = Some(proto::RetentionStatus { earliest, ..Default::default() });
+                (status.delivered, status.current) = (vec![parse_id("2:9").into()], true);
+            });
+        }
+        let options = SubscribeOptions { from_earliest: true, ..Default::default() };
+        let mut subscriber = firm.client.subscribe(options).unwrap();
+        let [first_node, sibling] = &mut firm.nodes;
+        drop(first_node.accept_subscribe().await);
+        // The first message identifies the node that serves the subscription.
+        let (call, sequence) = (sibling.accept_subscribe().await, sibling_earliest + 2);
+        call.send_response(create_response(2, &[sequence], sequence));
+        let serve_retry = async {
+            let call = first_node.accept_subscribe().await;
+            call.send_response(create_response(2, &[2], 2));
+            call.responses.closed().await;
+        };
+        tokio::select! {
+            id = read_id(&mut subscriber) => assert_eq!(id, expected_id),
+            () = serve_retry => panic!("the subscriber has left the node that retains most"),
+        }
+    }
+}
