@@ -147,7 +147,9 @@ impl Drop for RetryLoop {
 impl Shared {
     /// `refusal` is for the window's first message.
     fn select_policy(&self, refusal: &proto::Refusal) -> RetryPolicy {
-        use RefusalReason::{MissingMessage, MissingRequirement, ProducerExpired, SequenceGap};
+        use RefusalReason::{
+            MissingMessage, MissingRequirement, ProducerExpired, SequenceGap, TooOldToCompare,
+        };
         if let Some(retry_delay_ms) = refusal.retry_delay_ms {
             return RetryPolicy::UntilTimeout(Duration::from_millis(retry_delay_ms.into()));
         }
@@ -158,7 +160,7 @@ impl Shared {
             return RetryPolicy::UntilTimeout(Duration::ZERO);
         }
         match refusal.reason() {
-            MissingRequirement | ProducerExpired => RetryPolicy::OncePerNode,
+            MissingRequirement | ProducerExpired | TooOldToCompare => RetryPolicy::OncePerNode,
             MissingMessage if self.has_unproven_after() => RetryPolicy::OncePerNode,
             SequenceGap if self.has_unproven_predecessor() => RetryPolicy::OncePerNode,
             // The client has seen what is missing, so the node is only behind (P1).

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rivenhall_client::RefusalReason::{
-    MissingRequirement, NoQuorum, ProducerExpired, SequenceConflict,
+    MissingRequirement, NoQuorum, ProducerExpired, SequenceConflict, TooOldToCompare,
 };
 use rivenhall_client::{NodeId, ProducerOptions, Publication};
 
@@ -217,4 +217,22 @@ async fn invalid_options_are_named() {
             &format!("invalid {parameter}"),
         );
     }
+}
+
+#[tokio::test]
+async fn retry_that_one_node_cannot_compare_gets_its_receipt_from_a_sibling() {
+    let mut firm = ScriptedFirm::start().await;
+    let producer = firm.client.create_producer(create_options(1)).unwrap();
+    let [first, second] = publish_orders(&producer, [1, 2]).await;
+    firm.nodes[0].accept_publish(1..=2).await.send_refusal(TooOldToCompare, 1, 3);
+    let [first_node, sibling] = &mut firm.nodes;
+    let respond = async {
+        let call = sibling.accept_publish(1..=2).await;
+        call.send_receipts(1..=1);
+        call.send_refusal(TooOldToCompare, 2, 3);
+        first_node.accept_publish(2..=2).await.send_refusal(TooOldToCompare, 2, 3);
+    };
+    let (receipt, ()) = tokio::join!(expect_receipt(first), respond);
+    assert_eq!(receipt.producer_sequence, 1);
+    expect_unknown(second, "TOO_OLD_TO_COMPARE").await;
 }
