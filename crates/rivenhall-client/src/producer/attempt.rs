@@ -95,6 +95,8 @@ impl Attempt<'_> {
         // So does the producer's timeout, but only for this attempt, so that retries are bounded.
         // The responses to probes must not extend it.
         let (mut extension_time, last_probe) = (self.progress.time, Mutex::new(last_transfer));
+        // The probes of a dependency timeout add up to a transfer, so they must not restart that.
+        let mut may_await_dependency = true;
         let create_probe = |failover_timeout| {
             wait_until_unusable(
                 shared,
@@ -119,7 +121,12 @@ impl Attempt<'_> {
                 (window.is_empty(), refusal.is_none() && window.can_send())
             };
             let wait_start_time = last_transfer.time.max(self.progress.time);
-            let deadline = self.compute_stall_deadline(start_time, wait_start_time, extension_time);
+            let deadline = self.compute_stall_deadline(
+                start_time,
+                wait_start_time,
+                extension_time,
+                may_await_dependency,
+            );
             let event = tokio::select! {
                 biased;
                 item = responses.message() => Event::Response(require_response(self.endpoint, item)),
@@ -142,7 +149,7 @@ impl Attempt<'_> {
                     }
                     self.handle_response(response?, &name, &mut refusal, &mut unconfirmed).await?;
                     probe.set(create_probe(self.compute_failover_timeout()));
-                    last_transfer = input.take_sample();
+                    (last_transfer, may_await_dependency) = (input.take_sample(), true);
                 }
                 // Checked on every event, so that constant publishing cannot starve the timer.
                 _ if !is_idle && deadline <= Instant::now() => {
@@ -152,12 +159,13 @@ impl Attempt<'_> {
                         ));
                     }
                     let probe_sample = *last_probe.lock();
-                    if probe_sample.time <= last_transfer.time
-                        || input.has_transfer_since(probe_sample)
-                    {
+                    let is_transfer_proven = probe_sample.time <= last_transfer.time
+                        || input.has_transfer_since(probe_sample);
+                    if is_transfer_proven {
                         extension_time = Instant::now();
                     }
-                    last_transfer = input.take_sample();
+                    (last_transfer, may_await_dependency) =
+                        (input.take_sample(), is_transfer_proven);
                 }
                 Event::Writable(permit) => permit.send(self.build_request(&mut unconfirmed)),
                 Event::WindowChanged | Event::Timeout => {}
@@ -198,6 +206,7 @@ impl Attempt<'_> {
         start_time: Instant,
         wait_start_time: Instant,
         extension_time: Instant,
+        may_await_dependency: bool,
     ) -> Instant {
         let options = &self.shared.options;
         let deadline = compute_deadline(self.progress.time.max(extension_time), options.timeout)
@@ -206,7 +215,7 @@ impl Attempt<'_> {
             return deadline;
         }
         let mut timeout = self.compute_failover_timeout();
-        if self.shared.has_unproven_dependency() {
+        if may_await_dependency && self.shared.has_unproven_dependency() {
             // Leaving before the node can refuse would make the outcome unknown.
             timeout = timeout.saturating_add(options.compute_dependency_timeout(self.node_count));
         }

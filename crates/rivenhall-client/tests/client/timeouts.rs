@@ -47,3 +47,22 @@ async fn subscriber_leaves_a_ready_node_that_does_not_send_what_it_has_delivered
     firm.nodes[1].accept_subscribe().await.send_response(create_response(2, &[2], 2));
     assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), parse_id("2:2"));
 }
+
+#[tokio::test]
+async fn status_probes_during_a_long_dependency_timeout_prevent_no_failover() {
+    let mut firm = ScriptedFirm::start().await;
+    // The probes of a dependency timeout then add up to a transfer, unlike those of a failover timeout.
+    firm.nodes[0].status.send_modify(|it| it.delivered = vec![parse_id("2:1").into(); 25]);
+    let options = ProducerOptions {
+        failover_timeout: Duration::from_secs(3),
+        dependency_timeout: Duration::from_secs(15),
+        timeout: Duration::from_secs(60),
+        ..create_options(2)
+    };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [pending] = publish_orders(&producer, [2]).await;
+    let _silent_call = firm.nodes[0].accept_publish(2..=2).await;
+    let certify = async { firm.nodes[1].accept_publish(2..=2).await.send_receipts(2..=2) };
+    let (receipt, ()) = tokio::join!(expect_receipt(pending), certify);
+    assert_eq!(receipt.id, parse_id("1:2"));
+}
