@@ -16,7 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use super::TARGET_RESPONSE_BYTES;
 use super::deliveries::{ResponseBuilder, View};
 use super::matcher::{EntryId, Matcher, ScanId};
-use super::reads::{MAX_READ_TIME, limit_read_time};
+use super::reads::start_read_timer;
 use crate::supervisor::Supervisor;
 
 /// This many subscriptions advance their cursors per interval: each of 2,000 once in 4 s.
@@ -110,12 +110,13 @@ impl Dispatcher {
             } else {
                 tokio::task::yield_now().await;
             }
-            let started_at = Instant::now();
+            // Unlike the read's own limit, this includes the wait for a permit.
+            let is_slow = start_read_timer();
             let Some((opened, batches)) = self.read_batches(subscription, cursor).await else {
                 *self.unreadable.lock() = self.store.get_delivered_cursor();
                 return self.matcher.lock().remove_scan(scan_id);
             };
-            self.matcher.lock().set_scan_slow(scan_id, started_at.elapsed() >= MAX_READ_TIME);
+            self.matcher.lock().set_scan_slow(scan_id, is_slow());
             self.match_batches(scan_id, batches).await;
             self.progress_notify.notify_one();
             subscription = Some(opened);
@@ -152,20 +153,8 @@ impl Dispatcher {
         let (store, _permit) = (self.store.clone(), self.read_permits.acquire().await);
         let read = move || {
             let mut subscription = subscription.or_else(|| store.subscribe(cursor).ok()?)?;
-            let mut body_bytes = 0;
-            let result =
-                subscription.visit_batches(&mut limit_read_time(|batch: DeliveredBatch| {
-                    let last_sequence = batch.last_sequence;
-                    body_bytes += batch.batch.body().len();
-                    batches.push(batch);
-                    if body_bytes < 4 * TARGET_RESPONSE_BYTES {
-                        ControlFlow::Continue(())
-                    } else {
-                        ControlFlow::Break(last_sequence)
-                    }
-                }));
-            // The next read starts at a batch that failed.
-            (result.is_ok() || !batches.is_empty()).then_some((subscription, batches))
+            let batches = subscription.read_until(4 * TARGET_RESPONSE_BYTES, start_read_timer());
+            Some((subscription, batches.ok()?))
         };
         self.supervisor.spawn_blocking(read).await.ok()?
     }

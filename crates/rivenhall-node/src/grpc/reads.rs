@@ -22,19 +22,21 @@ const ARCHIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client leaves a node that stays silent, which discards its read. After a read that takes this
 /// long, a subscription reports that the node is not ready, so that its client prefers a sibling.
-pub(super) const MAX_READ_TIME: Duration = Duration::from_millis(250);
+const MAX_READ_TIME: Duration = Duration::from_millis(250);
+
+/// Returns a function that tells whether [`MAX_READ_TIME`] has passed since this call.
+pub(super) fn start_read_timer() -> impl Fn() -> bool {
+    let started_at = Instant::now();
+    move || started_at.elapsed() >= MAX_READ_TIME
+}
 
 /// Ends the read with the first batch after [`MAX_READ_TIME`].
 pub(super) fn limit_read_time(mut visit: impl BatchVisitor) -> impl BatchVisitor {
-    let started_at = Instant::now();
+    let is_slow = start_read_timer();
     move |batch: DeliveredBatch| {
         let last_sequence = batch.last_sequence;
         visit(batch)?;
-        if started_at.elapsed() < MAX_READ_TIME {
-            ControlFlow::Continue(())
-        } else {
-            ControlFlow::Break(last_sequence)
-        }
+        if is_slow() { ControlFlow::Break(last_sequence) } else { ControlFlow::Continue(()) }
     }
 }
 

@@ -19,7 +19,7 @@ use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
 use super::filter_budget::FilterBudget;
 use super::lag_probe::LagProbe;
-use super::reads::{MAX_READ_TIME, limit_read_time, read_filtered};
+use super::reads::{limit_read_time, read_filtered, start_read_timer};
 use super::responses::ResponseSender;
 use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
@@ -51,7 +51,7 @@ pub(super) struct SubscribeStream {
     /// After it has lost a registration, it reads the log by itself until it is current.
     has_lost_registration: bool,
     registration_failed_at: Option<Instant>,
-    /// Whether the last response took [`MAX_READ_TIME`] to read.
+    /// Whether the last response was slow to read, by [`start_read_timer`].
     was_read_slow: bool,
     deliveries: watch::Receiver<()>,
     readiness: watch::Receiver<Readiness>,
@@ -211,7 +211,8 @@ impl SubscribeStream {
         // The next match may be far ahead of the one that is not in memory.
         let max_body_bytes = if self.registration.is_some() { 0 } else { TARGET_RESPONSE_BYTES };
         let read = move |store: &StoreReader| {
-            let started_at = Instant::now();
+            // Unlike `limit_read_time`, this includes opening the subscription.
+            let is_slow = start_read_timer();
             if opened.is_none() {
                 opened = store.subscribe_until(cursor.clone(), until.as_ref())?;
             }
@@ -226,15 +227,15 @@ impl SubscribeStream {
                 _ => Ok((
                     opened.take().expect("it is open"),
                     builder.encode_frame(&response),
-                    started_at.elapsed(),
+                    is_slow(),
                 )),
             }
         };
-        let ((subscription, frame, read_time), _permit) =
+        let ((subscription, frame, was_slow), _permit) =
             read_filtered(&self.service, responses, has_filter, read).await?;
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
-        self.was_read_slow = read_time >= MAX_READ_TIME;
+        self.was_read_slow = was_slow;
         responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
         Ok(())
     }

@@ -182,12 +182,21 @@ impl Subscription {
     /// Returns the next batches, stopping once their bodies reach `max_bytes`. The result is empty
     /// only if the subscription is current or awaits a delivery. An error skips nothing.
     pub fn read_next(&mut self, max_bytes: usize) -> Result<Vec<DeliveredBatch>> {
+        self.read_until(max_bytes, || false)
+    }
+
+    /// Like [`Self::read_next`], but also stops after a batch at which `should_stop` returns true.
+    pub fn read_until(
+        &mut self,
+        max_bytes: usize,
+        should_stop: impl Fn() -> bool,
+    ) -> Result<Vec<DeliveredBatch>> {
         let (mut batches, mut body_bytes) = (Vec::new(), 0);
         let result = self.visit_batches(&mut |delivered: DeliveredBatch| {
             let last_sequence = delivered.last_id().sequence;
             body_bytes += delivered.batch.body().len();
             batches.push(delivered);
-            if body_bytes < max_bytes {
+            if body_bytes < max_bytes && !should_stop() {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(last_sequence)
