@@ -9,6 +9,6 @@ repeated with the longer duration of a retry.
 
 **Fix.** When a waiting session gets its reservation, the next draft is due at the latest halfway to its expiry.
 
-**Test.** `d6_reservation_is_used_although_it_expires_within_a_batch_interval` failed on the old code.
+**Test.** `d6_reservation_is_used_although_it_expires_within_a_batch_interval` failed on the old code. The tester's script now gets its receipt in 2.2 s.
 
 **Cost.** Such a batch may follow its predecessor by less than `batch_interval`.

@@ -9,6 +9,7 @@ Found by a model tester of the clients. It is the rest of [flush_ignores_refused
 **Fix.** After 1 s without a response to a commit, the client requests the node's status. If that responds, the timeout counts as a deferral.
 A time limit in the node was not built, because a gRPC client with a longer deadline could then never commit to a slow disk.
 
-**Test.** `flush_fails_while_a_reachable_node_syncs_and_skips_a_paused_node` failed on the old code.
+**Test.** `flush_fails_while_a_reachable_node_syncs_and_skips_a_paused_node` failed on the old code. In the tester's set-up, `subscribe --consumer`
+exited 0, and now exits 1 and names the node.
 
 **Cost.** `flush`, and so the end of `subscribe --consumer`, fail after their timeout while every commit takes a reachable node over 3 s.

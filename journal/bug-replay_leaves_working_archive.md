@@ -11,6 +11,6 @@ of progress, and waited for a call timeout that doubled every time.
 **Fix.** A subscriber that returns to a node without a batch from another stays for 30 s, as long as that node sends batches. Meanwhile a read
 may take as long as on a ready node. A move away from a node that is still sending gets only the initial call timeout of 3 s.
 
-**Test.** `subscriber_stays_on_a_slow_node_after_a_ready_sibling_has_sent_nothing` failed on the old code.
+**Test.** `subscriber_stays_on_a_slow_node_after_a_ready_sibling_has_sent_nothing` failed on the old code. The tester's script now gets all messages in 22 s.
 
 **Cost.** A sibling that recovers is used up to 30 s later. While it hangs, a slow replay pauses for 3 s every 30 s.
