@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{Committee, NodeId, RefusalReason, Replica};
-use rivenhall_storage::{Maintainer, OsFileSystem, format_store, open_store, prepare_store};
+use rivenhall_storage::{
+    Maintainer, OsFileSystem, StoreReader, format_store, open_store, prepare_store,
+};
 use tokio_util::sync::DropGuard;
 
 use crate::archive::start_archiver;
@@ -26,6 +29,8 @@ use crate::trust::SharedTrust;
 
 /// Over ten times the latency of a receipt between the most distant regions.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// On a healthy disk, the tasks that read it end by themselves within this time, and log no error.
+const READ_CANCELLATION_DELAY: Duration = Duration::from_secs(3);
 
 /// Formats the node's data directory. Fails if that directory is already initialized.
 pub fn init_node(config: &NodeConfig) -> Result<()> {
@@ -46,6 +51,7 @@ pub struct Node {
     supervisor: Supervisor,
     engine: EngineHandle,
     reloader: Reloader,
+    store: StoreReader,
     _stop_guard: DropGuard,
 }
 
@@ -102,7 +108,8 @@ impl Node {
         settings.has_archive = start_config.archive.is_some();
         settings.consumers = start_config.list_consumers();
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
-        let maintainer = Maintainer::new(&store)?;
+        let started_at = Instant::now();
+        let maintainer = Maintainer::new(&store)?.with_clock(move || started_at.elapsed());
         replica.handle_maintenance(Duration::ZERO, maintainer.create_initial_report()?);
         let (maintenance, [urgent_thread, background_thread]) = Maintenance::new(maintainer);
         supervisor.spawn_thread("urgent-maintenance", || urgent_thread.run())?;
@@ -122,7 +129,7 @@ impl Node {
             node,
             regions: regions.clone(),
             engine: engine.clone(),
-            store,
+            store: store.clone(),
             trust: trust.clone(),
         });
         supervisor.spawn_service("monitor", monitor.clone().run());
@@ -151,7 +158,7 @@ impl Node {
             trust,
             ports,
         };
-        Ok(Self { supervisor, engine, reloader, _stop_guard })
+        Ok(Self { supervisor, engine, reloader, store, _stop_guard })
     }
 
     /// Applies the settings of `config` that can change at run time, or none if it is invalid.
@@ -190,7 +197,12 @@ impl Node {
 
     /// Stops the node, and returns once its ports and its data directory are released.
     pub async fn shutdown(self) -> Result<()> {
-        self.supervisor.shutdown().await
+        let mut shutdown = pin!(self.supervisor.shutdown());
+        if let Ok(result) = tokio::time::timeout(READ_CANCELLATION_DELAY, &mut shutdown).await {
+            return result;
+        }
+        self.store.cancel_reads();
+        shutdown.await
     }
 }
 

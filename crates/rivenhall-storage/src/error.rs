@@ -68,6 +68,9 @@ pub enum StorageError {
     /// From a reader that must not wait for the archive.
     #[error("the requested data is in the archive, which is busy")]
     NotLocal,
+    /// After [`StoreReader::cancel_reads`](crate::StoreReader::cancel_reads). It is not damage.
+    #[error("the read is cancelled, because the node is stopping")]
+    Cancelled,
     /// The checksums match, so the cause is a defect in the program and not in the disk.
     #[error("log record {index} is invalid: {reason}")]
     InvalidRecord { index: LogIndex, reason: String },

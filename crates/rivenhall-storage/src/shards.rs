@@ -227,17 +227,16 @@ impl ShardFiles {
 
     /// Verifies the file after `previous_number`, or else the first. Returns its number and the
     /// number of bytes read.
-    pub(crate) fn scrub_file(
-        &self,
-        directory: &Directory,
-        previous_number: u64,
-    ) -> Result<(u64, u64)> {
+    pub(crate) fn scrub_file(&self, store: &Store, previous_number: u64) -> Result<(u64, u64)> {
         let table = self.table.read();
         let next = table.files.range(previous_number + 1..).chain(&table.files).next();
         let Some((&number, _)) = next else { return Ok((previous_number, 0)) };
         let entries: Vec<_> = table.list_entries(number).collect();
         drop(table);
-        entries.iter().try_for_each(|entry| self.read_shard(directory, entry.id).map(drop))?;
+        for entry in &entries {
+            store.check_cancellation()?;
+            self.read_shard(&store.directory, entry.id)?;
+        }
         Ok((number, entries.iter().map(|entry| u64::from(entry.size_bytes)).sum()))
     }
 

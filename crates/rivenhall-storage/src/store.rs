@@ -132,6 +132,7 @@ pub fn open_store(
         segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
         active_index: active_index.0.into(),
         is_log_blocked: false.into(),
+        are_reads_cancelled: false.into(),
         spares: Mutex::default(),
         write_failure: Mutex::default(),
         catalog: RwLock::new(catalog),
@@ -170,6 +171,7 @@ pub(crate) struct Store {
     pub(crate) active_index: AtomicU64,
     /// Whether the last commit has failed for lack of space.
     pub(crate) is_log_blocked: AtomicBool,
+    pub(crate) are_reads_cancelled: AtomicBool,
     /// Held throughout a commit, and while maintenance seals a segment.
     pub(crate) sync_mark: Mutex<SyncMark>,
     /// A reader's failed write or sync, which the next step of maintenance returns.
@@ -210,6 +212,12 @@ impl Store {
         if is_write && !error.is_disk_full() {
             self.write_failure.lock().get_or_insert(error);
         }
+    }
+
+    /// Precedes each read of which one task may do any number.
+    pub(crate) fn check_cancellation(&self) -> Result<()> {
+        let is_cancelled = self.are_reads_cancelled.load(Ordering::Relaxed);
+        if is_cancelled { Err(StorageError::Cancelled) } else { Ok(()) }
     }
 
     pub(crate) fn get_segment_bytes(&self) -> u64 {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{MaintenanceReport, MaintenanceRequest};
-use rivenhall_storage::Maintainer;
+use rivenhall_storage::{Maintainer, StorageError};
 
 use crate::error::Result;
 
@@ -77,7 +77,10 @@ impl MaintenanceThread {
                     if let Some((finished_at, request)) = last_request
                         && finished_at.elapsed() >= REQUEST_TIMEOUT
                     {
-                        maintainer.free_space(request)?;
+                        match maintainer.free_space(request) {
+                            Err(StorageError::Cancelled) => return Ok(()),
+                            result => result?,
+                        }
                     }
                 }
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -99,7 +102,11 @@ impl MaintenanceThread {
         let mut state = self.state.lock();
         // After a failed step, the other thread must not continue with the store.
         state.last_request = None;
-        let report = state.maintainer.run_step(&request, unix_ms)?;
+        let report = match state.maintainer.run_step(&request, unix_ms) {
+            // The engine has stopped, so no request follows.
+            Err(StorageError::Cancelled) => return Ok(()),
+            result => result?,
+        };
         state.last_request =
             Some((Instant::now(), MaintenanceRequest { checkpoint: None, ..request }));
         drop(state);

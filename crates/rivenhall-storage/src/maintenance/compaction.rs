@@ -219,7 +219,7 @@ impl Maintainer {
         if now >= *scrub_due_at {
             let size_bytes;
             (*scrubbed_file_number, size_bytes) =
-                self.store.shards.scrub_file(&self.store.directory, *scrubbed_file_number)?;
+                self.store.shards.scrub_file(&self.store, *scrubbed_file_number)?;
             *scrub_due_at = now
                 + BACKGROUND_INTERVAL
                 + Duration::from_secs(size_bytes / SCRUB_BYTES_PER_SECOND);

@@ -132,6 +132,13 @@ impl Maintainer {
         })
     }
 
+    /// Limits the duration of each step's scrub by the monotonic `clock`. Without one, only the number
+    /// of reads is limited, and the store is deterministic.
+    pub fn with_clock(mut self, clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        self.scrubber.clock = Some(Arc::new(clock));
+        self
+    }
+
     /// Blocks for a few units of each kind of work. The wall clock `_unix_ms` decides nothing.
     /// A full file system is not an error.
     pub fn run_step(

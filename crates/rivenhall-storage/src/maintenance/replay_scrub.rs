@@ -6,7 +6,7 @@ use std::time::Duration;
 use rivenhall_protocol::LogIndex;
 
 use super::Step;
-use super::scrub::PASS_INTERVAL;
+use super::scrub::{Deadline, PASS_INTERVAL};
 use crate::error::{Result, StorageError};
 use crate::reader::StoreReader;
 use crate::segment::SegmentReader;
@@ -31,8 +31,8 @@ impl ReplayScrubber {
         Some(self.damaged_index).filter(|&index| index >= get_replay_start(store))
     }
 
-    /// Continues the pass for about `max_bytes`.
-    pub(super) fn run_step(&mut self, step: &Step, mut max_bytes: u64) {
+    /// Continues the pass for about `max_bytes`, or until `deadline`.
+    pub(super) fn run_step(&mut self, step: &Step, mut max_bytes: u64, deadline: &Deadline) {
         let (reader, now) = (step.reader, step.request.now);
         if now < self.next_pass_at {
             return;
@@ -40,7 +40,7 @@ impl ReplayScrubber {
         self.next_index = self.next_index.max(get_replay_start(&reader.store));
         let end_index = reader.store.catalog.read().progress.next_index();
         while self.next_index < end_index && max_bytes > 0 {
-            if let Err(error) = self.read_records(reader, &mut max_bytes) {
+            if let Err(error) = self.read_records(reader, &mut max_bytes, deadline) {
                 tracing::warn!(%error, "cannot verify a record that the next start needs");
                 if error.is_damage() {
                     self.insert_damage(self.next_index);
@@ -55,7 +55,12 @@ impl ReplayScrubber {
     }
 
     /// Reads within the segment of `next_index`, which is the failed record after an error.
-    fn read_records(&mut self, reader: &StoreReader, remaining_bytes: &mut u64) -> Result<()> {
+    fn read_records(
+        &mut self,
+        reader: &StoreReader,
+        remaining_bytes: &mut u64,
+        deadline: &Deadline,
+    ) -> Result<()> {
         let index = self.next_index;
         let (first_index, start, end) = reader
             .query_index_at(index, |it| (it.first_index(), it.find_record(index), it.get_end()))?;
@@ -67,6 +72,9 @@ impl ReplayScrubber {
             position.advance(&header);
             self.next_index = position.index;
             *remaining_bytes = remaining_bytes.saturating_sub(header.get_record_bytes());
+            if deadline.has_passed() {
+                *remaining_bytes = 0;
+            }
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ use crate::store::Store;
 const STEP_BYTES: usize = 4 << 20;
 /// Each record costs a few system calls, however small it is.
 const STEP_RECORDS: usize = 1024;
+/// On a slow disk, each of a step's two scans ends after this long, because deletions wait for it.
+const MAX_SCAN_DURATION: Duration = Duration::from_millis(500);
 /// Small uncached reads take a tenth of a core at the full rate, which a busy node cannot spare.
 /// So a step shrinks with the log's growth since the previous one.
 const GROWTH_BYTES_PER_DIVISOR: u64 = 512 << 10;
@@ -33,8 +35,21 @@ pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// Each pass queues the batches of a large lost segment again, so their fetches never all fail.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 
+type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
+/// The end of a scan. Without a clock, it never passes.
+#[derive(Default)]
+pub(super) struct Deadline(Option<(Clock, Duration)>);
+
+impl Deadline {
+    pub(super) fn has_passed(&self) -> bool {
+        self.0.as_ref().is_some_and(|(clock, end_time)| clock() >= *end_time)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Scrubber {
+    pub(super) clock: Option<Clock>,
     pub(super) replay: ReplayScrubber,
     pub(super) indexes: IndexScrubber,
     metadata: MetadataScrubber,
@@ -101,7 +116,12 @@ impl Scrubber {
             let mut interval = STEP_INTERVAL;
             let mut reads =
                 StepReads { divisor: self.measure_divisor(store), ..Default::default() };
-            self.replay.run_step(step, (STEP_BYTES / reads.divisor) as u64);
+            self.replay.run_step(
+                step,
+                (STEP_BYTES / reads.divisor) as u64,
+                &self.create_deadline(),
+            );
+            reads.deadline = self.create_deadline();
             self.replay
                 .find_damage(store)
                 .into_iter()
@@ -183,6 +203,10 @@ impl Scrubber {
             .try_for_each(|id| store.directory.remove_file(FileName::Patch(id)))
     }
 
+    fn create_deadline(&self) -> Deadline {
+        Deadline(self.clock.as_ref().map(|clock| (clock.clone(), clock() + MAX_SCAN_DURATION)))
+    }
+
     fn measure_divisor(&mut self, store: &Store) -> usize {
         let logged_bytes = store.catalog.read().logged_bytes;
         let growth_bytes = logged_bytes - std::mem::replace(&mut self.logged_bytes, logged_bytes);
@@ -230,6 +254,7 @@ struct StepReads {
     delivery_count: usize,
     /// Divides [`STEP_BYTES`] and [`STEP_RECORDS`].
     divisor: usize,
+    deadline: Deadline,
 }
 
 impl StepReads {
@@ -237,6 +262,7 @@ impl StepReads {
     fn read_delivery(&mut self, reader: &StoreReader, delivery: &Arc<Delivery>) -> bool {
         if self.extract.size_bytes >= STEP_BYTES / self.divisor
             || self.extract.records.len().max(self.delivery_count) >= STEP_RECORDS / self.divisor
+            || (self.delivery_count > 0 && self.deadline.has_passed())
         {
             return false;
         }

@@ -14,6 +14,7 @@ mod receipts;
 mod subscription;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     Batch, Cursor, Delivery, Encoded, LogIndex, NodeId, Record, VerifiedBatch,
@@ -60,6 +61,12 @@ impl StoreReader {
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
     pub fn to_local(&self) -> Self {
         Self { slowest_medium: Medium::Disk, ..self.clone() }
+    }
+
+    /// Ends maintenance steps, queries and uploads for a shutdown: from now on, all readers of this
+    /// store fail with [`StorageError::Cancelled`] instead of reading a record or an index.
+    pub fn cancel_reads(&self) {
+        self.store.are_reads_cancelled.store(true, Ordering::Relaxed);
     }
 
     fn get_archive(&self) -> Result<&Archive> {
@@ -144,6 +151,7 @@ impl StoreReader {
         index: LogIndex,
         extent: Extent,
     ) -> Result<(RecordHeader, Encoded)> {
+        self.store.check_cancellation()?;
         if let Some(value) = self.read_open_segment(index, extent) {
             return Ok(value);
         }
@@ -267,6 +275,7 @@ impl StoreReader {
             return Ok(index);
         }
         self.check_medium(Medium::Disk)?;
+        store.check_cancellation()?;
         let index = Arc::new(
             match SegmentIndex::read_file(&store.directory, first_index, &store.identity.salt)? {
                 Some(index) => index,
@@ -287,6 +296,7 @@ impl StoreReader {
         let mut scanner = Scanner::new(store.open_segment(summary.first_index)?, &store.committee)?;
         let mut index = SegmentIndex::new(summary.first_index, store.identity.salt);
         while scanner.position.index <= summary.progress.last_index {
+            store.check_cancellation()?;
             let (header, delivery) = scanner.read_index_entry()?;
             index.add_record(header.get_record_bytes(), delivery);
         }

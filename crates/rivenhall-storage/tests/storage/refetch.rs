@@ -1,9 +1,10 @@
 //! S1: damaged batches and proofs are found, fetched again from peers and patched.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rivenhall_protocol::{DamageStatus, MessageId, Output, Record};
-use rivenhall_storage::{FileSystem, Maintainer, MemoryArchive, StoreOptions};
+use rivenhall_protocol::{DamageStatus, MaintenanceRequest, MessageId, Output, Record};
+use rivenhall_storage::{FileSystem, Maintainer, MemoryArchive, StorageError, StoreOptions};
 
 use crate::cluster::Cluster;
 use crate::fixture::{
@@ -17,6 +18,16 @@ const LENGTH_OFFSET: u64 = 16;
 impl Cluster {
     pub(crate) fn get_damage_status(&self) -> DamageStatus {
         self.nodes[0].replica.status_view().get_status().retention.damage
+    }
+
+    fn take_maintenance_request(&mut self) -> Box<MaintenanceRequest> {
+        self.now += Duration::from_secs(2);
+        let node = &mut self.nodes[0];
+        node.advance_replica(self.now);
+        let request = std::iter::from_fn(|| node.replica.poll_output()).find_map(|output| {
+            if let Output::Maintain(request) = output { Some(request) } else { None }
+        });
+        request.unwrap()
     }
 
     /// Nothing but the scrub reads the log meanwhile. Returns the number of repaired batches.
@@ -121,12 +132,8 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
     let offset = content.windows(6).position(|window| window == b"unsent").unwrap();
     node.file_system.flip_bit(FIRST_SEGMENT, 8 * offset as u64).unwrap();
 
-    cluster.now += Duration::from_secs(2);
-    node.advance_replica(cluster.now);
-    let request = std::iter::from_fn(|| node.replica.poll_output()).find_map(|output| {
-        if let Output::Maintain(request) = output { Some(request) } else { None }
-    });
-    let result = Maintainer::new(&node.reader).unwrap().run_step(&request.unwrap(), 1);
+    let request = cluster.take_maintenance_request();
+    let result = Maintainer::new(&cluster.nodes[0].reader).unwrap().run_step(&request, 1);
     assert!(result.unwrap_err().is_damage());
 
     cluster.published = Default::default();
@@ -158,4 +165,34 @@ fn patch_is_read_from_memory_until_the_disk_has_capacity_for_it() {
     file_system.set_capacity_bytes(u64::MAX);
     assert_eq!(cluster.run_until_scrubbed(), 1);
     assert_eq!(list_files(&file_system, ".patch").len(), 1);
+}
+
+#[test]
+fn scrub_of_a_slow_disk_reads_one_delivery_per_step_and_completes_its_pass() {
+    let mut cluster = Cluster::with_traffic(StoreOptions::default(), 10);
+    cluster.run_idle_steps();
+    let (mut request, node) = (cluster.take_maintenance_request(), &cluster.nodes[0]);
+    let call_count = AtomicU64::new(0);
+    let clock = move || Duration::from_secs(call_count.fetch_add(1, Ordering::Relaxed));
+    let mut maintainer = Maintainer::new(&node.reader).unwrap().with_clock(clock);
+    let step_count = (1..1000).find(|_| {
+        request.now += Duration::from_secs(1);
+        maintainer.run_step(&request, 1).unwrap().damage.scrub_pass_count > 0
+    });
+    let deliveries = node.groups.iter().flatten().filter(|it| matches!(it.1, Record::Delivery(_)));
+    assert_eq!(step_count, Some(deliveries.count()));
+}
+
+#[test]
+fn cancelled_reads_neither_reach_the_disk_nor_count_as_damage() {
+    let options = StoreOptions { batch_cache_bytes: 0, ..StoreOptions::default() };
+    let mut cluster = Cluster::with_traffic(options, 3);
+    cluster.run_idle_steps();
+    let (request, node) = (cluster.take_maintenance_request(), &cluster.nodes[0]);
+    let mut maintainer = Maintainer::new(&node.reader).unwrap();
+    node.reader.cancel_reads();
+    let read_bytes = node.file_system.get_read_bytes();
+    assert!(matches!(audit_messages(&node.reader), Err(StorageError::Cancelled)));
+    assert_eq!(node.file_system.get_read_bytes(), read_bytes);
+    assert_eq!(maintainer.run_step(&request, 1).unwrap().damage.damaged_count, 0);
 }

@@ -5,10 +5,11 @@ use std::process::Stdio;
 use futures::stream::{BoxStream, StreamExt};
 use rivenhall_api::Connector;
 use rivenhall_api::proto::{SubscribeRequest, SubscribeResponse};
+use rustix::process::Signal;
 use tokio::process::{Child, Command};
 
 use crate::cluster::{Cluster, Workspace};
-use crate::process::{BINARY_PATH, run_with_timeout};
+use crate::process::{BINARY_PATH, run_with_timeout, send_signal};
 
 const BATCH_COUNT: u64 = 50;
 
@@ -78,4 +79,33 @@ async fn subscription_is_not_ready_until_its_slow_backlog_is_read() {
         }
         node.kill().await.unwrap();
     }
+}
+
+/// The step that retires the first segment reads the fingerprints of each batch, because a sibling
+/// is down (D4). That would take longer than the shutdown timeout, and so would a step of the scrub.
+#[tokio::test]
+async fn shutdown_ends_a_maintenance_step_with_many_reads() {
+    let workspace = Workspace::generate().await;
+    (0..4).for_each(|node| workspace.enable_discarding(node));
+    let config = workspace.read_file("node-0/node.toml").replace("20GiB", "256MiB");
+    workspace.write_file("node-0/node.toml", &config);
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.kill_node(1).await;
+    cluster.run("retention abandon --profile node-0/client.toml --node 1").await.expect_success();
+    let mut publisher = cluster.spawn_publisher("node-0", "--lines");
+    for size_bytes in [1; 400].into_iter().chain([500_000; 40]) {
+        publisher.write_input(&("x".repeat(size_bytes) + "\n")).await;
+        publisher.read_line().await;
+    }
+    cluster.kill_node(0).await;
+
+    cluster.write_file("node-0/node.toml", config.replace("7days", "0s"));
+    let mut node = spawn_node_with_slow_reads(&cluster);
+    cluster.wait_for_status(0, "ready", true).await;
+    send_signal(node.id().unwrap(), Signal::TERM);
+    assert_eq!(run_with_timeout(node.wait()).await.unwrap().code(), Some(0));
+
+    let _node = cluster.spawn_node(0);
+    cluster.wait_for_status(0, "ready", true).await;
+    cluster.wait_for_status(0, "delivered_count", 440).await;
 }
