@@ -132,6 +132,7 @@ pub fn open_store(
         segment_bytes: derive_segment_bytes(options.disk_budget_bytes, &options).into(),
         active_index: active_index.0.into(),
         is_log_blocked: false.into(),
+        is_awaiting_release: false.into(),
         are_reads_cancelled: false.into(),
         spares: Mutex::default(),
         write_failure: Mutex::default(),
@@ -171,6 +172,8 @@ pub(crate) struct Store {
     pub(crate) active_index: AtomicU64,
     /// Whether the last commit has failed for lack of space.
     pub(crate) is_log_blocked: AtomicBool,
+    /// G4: whether maintenance is stalled under disk pressure by what this node has not released.
+    pub(crate) is_awaiting_release: AtomicBool,
     pub(crate) are_reads_cancelled: AtomicBool,
     /// Held throughout a commit, and while maintenance seals a segment.
     pub(crate) sync_mark: Mutex<SyncMark>,

@@ -10,7 +10,7 @@ use rivenhall_api::proto::{self, SubscribeRequest, SubscribeResponse};
 use rivenhall_protocol::{ClientId, Committee, Cursor, InvalidInput, MessageId};
 use rivenhall_storage::{StoreReader, Subscription};
 use tokio::sync::watch;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, sleep};
 use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
@@ -30,6 +30,9 @@ const LIVE_RESPONSE_BYTES: usize = 192 << 10;
 
 /// An attempt examines each pattern, so one per delivery would cost more than the delivery.
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// While the cursor is ahead of the node. No delivery announces that the disk has become full.
+const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a client needs in order to decide on a failover.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,12 +145,20 @@ impl SubscribeStream {
                 return Ok(());
             } else {
                 lag_probe.handle_idle();
+                let may_read_ahead = waiting_for.is_some() && self.until.is_none();
+                if may_read_ahead
+                    && self.service.store.is_awaiting_release()
+                    && self.send_deliveries_ahead(response, &mut responses).await?
+                {
+                    continue;
+                }
                 let registration = self.registration.as_ref().filter(|_| awaited_id.is_none());
                 let matches = registration.map(Registration::wait_for_change);
                 let change = tokio::select! {
                     change = self.deliveries.changed(), if matches.is_none() => change,
                     Some(()) = OptionFuture::from(matches) => Ok(()),
                     change = self.readiness.changed() => change,
+                    () = sleep(FULL_DISK_POLL_INTERVAL), if may_read_ahead => Ok(()),
                 };
                 change.map_err(|_| EngineStopped)?;
             }
@@ -238,6 +249,35 @@ impl SubscribeStream {
         self.was_read_slow = was_slow;
         responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
         Ok(())
+    }
+
+    /// G4: a full node reaches the cursor only after its consumer has committed what the node has
+    /// delivered beside it. Sends `response` with some of that, and returns whether there was any.
+    async fn send_deliveries_ahead(
+        &mut self,
+        response: SubscribeResponse,
+        responses: &mut ResponseSender,
+    ) -> Result<bool, Status> {
+        let max_bytes = responses.wait_for_window(TARGET_RESPONSE_BYTES).await;
+        let (cursor, view) = (self.cursor.clone(), self.view.clone());
+        let read = move |store: &StoreReader| {
+            let Some(mut subscription) = store.subscribe_ahead(cursor.clone())? else {
+                return Ok(None);
+            };
+            let mut builder = ResponseBuilder::new(&view, max_bytes, TARGET_RESPONSE_BYTES);
+            let result = subscription
+                .visit_batches(&mut limit_read_time(|batch| builder.append_batch(batch)));
+            if builder.is_empty() {
+                return result.map(|()| None);
+            }
+            Ok(Some((subscription.cursor().clone(), builder.encode_frame(&response))))
+        };
+        let has_filter = !self.view.patterns.is_empty();
+        let (result, _permit) = read_filtered(&self.service, responses, has_filter, read).await?;
+        let Some((cursor, frame)) = result else { return Ok(false) };
+        self.cursor.merge(&cursor);
+        responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
+        Ok(true)
     }
 }
 

@@ -184,6 +184,9 @@ impl Replica {
                 let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
+                    let capacity_bytes = outbox.space.get_capacity_bytes();
+                    let order = &mut outbox.space.unsent_batch_order;
+                    order.handle_peer_ack(capacity_bytes, &self.tally, state);
                     self.forwarder.forward_ack(now, peer, &ack, outbox);
                 }
                 self.router.handle_ack(peer, &ack, is_new, create_view!(self, now));

@@ -468,6 +468,34 @@ fn g7_nothing_waits_during_a_rejoin_or_for_a_release_that_no_honest_peer_has_del
 }
 
 #[test]
+fn g7_unsent_batch_waits_only_for_a_large_backlog_and_until_catch_up_has_failed() {
+    for (capacity_bytes, claimant_count, expected) in
+        [(1 << 30, 2, [0, 1]), (1 << 40, 2, [1, 1]), (1 << 30, 1, [1, 1])]
+    {
+        let fixture = Fixture::with_firms(4, 2);
+        let consumers = [ConsumerName::default()].into();
+        let mut node =
+            Node::with_settings(&fixture, 0, Settings { consumers, ..Settings::default() });
+        node.submit_numbers(1, 1..=1, "a");
+        let unsent = node.list_sent_batches(None).remove(0);
+        node.restore_disk(node.log.records.len(), false);
+        let disk = DiskUsage { capacity_bytes, free_bytes: capacity_bytes, ..DiskUsage::default() };
+        node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
+        let backlog = fixture.create_chain(1, 300, "a").pop().unwrap();
+        for (index, peer) in [2, 3].into_iter().enumerate() {
+            let delivered = Vec::from_iter((index < claimant_count).then_some(&backlog));
+            node.handle_frame(peer, &fixture.sign_ack(peer, 9, &[&unsent, &backlog], &delivered));
+        }
+        node.receive_certificate(slice::from_ref(&unsent));
+        let heights = [20, 50].map(|second_count| {
+            receive_empty_offers(&mut node, &[2, 3], second_count);
+            node.get_member(0).delivered_height.0
+        });
+        assert_eq!(heights, expected, "{capacity_bytes} bytes, {claimant_count} claimants");
+    }
+}
+
+#[test]
 fn s2_intact_disks_resume_after_more_than_f_nodes_have_run_on_empty_ones() {
     let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
     let logs = [0, 1].map(|index| cluster.nodes[index].log.clone());

@@ -29,7 +29,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rivenhall_protocol::position::{is_within, raise_heights};
-use rivenhall_protocol::{DiskUsage, Height, MaintenanceReport, MaintenanceRequest, PeerRelease};
+use rivenhall_protocol::{
+    DiskUsage, Height, MaintenanceReport, MaintenanceRequest, PeerRelease, covers_heights,
+};
 
 use self::budget::Overdraft;
 pub(crate) use self::budget::derive_segment_bytes;
@@ -203,6 +205,9 @@ impl Maintainer {
         report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
+        let is_awaiting_release =
+            report.awaited.as_ref().is_some_and(|it| !covers_heights(step.released, it));
+        self.store.is_awaiting_release.store(is_awaiting_release, Ordering::Relaxed);
         Ok(report)
     }
 

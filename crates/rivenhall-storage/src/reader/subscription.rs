@@ -1,8 +1,9 @@
 //! Subscriptions: deliveries in local order from a cursor on, with one copy of each duplicate (D3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
 
@@ -34,6 +35,9 @@ pub struct Subscription {
     /// By chain, the ascending and disjoint sequence ranges of the originals of which the cursor
     /// covers a later copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
+    /// The chains of each firm of which the starting cursor covers an undelivered message. That may be
+    /// a copy of any message of the firm.
+    unlinked_chains: BTreeSet<NodeId>,
 }
 
 enum Source {
@@ -73,7 +77,35 @@ impl StoreReader {
         if self.store.archive.get().is_none() {
             self.check_floor(&cursor)?;
         }
-        let mut subscription = Subscription {
+        let mut subscription = self.create_subscription(cursor, until);
+        Ok(subscription.choose_source()?.then_some(subscription))
+    }
+
+    /// G4: whether the node is short of space until its consumers or its archive advance.
+    pub fn is_awaiting_release(&self) -> bool {
+        self.store.is_awaiting_release.load(Ordering::Relaxed)
+    }
+
+    /// D3: for a `cursor` that a full node cannot reach before its consumer has passed earlier deliveries.
+    /// Shows a prefix of what [`Self::subscribe`] will show, which ends for good before the first message
+    /// of which the undelivered part of `cursor` may cover a copy. `None` if `cursor` is below the log.
+    pub fn subscribe_ahead(&self, cursor: Cursor) -> Result<Option<Subscription>> {
+        // Before the links are read, so that they include all of it.
+        let delivered = self.get_delivered_cursor();
+        if !cursor.includes(&self.get_floor_cursor()) {
+            return Ok(None);
+        }
+        let unlinked_chains = (cursor.entries().filter(|&id| !delivered.covers(id)))
+            .flat_map(|id| self.store.committee.get_firm_of(id.sender))
+            .copied()
+            .collect();
+        let mut subscription =
+            Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
+        Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))
+    }
+
+    fn create_subscription(&self, cursor: Cursor, until: Option<&Cursor>) -> Subscription {
+        Subscription {
             reader: self.clone(),
             end: until.map(|until| until.entries().chain(cursor.entries()).collect()),
             cursor,
@@ -84,8 +116,8 @@ impl StoreReader {
             source: Source::Unknown,
             next_index: LogIndex(0),
             seen_originals: BTreeMap::new(),
-        };
-        Ok(subscription.choose_source()?.then_some(subscription))
+            unlinked_chains: BTreeSet::new(),
+        }
     }
 
     /// Like [`Self::subscribe_until`], but returns `None` unless the indexes that it needs are in memory.
@@ -250,10 +282,14 @@ impl Subscription {
 
     /// Returns false if the node has not delivered everything that the cursor covers.
     fn choose_source(&mut self) -> Result<bool> {
-        let Self { reader, cursor, .. } = &*self;
-        if !reader.get_delivered_cursor().includes(cursor) {
+        if !self.reader.get_delivered_cursor().includes(&self.cursor) {
             return Ok(false);
         }
+        self.open_source().map(|()| true)
+    }
+
+    fn open_source(&mut self) -> Result<()> {
+        let Self { reader, cursor, .. } = &*self;
         let mut originals = BTreeMap::new();
         let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
@@ -268,7 +304,7 @@ impl Subscription {
         };
         originals.values_mut().for_each(merge_ranges);
         (self.seen_originals, self.late_copies) = (originals, None);
-        Ok(true)
+        Ok(())
     }
 
     /// Adds the uncovered originals of the covered messages of `delivery`.
@@ -403,6 +439,11 @@ impl Subscription {
         }
         if delivery.first_sequence.0 - 1 > self.cursor.get(delivery.chain).0 {
             return Err(StorageError::from_record(index, "its index lacks earlier messages"));
+        }
+        if self.unlinked_chains.contains(&delivery.chain)
+            && !self.compute_visible(delivery).is_empty()
+        {
+            return Ok(false);
         }
         let needs_check = match (self.find_precondition(delivery.chain), tier) {
             (Precondition::None, _) => false,

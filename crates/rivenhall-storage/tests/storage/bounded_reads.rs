@@ -15,7 +15,7 @@ use rivenhall_storage::{
     StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
 };
 
-use crate::fixture::{Group, SMALL_OPTIONS, create_id};
+use crate::fixture::{Group, SMALL_OPTIONS, create_id, read_from_cursor, read_visible_ids};
 use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch};
 
 const SEED_COUNT: u64 = 200;
@@ -287,4 +287,28 @@ fn d3_read_without_an_end_for_some_senders_shows_all_their_instructions_in_causa
             }
         }
     });
+}
+
+#[test]
+fn d3_reads_ahead_of_the_node_show_the_same_as_a_read_after_the_whole_cursor_is_delivered() {
+    let early_count = std::cell::Cell::new(0);
+    check_histories(|history, random| {
+        for choose_cursor in [choose_subscriber_cursor, choose_arbitrary_cursor].repeat(3) {
+            let (node, start) = (NodeId(random.random_range(0..5)), choose_cursor(history, random));
+            let (mut writer, reader) = create_store(node, SMALL_OPTIONS);
+            let (mut cursor, mut shown) = (start.clone(), Vec::new());
+            for group in history.create_groups(node) {
+                writer.commit(group).unwrap();
+                let mut subscription = reader.subscribe_ahead(cursor).unwrap().unwrap();
+                let ids = read_visible_ids(&mut subscription).unwrap();
+                if !reader.get_delivered_cursor().includes(&start) {
+                    early_count.update(|count| count + ids.len());
+                }
+                shown.extend(ids);
+                cursor = subscription.cursor().clone();
+            }
+            assert_eq!(shown, read_from_cursor(&reader, start));
+        }
+    });
+    assert!(early_count.get() > 100, "{early_count:?} messages were shown early");
 }

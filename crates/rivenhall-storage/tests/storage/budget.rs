@@ -196,6 +196,28 @@ fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message(
 }
 
 #[test]
+fn g7_returning_node_reaches_a_cursor_from_a_sibling_before_it_delivers_its_unsent_batch() {
+    for is_consumer_late in [false, true] {
+        let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
+        let (sibling, file_system) = (NodeId(1), cluster.nodes[1].file_system.clone());
+        cluster.nodes[1].options = create_options(BUDGET_BYTES);
+        cluster.restart_with_consumer(sibling, file_system.clone());
+        let cursor = cluster.publish_backlog_after_unsent_message(sibling);
+        cluster.reconnect_node();
+        cluster.restart_with_consumer(sibling, file_system);
+        if is_consumer_late {
+            run_for(&mut cluster, 20);
+            assert!(cluster.nodes[1].reader.is_awaiting_release());
+            assert!(!cluster.nodes[0].reader.is_awaiting_release());
+            assert_eq!(cluster.nodes[0].reader.get_delivered_cursor(), cluster.published);
+        }
+        cluster.commit_cursor(sibling, &cursor);
+        cluster.run_until_delivered();
+        assert_eq!(read_from_cursor(&cluster.nodes[1].reader, cursor), [create_id(1, 1)]);
+    }
+}
+
+#[test]
 fn g2_returning_node_deletes_its_backlog_behind_a_message_that_a_peer_holds() {
     let mut cluster = Cluster::with_small_node();
     cluster.restart_with_consumer(NodeId(1), cluster.nodes[1].file_system.clone());

@@ -176,3 +176,50 @@ async fn stopped_member_and_misspelled_consumer_are_named_while_the_disk_is_near
     cluster.run(&subscribe).await.expect_success();
     cluster.wait_for_status(0, "unconnected_consumers", json!([])).await;
 }
+
+/// Node 0 delivers a message of its own firm before a backlog of the other firm that exceeds its
+/// budget. The consumer has passed only that backlog.
+#[tokio::test]
+async fn full_node_shows_a_consumer_whose_cursor_is_ahead_what_it_must_commit() {
+    for flags in ["", "--subject test"] {
+        let workspace = Workspace::generate_with_small_ranges();
+        let config = workspace.read_file("node-0/node.toml").replace("20GiB", "16MiB");
+        workspace.write_file("node-0/node.toml", config);
+        workspace.declare_consumer("ledger");
+        (1..4).for_each(|node| workspace.enable_discarding(node));
+        let cluster = Cluster::start_in(workspace).await;
+        cluster.publish("node-0", "", "early").await.expect_success();
+        let cursor = cluster.create_cursor_token(&["3:160"]);
+        let mut consumer = cluster
+            .spawn(&format!("subscribe {PROFILE} --consumer ledger --cursor {cursor} {flags}"));
+        cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(160));
+        cluster.publish("node-3", "--timeout 1h --lines input", "").await.expect_success();
+        assert_eq!(consumer.read_json_line().await["payload"], "early");
+        cluster.publish("node-3", "", "last").await.expect_success();
+        assert_eq!(consumer.read_json_line().await["payload"], "last");
+    }
+}
+
+#[tokio::test]
+async fn share_refusal_names_the_peers_if_only_they_hold_the_data() {
+    let workspace = Workspace::generate_with_small_ranges();
+    for node in 0..4 {
+        let name = format!("node-{node}/node.toml");
+        workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "32MiB"));
+        workspace.enable_discarding(node);
+    }
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.kill_node(3).await;
+    cluster.run(&format!("retention abandon {PROFILE} --node 3")).await.expect_success();
+    cluster.write_file("input", vec![b'x'; 1_000_000]);
+    wait_until(async || {
+        let result = cluster.publish("node-0", "--timeout 2s input", "").await;
+        let is_refused = result.status == Some(REFUSED) && result.stderr.contains("SHARE_EXCEEDED");
+        if is_refused {
+            result.expect_failure(REFUSED, &["`rivenhall status` names the holders at node"]);
+            assert!(!result.stderr.contains("file system"), "{result:?}");
+        }
+        is_refused
+    })
+    .await;
+}

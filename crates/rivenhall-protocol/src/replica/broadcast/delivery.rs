@@ -88,6 +88,7 @@ impl Pipeline<'_> {
         self.tally.certify_chain(sender, announcers, self.state, self.outbox);
         let claims = self.tally.get_claims(sender);
         while self.outbox.space.delivery_limit.admits_delivery(sender, self.state)
+            && self.outbox.space.unsent_batch_order.admits_delivery(sender, self.state)
             && !self
                 .postponement
                 .postpone_delivery(self.now, sender, claims, self.peers, self.state)

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use super::overdraft::ProducerOverdraft;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
-use crate::replica::snapshots::delivery_order::DeliveryLimit;
+use crate::replica::snapshots::delivery_order::{DeliveryLimit, UnsentBatchOrder};
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
 use crate::types::committee::{Committee, Limits};
@@ -188,6 +188,8 @@ pub(crate) struct DiskSpace {
     unreserved_bytes: u64,
     /// G7: what a recovery may deliver without filling the disk ahead of a consumer's cursor.
     pub(crate) delivery_limit: DeliveryLimit,
+    /// G7: the same for this node's own batches after a restart.
+    pub(crate) unsent_batch_order: UnsentBatchOrder,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -206,6 +208,7 @@ impl DiskSpace {
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
             delivery_limit: DeliveryLimit::Unknown,
+            unsent_batch_order: UnsentBatchOrder::Unknown,
             is_write_blocked: false,
         }
     }
@@ -267,7 +270,7 @@ impl DiskSpace {
     }
 
     /// `None` before the first measurement.
-    pub(super) fn get_capacity_bytes(&self) -> Option<u64> {
+    pub(crate) fn get_capacity_bytes(&self) -> Option<u64> {
         Some(self.usage.capacity_bytes).filter(|&it| it != u64::MAX)
     }
 

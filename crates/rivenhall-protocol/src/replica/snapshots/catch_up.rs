@@ -7,7 +7,7 @@ use crate::types::position::{compute_intersection, is_within};
 
 /// The progress towards a fixed target, which a liar cannot feign by extending its chain.
 #[derive(Clone, Debug, Default)]
-pub(super) struct CatchUp {
+pub(crate) struct CatchUp {
     target: Vec<Height>,
     reached: Vec<Height>,
     /// A sum of ticks, so that a pause, a partition or a full disk is not blamed on the peers' data.

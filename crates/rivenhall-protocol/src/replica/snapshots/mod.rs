@@ -257,6 +257,7 @@ impl Snapshots {
         }
         let is_disk_full = outbox.space.is_low(state);
         self.selection.update_catch_up(self.tick_interval, is_disk_full, &self.target, state);
+        outbox.space.unsent_batch_order.handle_tick(self.tick_interval, &self.target, state);
         let position = self.selection.select_position(&self.target, view);
         self.update_transfer(now, position, &delivered, state);
 

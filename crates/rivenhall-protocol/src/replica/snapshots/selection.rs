@@ -38,7 +38,7 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long they get to attest a chunk. It is far above the time for building one.
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long catch-up (R5) gets to deliver a batch. It is far above the time for one range.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `--rejoin` tries the `f + 1` earliest floors, before it assumes a liar among them.
 const EARLIEST_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
 
