@@ -527,3 +527,30 @@ fn s5_opening_is_stored_although_its_parent_outweighs_the_pending_limit() {
     node.receive_batches([&fixture.open_incarnation(1, &parent)]);
     assert_eq!(node.get_acked_tip(1).height, Height(2));
 }
+
+#[test]
+fn g4_release_of_stable_data_by_a_reinstated_peer_does_not_blame_the_file_system() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
+    (1..3).for_each(|peer| receive_release(&mut node, &fixture, peer, 100, 1));
+    let report_stall = |node: &mut Node| {
+        let stable = [0, 1, 0, 0].map(Height).to_vec();
+        let disk = DiskUsage { capacity_bytes: 1 << 30, ..DiskUsage::default() };
+        let (awaited, has_more_work) = (Some(stable.clone()), true);
+        let report =
+            MaintenanceReport { disk, stable, awaited, has_more_work, ..Default::default() };
+        node.replica.handle_maintenance(node.now, report);
+        node.advance_replica();
+        node.replica.status_view().find_outage()
+    };
+    for _ in 0..2 {
+        let holders = vec![Holder::Node(NodeId(3))];
+        assert_eq!(report_stall(&mut node), Some(RefusalReason::DiskFull { holders }));
+    }
+    receive_release(&mut node, &fixture, 3, 100, 1);
+    assert_eq!(node.replica.status_view().find_outage(), None);
+    // This step was requested before the release, and the next one after it.
+    assert_eq!(report_stall(&mut node), None);
+    assert_eq!(report_stall(&mut node), Some(RefusalReason::DiskFull { holders: Vec::new() }));
+}

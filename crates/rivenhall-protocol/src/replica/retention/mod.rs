@@ -47,6 +47,10 @@ pub(super) struct Retention {
     pub(super) report: MaintenanceReport,
     peer_progress: PeerProgress,
     is_step_running: bool,
+    /// Whether a stalled node had a holder at the request of the running step, and of the reported one.
+    /// After an abandonment, a holder may hold what is stable.
+    had_holder_at_request: bool,
+    had_holder_in_report: bool,
     next_step_at: Duration,
     /// G4: a reinstatement is confirmed by the first step that respects it. These wait for the next
     /// step, and for the running one.
@@ -116,6 +120,7 @@ impl Retention {
         let is_space_low = outbox.space.is_low(state);
         self.unlogged.handle_saved(&report.saved_cursors, is_space_low, state, outbox);
         self.report = report;
+        self.had_holder_in_report = self.had_holder_at_request;
         for id in self.running_reinstatements.drain(..) {
             outbox.push_output(Output::Committed(id));
         }
@@ -175,6 +180,8 @@ impl Retention {
             checkpoint: report.is_checkpoint_due.then(|| state.clone()),
         };
         self.is_step_running = true;
+        self.had_holder_at_request =
+            self.report.awaited.is_some() && !self.list_holders(recovery, tally, state).is_empty();
         self.running_reinstatements.append(&mut self.queued_reinstatements);
         outbox.space.start_measurement();
         outbox.push_output(Output::Maintain(Box::new(request)));
@@ -187,7 +194,12 @@ impl Retention {
 
     /// Whether the last step of maintenance has waited for a holder, and not for the file system.
     pub(super) fn has_awaited_holder(&self) -> bool {
-        self.report.awaited.as_ref().is_some_and(|it| !covers_heights(&self.report.stable, it))
+        self.had_holder_in_report
+            || self
+                .report
+                .awaited
+                .as_ref()
+                .is_some_and(|it| !covers_heights(&self.report.stable, it))
     }
 
     /// Whether space is low, and maintenance is still freeing some.
