@@ -184,6 +184,7 @@ impl Replica {
                 let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
+                    self.recovery.handle_new_ack(ack.signer(), state);
                     let capacity_bytes = outbox.space.get_capacity_bytes();
                     let order = &mut outbox.space.unsent_batch_order;
                     order.handle_peer_ack(capacity_bytes, &self.tally, state);

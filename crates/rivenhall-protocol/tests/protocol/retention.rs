@@ -554,3 +554,39 @@ fn g4_release_of_stable_data_by_a_reinstated_peer_does_not_blame_the_file_system
     assert_eq!(report_stall(&mut node), None);
     assert_eq!(report_stall(&mut node), Some(RefusalReason::DiskFull { holders: Vec::new() }));
 }
+
+#[test]
+fn g1_release_of_an_unrecorded_round_counts_only_until_the_next_ack() {
+    let fixture = Fixture::new();
+    let (mut node, batches) = (Node::new(&fixture, 0), fixture.create_chain(1, 2, "a"));
+    node.receive_certified_batches(&batches);
+    (1..3).for_each(|peer| receive_release(&mut node, &fixture, peer, 100, 2));
+    let proof = create_release_proof(&fixture, 7, 0, 1);
+    node.receive_frame(3, &PeerMessage::Recovery(RecoveryMessage::Release(proof.into())));
+    assert_eq!(request_stable_height(&mut node), 1);
+    receive_release(&mut node, &fixture, 3, 100, 2);
+    assert_eq!(request_stable_height(&mut node), 2);
+}
+
+fn request_stable_height(node: &mut Node) -> u64 {
+    node.run_for(2 * SECOND);
+    report_disk(node, CAPACITY_BYTES, CAPACITY_BYTES, None).stable[1].0
+}
+
+/// Node 3 has released `height` of chain 1.
+fn create_release_proof(
+    fixture: &Fixture,
+    incarnation: u64,
+    counter: u64,
+    height: u64,
+) -> ReleaseProof {
+    let released = [0, height, 0, 0].map(Height).to_vec();
+    let progress = Hashed::new(Progress { delivered: released.clone(), released });
+    let mut statement = AckStatement::clone(&fixture.sign_ack(3, counter, &[], &[]).statement);
+    statement.progress_digest = progress.digest();
+    statement
+        .knowledge
+        .incarnations
+        .extend((incarnation > 0).then_some((NodeId(3), Incarnation(incarnation))));
+    ReleaseProof { statement: Signed::new(statement, &fixture.committee, &create_key(3)), progress }
+}

@@ -255,6 +255,15 @@ impl Recovery {
         }
     }
 
+    /// G1: a peer whose intact disk has returned acks again below a round that this node has never
+    /// recorded. A release of that round would hide all later ones.
+    pub(super) fn handle_new_ack(&mut self, signer: NodeId, state: &DurableState) {
+        let proof = self.peer_releases.get(&signer);
+        if proof.is_some_and(|it| it.statement.version().0 > state.get_incarnation(signer)) {
+            self.peer_releases.remove(&signer);
+        }
+    }
+
     /// S2: this node's key has signed something that its log lacks. If this process has signed
     /// too, another copy of the node may be running, and only an operator can tell.
     pub(super) fn handle_lost_statement(&mut self, state: &mut DurableState, outbox: &mut Outbox) {
