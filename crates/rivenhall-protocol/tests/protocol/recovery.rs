@@ -512,6 +512,26 @@ fn s2_intact_disks_resume_after_more_than_f_nodes_have_run_on_empty_ones() {
 }
 
 #[test]
+fn s2_intact_disks_resume_after_each_start_of_all_nodes_on_empty_ones() {
+    let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
+    for number in 3..9 {
+        let logs = Vec::from_iter(cluster.nodes.iter().map(|node| node.log.clone()));
+        cluster.nodes.iter_mut().for_each(|node| node.restore_disk(0, true));
+        for (nodes, logs) in [0..2, 2..4].into_iter().zip(logs.chunks(2)) {
+            cluster.run_for(3 * SECOND);
+            for (node, log) in cluster.nodes[nodes].iter_mut().zip(logs) {
+                node.log = log.clone();
+                node.restore_disk(node.log.records.len(), false);
+            }
+        }
+        cluster.run_for(5 * SECOND);
+        cluster.nodes[0].submit_numbers(number, number..=number, "a");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_sequences(0), [number; 4]);
+    }
+}
+
+#[test]
 fn s2_old_disk_is_detected_although_it_first_learns_of_an_unfinished_recovery() {
     let fixture = Fixture::new();
     let first_round = Incarnation(0).create_successor(0);

@@ -15,12 +15,15 @@ use crate::types::output::{Outgoing, Output};
 
 /// Whether this node may continue with its log in the announced `incarnation`. A final one can be
 /// one round above the tip too, once this node has opened that recovery's first round.
+///
+/// A start among other empty nodes announces round 1 again, although an earlier one has been opened.
 pub(super) fn can_resume(incarnation: Incarnation, state: &DurableState) -> bool {
     let chain = state.own_chain();
     !state.is_recovering()
         && chain.evidence.is_none()
         && !incarnation.is_final()
-        && incarnation.round() == chain.acked_tip().incarnation.round() + 1
+        && (incarnation.round() == chain.acked_tip().incarnation.round() + 1
+            || (incarnation.round() == 1 && incarnation > chain.acked_tip().incarnation))
 }
 
 /// Whether this node has taken over an announcement, and has not opened its incarnation yet.
