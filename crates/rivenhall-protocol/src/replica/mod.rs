@@ -64,6 +64,7 @@ use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 use crate::wire::number_check::NumberCheck;
 use crate::wire::recovery_message::RecoveryMessage;
+use crate::wire::snapshot_message::SnapshotMessage;
 
 /// A node that signs nothing may have no work until its next input.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -228,6 +229,16 @@ impl Replica {
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
             PeerMessage::Snapshot(message) => {
+                if let SnapshotMessage::Release(proof) = &*message
+                    && self.retention.release_fetcher.accept_proof(
+                        peer,
+                        proof,
+                        &self.retention.report,
+                        state,
+                    )
+                {
+                    self.recovery.insert_forwarded_release(proof, &self.tally);
+                }
                 let (report, view) = (&self.retention.report, create_view!(self, now));
                 self.snapshots.handle_message(peer, &message, report, view, outbox);
             }
@@ -504,7 +515,8 @@ impl Replica {
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
         let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
-        retention.request_maintenance(now, (recovery, snapshots), fetcher, tally, state, outbox);
+        let tables = (&*recovery, &*snapshots, &self.peers);
+        retention.request_maintenance(now, tables, fetcher, tally, state, outbox);
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(&self.state, &mut self.outbox);
         }

@@ -590,3 +590,27 @@ fn create_release_proof(
         .extend((incarnation > 0).then_some((NodeId(3), Incarnation(incarnation))));
     ReleaseProof { statement: Signed::new(statement, &fixture.committee, &create_key(3)), progress }
 }
+
+#[test]
+fn g1_absent_holder_is_released_by_its_own_signature_from_another_peer() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
+    (1..3).for_each(|peer| receive_release(&mut node, &fixture, peer, 100, 3));
+    node.replica.handle_disconnected(NodeId(3));
+    assert_eq!(request_stable_height(&mut node), 0);
+    let create_proof =
+        |incarnation, counter, height| create_release_proof(&fixture, incarnation, counter, height);
+    let forged =
+        ReleaseProof { progress: create_proof(0, 100, 3).progress, ..create_proof(0, 100, 2) };
+    for (proof, expected) in [
+        (forged, 0),
+        (create_proof(7, 0, 3), 0),
+        (create_proof(0, 100, 2), 2),
+        (create_proof(0, 99, 1), 2),
+    ] {
+        let response = PeerMessage::Snapshot(SnapshotMessage::Release(proof.into()).into());
+        (1..3).for_each(|peer| node.receive_frame(peer, &response));
+        assert_eq!(request_stable_height(&mut node), expected);
+    }
+}

@@ -64,7 +64,7 @@ pub(super) struct Recovery {
     settlement: Settlement,
     closure: Closure,
     conflict_claims: ConflictClaims,
-    /// What each peer has released during its last recovery.
+    /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
 
@@ -331,6 +331,14 @@ impl Recovery {
             closure.advance(now, key, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
+    }
+
+    /// `proof` must be verified.
+    pub(super) fn insert_forwarded_release(&mut self, proof: &ReleaseProof, tally: &Tally) {
+        let newest = self.get_newest_release(proof.statement.signer, tally);
+        if newest.is_none_or(|(it, _)| it.version() < proof.statement.version()) {
+            self.peer_releases.insert(proof.statement.signer, Arc::new(proof.clone()));
+        }
     }
 
     /// G1: the newest statement of what `peer` has released.

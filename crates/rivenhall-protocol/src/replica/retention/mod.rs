@@ -1,6 +1,7 @@
 //! What the store may delete (G1, G2), when its maintenance runs, and who holds the data of a full
 //! disk (G4).
 
+mod absent_releases;
 mod cursors;
 pub(super) mod holders;
 mod overdraft;
@@ -12,6 +13,7 @@ pub(super) mod space;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use self::absent_releases::ReleaseFetcher;
 use self::cursors::UnloggedCursors;
 use self::producers::ProducerQuota;
 use self::releases::{PeerProgress, Releases};
@@ -20,6 +22,7 @@ use self::space::DiskSpace;
 use super::broadcast::tally::Tally;
 use super::fetch::Fetcher;
 use super::outbox::Outbox;
+use super::peers::Peers;
 use super::recovery::Recovery;
 use super::snapshots::Snapshots;
 use crate::state::DurableState;
@@ -57,6 +60,7 @@ pub(super) struct Retention {
     queued_reinstatements: Vec<CommitId>,
     running_reinstatements: Vec<CommitId>,
     pub(super) shares: Shares,
+    pub(super) release_fetcher: ReleaseFetcher,
     pub(super) producer_quota: ProducerQuota,
     /// The delivered heights at the last two samples, the older first.
     delivery_samples: [Vec<Height>; 2],
@@ -131,7 +135,7 @@ impl Retention {
     pub(super) fn request_maintenance(
         &mut self,
         now: Duration,
-        (recovery, snapshots): (&Recovery, &Snapshots),
+        (recovery, snapshots, peers): (&Recovery, &Snapshots, &Peers),
         fetcher: &mut Fetcher,
         tally: &mut Tally,
         state: &DurableState,
@@ -155,6 +159,7 @@ impl Retention {
         tally.forget_indexes(state.node(), report.retired_index);
         let pinned = state.list_pinned_indexes().chain(tally.list_pinned_indexes());
         let releases = Releases { report, recovery, tally, state };
+        self.release_fetcher.advance(now, releases, peers, outbox);
         let peer_releases =
             self.peer_progress.update_heights(now, releases, &snapshots.released_by_all);
         let request = MaintenanceRequest {
