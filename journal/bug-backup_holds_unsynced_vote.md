@@ -9,3 +9,6 @@ Found by a model that read the fix of [`restore_creates_evidence`](bug-restore_c
   mark, and stays whole.
 - **Test.** `s3_restored_backup_drops_a_commit_that_was_not_synced` failed with the fix disabled.
 - **Cost** (reasoned, not measured). One commit is fetched again.
+- **Backups of 7fc9b6a** (reasoned; not changed). Only a later commit proves one of theirs synced. Dropping the last commit of every such backup would
+  lose deliveries that clients have seen and peers may have deleted. Keeping it needs a copy of a running node, a power loss before that
+  commit's sync, and a sender that then offers another batch at the same height, to do harm.

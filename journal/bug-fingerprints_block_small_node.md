@@ -9,4 +9,6 @@ Found by a model tester of the core.
 - **Designs** (reasoned; no fix was attempted in code). The limit of a quorum, as for producers, ignores the small node. With the smallest
   announced capacity, one liar could stop any firm soon after a sibling fails, and an absent node would still be unprotected. The one to try is to
   drop outlines from a full disk, and to fetch attested ones for a search, as after their loss. That needs searches in bounded space.
+  A second reading found no small version of it: a failed search stores the whole fetched range, and a node that has dropped outlines can attest
+  none, so one node's stall could become that of every node that needs `f+1` attestations.
 - **Test.** `tests/known_bugs/scripts/fingerprints_block_small_node.py` is expected to fail. In it, the node catches up once its budget is raised.

@@ -10,3 +10,4 @@ Found by a model tester of storage. It is [`recovery_holds_stable_history`](bug-
 - **Cost.** No further message is sent.
 - **Limit.** The polls end with the lag. What the node releases after that stays held until the stopped peer returns or the node lags again:
   2.5 MiB of a 12 MiB budget in the script.
+  [`caught_up_node_misses_absent_release`](bug-caught_up_node_misses_absent_release.md) removes this limit.
