@@ -100,6 +100,8 @@ pub(crate) struct Cluster {
     pub(crate) blocked_link: Option<(NodeId, NodeId)>,
     /// Changes each snapshot offer in transit, given its sender.
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
+    /// G1: every release that a node forwards for another member is dropped.
+    pub(crate) is_dropping_forwarded_releases: bool,
     /// G6: this node ignores notices, as a liar would.
     pub(crate) flooding_node: Option<NodeId>,
     /// G6: without this, held data belongs to no firm, as acks do, so that it can fill a disk (G4).
@@ -133,6 +135,7 @@ impl Cluster {
             isolated: None,
             blocked_link: None,
             falsify_offer: |_, _| {},
+            is_dropping_forwarded_releases: false,
             flooding_node: None,
             is_charging_firms: true,
             now: Duration::ZERO,
@@ -335,6 +338,12 @@ impl Cluster {
                     && let SnapshotMessage::Offer(offer) = Arc::make_mut(message)
                 {
                     (self.falsify_offer)(sender, offer);
+                }
+                if self.is_dropping_forwarded_releases
+                    && let PeerMessage::Snapshot(message) = &message
+                    && matches!(**message, SnapshotMessage::Release(_))
+                {
+                    continue;
                 }
                 // A relay would bypass the blocked link.
                 if let PeerMessage::Ack(ack) = &message

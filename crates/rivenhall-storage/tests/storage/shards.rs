@@ -124,6 +124,7 @@ fn returning_node_compacts_its_backlog_while_another_member_is_absent() {
         Node::start(file_system, &cluster.committee, ABSENT, options, Default::default(), None);
     cluster.reconnect_node();
     // `ABSENT` never learns what this node has released.
+    cluster.is_dropping_forwarded_releases = true;
     cluster.isolate_node(HOLDER);
     cluster.run_until_delivered();
     assert!(!list_shard_files(&cluster, ABSENT).is_empty());
