@@ -37,8 +37,21 @@ In the second, a check after the restart would find the conflict. But the node c
 so signing another at that height may be an equivocation (B1). It can drop the batch only with an opening from `q` other nodes' reports
 (S5), as the third variant does. Recovering after every such crash would stop the committee after a power loss of over `f` nodes.
 
-A narrower rule was not built: withhold the batch, keep acking, catch up, and open a new incarnation only after a conflict. It would
-close the second variant while `q` peers respond. It needs a chain whose acked tip its sender withholds, and a fallback without those peers.
+## A failed attempt: withdrawing the batch after a restart
+
+A prototype made a restarted node keep acking, but withhold its uncertified batches with named producers until it was current. After a conflict it
+announced an incarnation, waited for `q` other nodes' reports without the batch, truncated its chain and opened. After 5 s without them, it sent the batch.
+It ran in the protocol's test harness with four nodes, and was discarded.
+
+| Case | Result |
+|---|---|
+| All peers respond | One content |
+| One peer is down | Two contents: only `q-1` other nodes exist, and the node's own report names the batch |
+| The log ends between the truncation and the opening. A liar returns the batch and falls silent. | S2 starts a recovery, which had no progress after 60 s. Two nodes were left to ack, so one liar stopped the committee. |
+| A retry of the pending message after a restart without a conflict | `RECOVERING`, which fails `d1_retry_of_an_undelivered_number_is_neither_sent_again_nor_refused` |
+
+An atomic record might close the third case, and a phase of its own the fourth. The second is inherent: the silent node may have acked the
+batch, and a liar may hold a certificate with that ack and the sender's. Waiting for that node instead would let one crash block an honest chain.
 
 ## Waiting for a sender that is alive
 
