@@ -126,6 +126,9 @@ impl DurableState {
         if !trailer.is_empty() {
             ((state.confirmed, state.release.resumed_consumers), trailer) =
                 postcard::take_from_bytes(trailer)?;
+        } else if state.ack_counter > 0 {
+            // Only an earlier release signed an ack before its first confirmation.
+            state.release.infer_resumed_consumers();
         }
         if !trailer.is_empty() {
             (state.recovery.witnessed_forks, trailer) = postcard::take_from_bytes(trailer)?;

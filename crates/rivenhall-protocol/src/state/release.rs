@@ -146,6 +146,15 @@ impl Release {
         }
     }
 
+    /// G4: a checkpoint of an earlier release does not say whose abandonment has ended. That may be
+    /// any consumer that has committed, and lacks released messages.
+    pub(super) fn infer_resumed_consumers(&mut self) {
+        let has_committed =
+            |name: &&ConsumerName| self.consumers[*name].cursor != Cursor::default();
+        let names = Vec::from_iter(self.list_consumers_before(0).filter(has_committed).cloned());
+        self.resumed_consumers.extend(names);
+    }
+
     /// Unions and intersections of causally closed sets are causally closed.
     fn advance_heights(&mut self) {
         while self.is_second_frontier_passed() {

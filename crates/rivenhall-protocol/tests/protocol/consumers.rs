@@ -122,6 +122,35 @@ fn g4_abandoned_consumer_holds_again_once_it_has_caught_up() {
 }
 
 #[test]
+fn g4_consumer_whose_abandonment_ended_before_an_upgrade_holds_what_it_lacks() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &["ledger"], false);
+    let chain = fixture.create_chain(1, 3, "a");
+    node.receive_certified_batches(&chain[..1]);
+    node.replica.set_abandoned(CommitId(0), &Holder::Consumer(parse_name("ledger")), true).unwrap();
+    node.receive_certified_batches(&chain[1..]);
+    try_commit(&mut node, "ledger", &["1:2"]).unwrap();
+
+    // An earlier release logged no confirmation, and wrote no optional field of a checkpoint.
+    let mut state = DurableState::new(fixture.committee.clone(), node.id);
+    let padding = Record::Hold(HoldChange::Archived(None));
+    for record in &node.log.records {
+        state.apply(if matches!(record, Record::Confirmation(_)) { &padding } else { record });
+    }
+    let checkpoint = state.encode();
+    let decode_prefix = |end| DurableState::decode(&checkpoint[..end], fixture.committee.clone());
+    let state = (0..=checkpoint.len()).find_map(|end| decode_prefix(end).ok()).unwrap();
+    node.maintenance_request = None;
+    node.replica = Replica::new(state, create_key(0), node.settings.clone(), node.nonce);
+    node.advance_replica();
+    for mut node in node.list_restart_variants() {
+        node.run_for(Duration::from_secs(2));
+        let expected = Cursor::from_iter(["1:2".parse().unwrap()]);
+        assert_eq!(node.maintenance_request.unwrap().lagging_cursor, Some(expected));
+    }
+}
+
+#[test]
 fn g4_full_file_system_defers_commits_and_logs_only_those_that_release_data() {
     let fixture = Fixture::new();
     let mut node = create_node(&fixture, &["ledger"], false);
