@@ -6,6 +6,7 @@
 mod archiver;
 mod backend;
 mod chunk;
+mod divergence;
 mod indexes;
 mod layout;
 mod layout_file;

@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Cursor, Delivery, Height};
+use rivenhall_protocol::{BatchId, Cursor, Delivery, DuplicateRun, Height};
 
 use super::layout::{Generation, Layout};
 use super::{Archive, Chunk};
 use crate::error::{Result, StorageError};
+use crate::summary::ChainProgress;
 
 /// The next stretch of a subscription that is below the retention floor.
 #[derive(Clone)]
@@ -19,6 +20,13 @@ pub(crate) struct Replay {
     /// The end of the chunk that was read last.
     previous_end: Option<Cursor>,
     revision: u64,
+}
+
+impl Replay {
+    /// The number of the last chunk of its generation, when it was planned.
+    pub(crate) fn get_last_number(&self) -> u64 {
+        *self.numbers.end()
+    }
 }
 
 impl Archive {
@@ -51,6 +59,10 @@ impl Archive {
         for (generation, start, limit) in layout.list_spans(target) {
             self.visit_links(generation, cursor, &mut visit)?;
             if cursor.includes(&start) {
+                if !generation.end.to_cursor().includes(cursor) {
+                    // The only link to a copy beyond its end may be in a generation without a span.
+                    self.visit_links_from(generation.last_number, cursor, visit)?;
+                }
                 let first_number = self.find_chunk(generation, |end| {
                     !cursor.includes(&end.to_cursor().intersect(&limit))
                 })?;
@@ -59,6 +71,43 @@ impl Archive {
             }
         }
         Err(StorageError::Deleted)
+    }
+
+    /// D3: visits the deliveries that may link a covered message to an uncovered one, in the
+    /// generation of chunk `min_number` and in the newer ones.
+    pub(crate) fn visit_links_from(
+        &self,
+        min_number: u64,
+        cursor: &Cursor,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<()> {
+        let layout = self.get_layout()?;
+        for generation in layout.generations.iter().filter(|it| it.last_number >= min_number) {
+            if cursor.includes(&generation.end.to_cursor()) {
+                continue;
+            }
+            let first_number = generation.first_number;
+            if is_source(&layout, generation, min_number) {
+                self.visit_links(generation, cursor, &mut visit)?;
+            } else if generation.base.has_snapshot() && self.load_header(first_number)?.is_some() {
+                // The generation that replaces it has its deliveries, but not its skips.
+                let chunk = self.load_chunk(first_number)?;
+                chunk.index.list_deliveries_with_duplicates().for_each(|delivery| visit(delivery));
+            }
+        }
+        Ok(())
+    }
+
+    /// D3: the links of the batch `id` in the generation of chunk `min_number` and in the newer ones.
+    pub(crate) fn load_links(&self, min_number: u64, id: BatchId) -> Result<Vec<DuplicateRun>> {
+        let (layout, mut runs) = (self.get_layout()?, Vec::new());
+        let is_reached = |it: ChainProgress| it.height >= id.height;
+        for generation in layout.list_holding_generations(id.chain, is_reached) {
+            if is_source(&layout, generation, min_number) {
+                runs.extend(&self.find_delivery_in(generation, id.chain, is_reached)?.1.duplicates);
+            }
+        }
+        Ok(runs)
     }
 
     fn visit_links(
@@ -102,6 +151,12 @@ impl Archive {
         // A rebuilt chunk overlaps the previous one if only that one's original index has returned.
         Ok(previous_end.as_ref().is_none_or(|end| *end == start).then_some(chunk))
     }
+}
+
+/// Whether a replay of the generation of chunk `min_number`, or a lookup in it, may use `generation`.
+fn is_source(layout: &Layout, generation: &Generation, min_number: u64) -> bool {
+    generation.last_number >= min_number
+        && (generation.first_number <= min_number || layout.is_chunk_served(generation.last_number))
 }
 
 /// `floor` if the archive leads there from `cursor`, and otherwise the start of the next gap.

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rivenhall_protocol::{
-    Cursor, Delivery, DuplicateRun, Header, MessageId, NodeId, ProducerKey, Sequence,
+    BatchId, Cursor, Delivery, DuplicateRun, Header, MessageId, NodeId, ProducerKey, Sequence,
 };
 
 use super::copy_horizon::CopyHorizons;
-use super::subscription::{count_covered, get_last_id, to_range};
+use super::subscription::{count_covered, get_last_id, list_links, to_range};
 use super::{StoreReader, StoredBatch, StoredDelivery, Subscription};
-use crate::error::{Result, StorageError, ignore_deleted};
+use crate::archive::Replay;
+use crate::error::{Result, StorageError};
 
 /// The duplicates that the end covers while it does not cover their originals.
 pub(super) struct LateCopies {
@@ -106,24 +107,52 @@ impl Subscription {
         let (reader, end) = (&self.reader, self.get_end());
         let (delivered, mut runs) = (reader.get_delivered_cursor(), Vec::new());
         let mut add_runs = |delivery: &Delivery| {
-            for run in &delivery.duplicates {
-                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+            for (chain, run) in list_links(delivery) {
+                let first = MessageId { sender: chain, sequence: run.first_sequence };
                 let count = count_covered(end, first, run.count);
                 if count > count_covered(end, run.original, run.count) {
-                    runs.push((delivery.chain, DuplicateRun { count, ..*run }));
+                    runs.push((chain, DuplicateRun { count, ..run }));
                 }
             }
         };
-        // The log is first: the links that it deletes meanwhile are then read from the archive.
-        reader.visit_links(end, &mut add_runs)?;
-        let floor = reader.get_floor_cursor();
-        if !self.cursor.includes(&floor) {
-            ignore_deleted(
-                reader.get_archive().and_then(|it| it.plan_replay(end, floor, add_runs)),
-            )?;
+        self.visit_all_links(end, &mut add_runs)?;
+        self.visit_all_links(&self.cursor, &mut add_runs)?;
+        if let Some(replay) = self.get_replay() {
+            let (limit, next_number) = (&replay.limit, replay.get_last_number() + 1);
+            reader.get_archive()?.visit_links_from(next_number, limit, add_runs)?;
         }
+        runs.sort_unstable_by_key(|&(chain, it)| (chain, it.first_sequence, it.original, it.count));
+        runs.dedup();
         self.late_copies = Some(LateCopies { delivered, horizons: self.horizons.clone(), runs });
         Ok(())
+    }
+
+    /// Visits the deliveries that may link a message within `position` to one beyond it, in every
+    /// source of the unread messages. After a disk loss, each source has its own order of two copies.
+    pub(super) fn visit_all_links(
+        &self,
+        position: &Cursor,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<()> {
+        let reader = &self.reader;
+        self.derived_links.iter().for_each(&mut visit);
+        // The log is first: the links that it deletes meanwhile are then read from the archive.
+        reader.visit_links(position, &mut visit)?;
+        if self.may_read_archive() {
+            reader.get_archive()?.visit_links_from(self.get_min_chunk_number(), position, visit)?;
+        }
+        Ok(())
+    }
+
+    /// The subscription needs no generation that ends before this chunk.
+    fn get_min_chunk_number(&self) -> u64 {
+        self.get_replay().map_or(0, Replay::get_last_number)
+    }
+
+    /// Whether the lookup of an unread message may return an archived delivery.
+    pub(super) fn may_read_archive(&self) -> bool {
+        self.reader.store.archive.get().is_some()
+            && !self.cursor.includes(&self.reader.get_floor_cursor())
     }
 
     /// The next delivery of any chain that is within the reorder limit and not blocked.
@@ -132,7 +161,7 @@ impl Subscription {
         reader: &'a StoreReader,
     ) -> Result<Option<(StoredDelivery<'a>, StoredBatch)>> {
         for id in self.list_next_ids().filter(|&id| self.reorder_limit.covers(id)) {
-            let delivery = reader.locate_message(id.sender, id.sequence.0)?;
+            let delivery = self.locate_message(reader, id.sender, id.sequence.0)?;
             let batch = delivery.load_stored_batch()?;
             if !self.is_blocked(&delivery, &batch, true)? {
                 return Ok(Some((delivery, batch)));
@@ -192,7 +221,7 @@ impl Subscription {
         let mut copies = Vec::from_iter(self.list_late_copies(&past));
         for MessageId { sender, sequence } in past.entries() {
             let sequences = self.cursor.get(sender).0 + 1..sequence.0 + 1;
-            for delivery in reader.list_chain_deliveries(sender, sequences) {
+            for delivery in self.list_chain_deliveries(sender, sequences) {
                 let to_original = |run: &DuplicateRun| {
                     (run.original.sender, to_range(run.original.sequence, run.count))
                 };
@@ -306,7 +335,7 @@ impl Subscription {
         let start = sequences.start.max(self.cursor.get(chain).0 + 1);
         let last = self.get_end().get(chain).min(self.reader.get_delivered_cursor().get(chain));
         let end = sequences.end.min(last.0 + 1);
-        self.reader.list_chain_deliveries(chain, start..end)
+        self.list_chain_deliveries(chain, start..end)
     }
 
     /// The indexes of the messages to show whose sequence is in `sequences`.
@@ -324,13 +353,22 @@ impl Subscription {
     pub(super) fn get_end(&self) -> &Cursor {
         self.end.as_ref().expect("only a subscription with an end has a precondition")
     }
-}
 
-impl StoreReader {
-    /// The node has delivered the message with `sequence`.
-    fn locate_message(&self, chain: NodeId, sequence: u64) -> Result<StoredDelivery<'_>> {
-        let delivery = self.locate_delivery(chain, |it| it.sequence >= Sequence(sequence))?;
-        delivery.ok_or(StorageError::Deleted)
+    /// The node has delivered the message with `sequence`. The result has its links from every source,
+    /// because the one that supplies the batch may lack a copy or have it later than the replay.
+    fn locate_message<'a>(
+        &self,
+        reader: &'a StoreReader,
+        chain: NodeId,
+        sequence: u64,
+    ) -> Result<StoredDelivery<'a>> {
+        let delivery = reader.locate_delivery(chain, |it| it.sequence >= Sequence(sequence))?;
+        let mut delivery = delivery.ok_or(StorageError::Deleted)?;
+        if self.may_read_archive() {
+            let (min_number, id) = (self.get_min_chunk_number(), BatchId::from(&*delivery));
+            delivery.add_links(reader.get_archive()?.load_links(min_number, id)?);
+        }
+        Ok(delivery)
     }
 
     /// The node has delivered `sequences`. The iterator ends after an error.
@@ -340,7 +378,7 @@ impl StoreReader {
         mut sequences: Range<u64>,
     ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
         std::iter::from_fn(move || {
-            let delivery = self.locate_message(chain, sequences.next()?);
+            let delivery = self.locate_message(&self.reader, chain, sequences.next()?);
             sequences.start =
                 delivery.as_ref().map_or(sequences.end, |it| get_last_id(it).sequence.0 + 1);
             Some(delivery)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
-    Batch, BatchId, Certificate, Committee, Delivery, Digest, Encoded, LogIndex, NodeId, Patch,
-    Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
+    Batch, BatchId, Certificate, Committee, Delivery, Digest, DuplicateRun, Encoded, LogIndex,
+    NodeId, Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -86,6 +86,14 @@ impl StoreReader {
 }
 
 impl StoredDelivery<'_> {
+    /// D3: adds the links that other sources have for the same batch.
+    pub(super) fn add_links(&mut self, runs: Vec<DuplicateRun>) {
+        let duplicates = &mut Arc::make_mut(&mut self.delivery).duplicates;
+        duplicates.extend(runs);
+        duplicates.sort_unstable_by_key(|run| (run.first_sequence, run.original, run.count));
+        duplicates.dedup();
+    }
+
     pub(crate) fn load_batch(&self) -> Result<Arc<VerifiedBatch>> {
         let result = match self.chunk {
             None => self.reader.load_batch(self.batch),

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Sequence};
+use rivenhall_protocol::{Cursor, Delivery, DuplicateRun, LogIndex, MessageId, NodeId, Sequence};
 
 use super::bounded_order::{LateCopies, Precondition, SearchStep};
 use super::copy_horizon::CopyHorizons;
@@ -32,12 +32,14 @@ pub struct Subscription {
     source: Source,
     /// The source has no delivery to show before this index.
     next_index: LogIndex,
-    /// By chain, the ascending and disjoint sequence ranges of the originals of which the cursor
-    /// covers a later copy.
+    /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
+    /// covers another copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
     /// The chains of each firm of which the starting cursor covers an undelivered message. That may be
     /// a copy of any message of the firm.
     unlinked_chains: BTreeSet<NodeId>,
+    /// Links between archived copies that no source has linked. Loaded once per source.
+    pub(super) derived_links: Vec<Delivery>,
 }
 
 enum Source {
@@ -116,6 +118,7 @@ impl StoreReader {
             source: Source::Unknown,
             next_index: LogIndex(0),
             seen_originals: BTreeMap::new(),
+            derived_links: Vec::new(),
             unlinked_chains: BTreeSet::new(),
         }
     }
@@ -180,7 +183,9 @@ impl StoreReader {
         mut visit: impl FnMut(&Delivery),
     ) -> Result<()> {
         let segments = self.list_segments(|summary| {
-            summary.first_duplicates.iter().any(|&id| cursor.covers(id))
+            // G5: the archived delivery of a skipped message may lack the links of its skip.
+            let is_skipped = |id| summary.progress.get_snapshot_cursor().covers(id);
+            summary.first_duplicates.iter().any(|&id| cursor.covers(id) || is_skipped(id))
                 && !cursor.includes(&summary.progress.to_cursor())
         });
         for first_index in segments {
@@ -290,7 +295,7 @@ impl Subscription {
 
     fn open_source(&mut self) -> Result<()> {
         let Self { reader, cursor, .. } = &*self;
-        let mut originals = BTreeMap::new();
+        let (mut originals, mut derived_links) = (BTreeMap::new(), Vec::new());
         let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
         reader.visit_links(cursor, &mut add_links)?;
@@ -299,22 +304,26 @@ impl Subscription {
             Some(index) => (Source::Log, index),
             None => {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
-                (Source::Archive(archive.plan_replay(cursor, floor, add_links)?), LogIndex(0))
+                let replay = archive.plan_replay(cursor, floor, &mut add_links)?;
+                derived_links = archive.derive_links(reader, cursor)?;
+                derived_links.iter().for_each(add_links);
+                (Source::Archive(replay), LogIndex(0))
             }
         };
         originals.values_mut().for_each(merge_ranges);
         (self.seen_originals, self.late_copies) = (originals, None);
+        self.derived_links = derived_links;
         Ok(())
     }
 
-    /// Adds the uncovered originals of the covered messages of `delivery`.
+    /// Adds the uncovered messages that `delivery` links to covered ones.
     fn add_seen_originals(
         &self,
         delivery: &Delivery,
         originals: &mut BTreeMap<NodeId, Vec<Range<u64>>>,
     ) {
-        for run in &delivery.duplicates {
-            let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+        for (chain, run) in list_links(delivery) {
+            let first = MessageId { sender: chain, sequence: run.first_sequence };
             let covered_count = self.count_shown(first, run.count);
             if covered_count > self.count_shown(run.original, run.count) {
                 let range = to_range(run.original.sequence, covered_count);
@@ -487,16 +496,32 @@ impl Subscription {
         if let Some(step) = self.find_reorder_step() {
             return self.run_search_step(step);
         }
+        if self.may_read_archive() {
+            // Another source may have the link on a shown message, and none on its unread copy.
+            let mut originals = self.seen_originals.clone();
+            self.visit_all_links(&self.cursor, |it| self.add_seen_originals(it, &mut originals))?;
+            originals.values_mut().for_each(merge_ranges);
+            self.seen_originals = originals;
+        }
         let reader = self.reader.clone();
         let Some((delivery, batch)) = self.find_unblocked(&reader)? else {
             return self.extend_reorder_limit().map(|()| true);
         };
         let continues = self.show_batch(index, Delivery::clone(&delivery).into(), batch, visit);
         let mut originals = std::mem::take(&mut self.seen_originals);
-        self.add_seen_originals(&delivery, &mut originals);
+        for delivery in self.derived_links.iter().chain([&*delivery]) {
+            self.add_seen_originals(delivery, &mut originals);
+        }
         originals.values_mut().for_each(merge_ranges);
         self.seen_originals = originals;
         Ok(continues)
+    }
+
+    pub(super) fn get_replay(&self) -> Option<&Replay> {
+        match &self.source {
+            Source::Archive(replay) => Some(replay),
+            _ => None,
+        }
     }
 
     /// Returns false if `visit` ends the read.
@@ -562,6 +587,16 @@ impl Subscription {
 
 pub(super) fn get_last_id(delivery: &Delivery) -> MessageId {
     MessageId { sender: delivery.chain, sequence: ChainProgress::from(delivery).sequence }
+}
+
+/// Each link of `delivery` in both directions, with the chain of its `first_sequence`. A skip or
+/// another generation may have as the duplicate the copy that a subscription passes first.
+pub(super) fn list_links(delivery: &Delivery) -> impl Iterator<Item = (NodeId, DuplicateRun)> {
+    delivery.duplicates.iter().flat_map(|&run| {
+        let original = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+        let reversed = DuplicateRun { first_sequence: run.original.sequence, original, ..run };
+        [(delivery.chain, run), (run.original.sender, reversed)]
+    })
 }
 
 /// How many of the `count` messages from `first` on `cursor` covers.

@@ -1,6 +1,8 @@
 //! D3: a read between two cursors shows exactly the instructions of which the end covers a copy and
 //! the start none, each once and after its dependencies, on every node.
 
+mod generations;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -208,7 +210,11 @@ impl<'a> CheckedRead<'a> {
 }
 
 fn check_histories(check: impl Fn(&RandomHistory, &mut StdRng)) {
-    for seed in 0..SEED_COUNT {
+    check_seeds(0..SEED_COUNT, check);
+}
+
+fn check_seeds(seeds: impl Iterator<Item = u64>, check: impl Fn(&RandomHistory, &mut StdRng)) {
+    for seed in seeds {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let liar = random.random_bool(0.5).then(|| NodeId(random.random_range(0..5)));

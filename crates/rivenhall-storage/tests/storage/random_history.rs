@@ -1,6 +1,8 @@
 //! Random histories in which siblings send copies and every node delivers in its own order.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use rand::RngExt;
@@ -8,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{
     Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
-    Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, Progress, Record,
-    Requirement, Tip, VerifiedBatch, VerifiedCertificate,
+    History, Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, ProducerRun,
+    Progress, Record, Requirement, SignedHeader, Snapshot, Tip, VerifiedBatch, VerifiedCertificate,
 };
 
 use crate::cluster::{SUBJECT, create_key};
@@ -95,8 +97,21 @@ impl RandomHistory {
 
     /// The log of `node`, with one group per delivery.
     pub(crate) fn create_groups(&self, node: NodeId) -> Vec<Group> {
-        let (mut groups, mut delivered) = (Vec::new(), Vec::<(MessageId, Instruction)>::new());
-        for (&batch_index, index) in self.orders[node.index()].iter().zip((1..).step_by(3)) {
+        self.create_later_groups(node, &[])
+    }
+
+    /// Continues `log` with the batches that it lacks, in the order of `node`.
+    pub(crate) fn create_later_groups(&self, node: NodeId, log: &[Group]) -> Vec<Group> {
+        let position = compute_position(log);
+        let (earlier, later): (Vec<usize>, Vec<_>) =
+            self.orders[node.index()].iter().partition(|&&index| {
+                let header = self.batches[index].batch.header();
+                header.height <= position[header.sender.index()]
+            });
+        let mut delivered =
+            Vec::from_iter(earlier.iter().flat_map(|&it| self.batches[it].messages.clone()));
+        let mut groups = Vec::new();
+        for (&batch_index, index) in later.iter().zip((get_next_index(log)..).step_by(3)) {
             let SentBatch { batch, certificate, messages } = &self.batches[batch_index];
             let mut duplicates = Vec::<DuplicateRun>::new();
             for &(id, instruction) in messages {
@@ -141,6 +156,20 @@ impl RandomHistory {
             groups.push((index..).map(LogIndex).zip(records).collect());
         }
         groups
+    }
+
+    /// G5: continues `log` with the skips to the snapshot at `position`. Empty if it needs none.
+    pub(crate) fn create_skip_group(&self, log: &[Group], position: &[Height]) -> Group {
+        let Ok(snapshot) = Snapshot::new(&COMMITTEE).advance_to(position, &COMMITTEE, self);
+        let (horizon, delivered) = (compute_position(&[]), compute_position(log));
+        let Ok(skips) = snapshot.plan_skips(&horizon, &delivered, &COMMITTEE, self);
+        let records = snapshot.create_skip_records(&skips, &delivered).unwrap();
+        (get_next_index(log)..).map(LogIndex).zip(records).collect()
+    }
+
+    fn get_batch(&self, chain: NodeId, height: Height) -> &VerifiedBatch {
+        let mut batches = self.batches.iter().map(|it| &it.batch);
+        batches.find(|it| (it.header().sender, it.header().height) == (chain, height)).unwrap()
     }
 
     fn get_position(&self, node: NodeId) -> Vec<Height> {
@@ -216,6 +245,58 @@ impl RandomHistory {
         let batch = Arc::new(builder.sign(fields, &COMMITTEE, &key).verify(&COMMITTEE).unwrap());
         self.batches.push(SentBatch { certificate: certify_batch(&batch), batch, messages });
     }
+}
+
+impl History for RandomHistory {
+    type Error = Infallible;
+
+    fn visit_runs(
+        &self,
+        after: &[Height],
+        until: &[Height],
+        mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>, Infallible>,
+    ) -> Result<(), Infallible> {
+        for SentBatch { batch, .. } in &self.batches {
+            let (chain, height) = (batch.header().sender, batch.header().height);
+            if after[chain.index()] < height
+                && height <= until[chain.index()]
+                && visit(chain, height, &Outline::from_batch(batch).runs)?.is_break()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline, Infallible> {
+        Ok(Outline::from_batch(self.get_batch(chain, height)))
+    }
+
+    fn load_signed_header(
+        &self,
+        chain: NodeId,
+        height: Height,
+    ) -> Result<SignedHeader, Infallible> {
+        Ok(self.get_batch(chain, height).signed_header().clone())
+    }
+}
+
+/// Each chain's last delivered or skipped height in `log`.
+pub(crate) fn compute_position(log: &[Group]) -> Vec<Height> {
+    let mut position = vec![Height(0); COMMITTEE.size()];
+    for (_, record) in log.iter().flatten() {
+        let delivery = match record {
+            Record::Delivery(delivery) => delivery,
+            Record::Skip(skip) => &skip.delivery,
+            _ => continue,
+        };
+        position[delivery.chain.index()] = delivery.height;
+    }
+    position
+}
+
+fn get_next_index(log: &[Group]) -> u64 {
+    1 + log.iter().flatten().count() as u64
 }
 
 fn certify_batch(batch: &VerifiedBatch) -> Arc<VerifiedCertificate> {

@@ -1,0 +1,128 @@
+//! D3 after disk losses: the generations of an archive and the log order concurrent copies
+//! differently, so their links point in different directions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rivenhall_protocol::position::compute_union;
+use rivenhall_protocol::{Cursor, NodeId};
+use rivenhall_storage::{ArchiveOptions, Archiver, MemoryArchive, StorageError, StoreReader};
+
+use super::{
+    CheckedRead, SEED_COUNT, check_histories, check_seeds, choose_arbitrary_cursor,
+    choose_subscriber_cursor, create_store,
+};
+use crate::fixture::{Group, NODE, SMALL_OPTIONS};
+use crate::random_history::{RandomHistory, compute_position};
+
+/// Commits `log` on a new disk and uploads it to `archive`.
+fn archive_log(archive: &MemoryArchive, log: &[Group]) -> StoreReader {
+    let (mut writer, reader) = create_store(NODE, SMALL_OPTIONS);
+    log.iter().for_each(|group| writer.commit(group.clone()).unwrap());
+    let options = ArchiveOptions {
+        chunk_bytes: 4 << 10,
+        flush_interval: Duration::ZERO,
+        ..ArchiveOptions::default()
+    };
+    let mut archiver =
+        Archiver::new(&reader, Arc::new(archive.clone()), Default::default(), options).unwrap();
+    while archiver.run_step(Duration::ZERO).unwrap() {}
+    reader
+}
+
+/// The last of several disks, each with the order of a random node. A log skips to a position that the
+/// earlier disks have archived, after fewer than `prefix_limit` deliveries.
+fn store_generations(
+    history: &RandomHistory,
+    archive: &MemoryArchive,
+    prefix_limit: usize,
+    random: &mut StdRng,
+) -> StoreReader {
+    let (mut snapshot, mut lost_disk_count) = (compute_position(&[]), random.random_range(1..=3));
+    let mut released = snapshot.clone();
+    loop {
+        let node = NodeId(random.random_range(0..5));
+        let mut log = history.create_groups(node);
+        log.truncate(random.random_range(0..prefix_limit));
+        log.extend(Some(history.create_skip_group(&log, &snapshot)).filter(|it| !it.is_empty()));
+        let min_count = log.len().max(1);
+        log.extend(history.create_later_groups(node, &log));
+        if lost_disk_count == 0 {
+            return archive_log(archive, &log);
+        }
+        lost_disk_count -= 1;
+        log.truncate(random.random_range(min_count..=log.len()));
+        archive_log(archive, &log);
+        let prefix = &log[..random.random_range(0..=log.len())];
+        released = compute_union(&released, &compute_position(prefix));
+        // Otherwise the peers still retain the released batches.
+        if random.random_bool(0.6) {
+            snapshot.clone_from(&released);
+        }
+    }
+}
+
+fn check_bounded_reads(prefix_limit: usize, seeds: impl Iterator<Item = u64>) {
+    check_seeds(seeds, |history, random| {
+        let readers = [store_generations(history, &MemoryArchive::default(), prefix_limit, random)];
+        for index in 0..40 {
+            let choose_cursor = [choose_subscriber_cursor, choose_arbitrary_cursor][index % 2];
+            let [start, end] = [(); 2].map(|()| choose_cursor(history, random));
+            let start = if index % 4 < 2 { Cursor::default() } else { start };
+            let subscription = readers[0].subscribe_until(start.clone(), Some(&end));
+            let mut read = CheckedRead::new(history, start, end);
+            let result = if index < 30 {
+                read.read_available(&mut subscription.unwrap().unwrap(), &readers[0], random)
+            } else {
+                read.read_to_end(&readers, random)
+            };
+            if matches!(result, Err(StorageError::CyclicEnd)) {
+                assert!(!read.has_order());
+            } else {
+                result.unwrap();
+                assert!(read.unshown.is_empty(), "{:?} are not shown", read.unshown);
+            }
+        }
+    });
+}
+
+/// Reads from `start` without an end.
+fn check_unbounded_read(
+    history: &RandomHistory,
+    reader: &StoreReader,
+    start: Cursor,
+    random: &mut StdRng,
+) -> Result<(), StorageError> {
+    let mut subscription = reader.subscribe(start.clone())?.unwrap();
+    let mut read = CheckedRead::new(history, start, reader.get_delivered_cursor());
+    read.read_available(&mut subscription, reader, random)?;
+    assert!(read.unshown.is_empty(), "{:?} are not shown", read.unshown);
+    Ok(())
+}
+
+#[test]
+fn d3_bounded_read_is_correct_if_generations_order_copies_differently() {
+    // Without the links of all sources, each of the further seeds shows a message twice.
+    check_bounded_reads(1, (0..SEED_COUNT).chain([1009, 1482, 2073, 2257]));
+}
+
+#[test]
+fn d3_bounded_read_is_correct_if_only_a_skip_links_two_copies() {
+    check_bounded_reads(8, (0..SEED_COUNT).chain([279, 430, 437]));
+}
+
+#[test]
+fn d3_unbounded_read_shows_each_instruction_once_across_generations() {
+    check_histories(|history, random| {
+        for prefix_limit in [1, 8] {
+            let reader =
+                store_generations(history, &MemoryArchive::default(), prefix_limit, random);
+            for choose_cursor in [choose_subscriber_cursor, choose_arbitrary_cursor].repeat(5) {
+                check_unbounded_read(history, &reader, choose_cursor(history, random), random)
+                    .unwrap();
+            }
+        }
+    });
+}
