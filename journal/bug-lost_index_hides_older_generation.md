@@ -13,4 +13,15 @@ error and no remedy. An adoption served all 300, because an older generation had
 
 **Cost.** None.
 
-**What remains.** A replay uses the older generation only after the adoption, as the archive's limits say. A fallback was not attempted.
+## The replay
+
+**Cause.** A replay used only the newest generation that continued from its cursor.
+
+**Fix.** If an index of that one is lost, it reads another generation that starts before the cursor and ends after it. Such a generation
+has every link of the covered messages.
+
+**Test.** `g3_replay_uses_an_older_generation_instead_of_lost_indexes`, which fails without the fix.
+
+**Cost.** A replay that fails on a lost index first tries each such generation.
+
+**What remains.** A retry, a certificate and a read with `until` that searches for copies still need the newest generation's index.

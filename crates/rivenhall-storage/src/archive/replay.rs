@@ -56,6 +56,40 @@ impl Archive {
     ) -> Result<Replay> {
         let (revision, layout) = (self.get_revision(), self.get_layout()?);
         let target = find_target(&layout, cursor, floor).ok_or(StorageError::Deleted)?;
+        let error = match self.plan_span(&layout, cursor, target.clone(), revision, &mut visit) {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        // An index is lost. A generation that spans `cursor` has all links of the covered messages.
+        let lost_number = *self.lost_number.lock();
+        for generation in layout.generations.iter().rev() {
+            let end = generation.end.to_cursor();
+            let limit = end.intersect(&target);
+            if cursor.includes(&generation.base.to_floor_cursor())
+                && end.includes(cursor)
+                && !cursor.includes(&limit)
+            {
+                let result = (self.visit_links(generation, cursor, &mut visit))
+                    .and_then(|()| self.create_replay(generation, cursor, limit, revision));
+                if !result.as_ref().is_err_and(StorageError::is_damage) {
+                    return result;
+                }
+                // The first lost index is the one to rebuild.
+                *self.lost_number.lock() = lost_number;
+            }
+        }
+        Err(error)
+    }
+
+    /// Like [`Self::plan_replay`], in the newest generation that continues from `cursor` to `target`.
+    fn plan_span(
+        &self,
+        layout: &Layout,
+        cursor: &Cursor,
+        target: Cursor,
+        revision: u64,
+        mut visit: impl FnMut(&Delivery),
+    ) -> Result<Replay> {
         for (generation, start, limit) in layout.list_spans(target) {
             self.visit_links(generation, cursor, &mut visit)?;
             if cursor.includes(&start) {
@@ -63,14 +97,23 @@ impl Archive {
                     // The only link to a copy beyond its end may be in a generation without a span.
                     self.visit_links_from(generation.last_number, cursor, visit)?;
                 }
-                let first_number = self.find_chunk(generation, |end| {
-                    !cursor.includes(&end.to_cursor().intersect(&limit))
-                })?;
-                let numbers = first_number..=generation.last_number;
-                return Ok(Replay { numbers, limit, previous_end: None, revision });
+                return self.create_replay(generation, cursor, limit, revision);
             }
         }
         Err(StorageError::Deleted)
+    }
+
+    fn create_replay(
+        &self,
+        generation: &Generation,
+        cursor: &Cursor,
+        limit: Cursor,
+        revision: u64,
+    ) -> Result<Replay> {
+        let first_number = self
+            .find_chunk(generation, |end| !cursor.includes(&end.to_cursor().intersect(&limit)))?;
+        let numbers = first_number..=generation.last_number;
+        Ok(Replay { numbers, limit, previous_end: None, revision })
     }
 
     /// D3: visits the deliveries that may link a covered message to an uncovered one, in the
@@ -129,7 +172,7 @@ impl Archive {
     }
 
     /// Takes the next chunk off `replay`, and fails unless `cursor` covers everything before it.
-    /// Returns `None` if the order has changed, so that the replay must be planned again.
+    /// Returns `None` if the replay must be planned again: the order has changed, or an index is lost.
     pub(crate) fn take_next_chunk(
         &self,
         replay: &mut Replay,
@@ -137,7 +180,13 @@ impl Archive {
     ) -> Result<Option<Arc<Chunk>>> {
         let last_number = *replay.numbers.end();
         let number = replay.numbers.next().ok_or_else(|| self.describe_damage(last_number))?;
-        let chunk = self.load_chunk(number)?;
+        let has_advanced = (replay.previous_end.as_ref())
+            .is_some_and(|end| cursor.includes(&end.intersect(&replay.limit)));
+        let chunk = match self.load_chunk(number) {
+            // The next plan starts at this chunk and fails, or uses another generation.
+            Err(error) if error.is_damage() && has_advanced => return Ok(None),
+            result => result?,
+        };
         if replay.revision != self.get_revision() {
             return Ok(None);
         }

@@ -14,6 +14,7 @@ use super::{
     CheckedRead, SEED_COUNT, check_histories, check_seeds, choose_arbitrary_cursor,
     choose_subscriber_cursor, create_store,
 };
+use crate::archive::list_keys;
 use crate::fixture::{Group, NODE, SMALL_OPTIONS};
 use crate::random_history::{RandomHistory, compute_position};
 
@@ -123,6 +124,30 @@ fn d3_unbounded_read_shows_each_instruction_once_across_generations() {
                 check_unbounded_read(history, &reader, choose_cursor(history, random), random)
                     .unwrap();
             }
+        }
+    });
+}
+
+#[test]
+fn g3_replay_uses_an_older_generation_instead_of_lost_indexes() {
+    check_histories(|history, random| {
+        let archive = MemoryArchive::default();
+        let [older_log, newer_log] = [1, 2].map(|node| history.create_groups(NodeId(node)));
+        let end = compute_position(&older_log);
+        archive_log(&archive, &older_log);
+        let older_keys = archive.list_keys();
+        archive_log(&archive, &newer_log[..random.random_range(1..15)]);
+        let mut lost_keys = list_keys(&archive, ".index");
+        lost_keys.retain(|key| !older_keys.contains(key) && random.random_bool(0.5));
+        archive_log(&archive, &newer_log);
+        let reader = archive_log(&archive, &[history.create_skip_group(&[], &end)]);
+        for key in lost_keys {
+            archive.remove_object(&key);
+            archive.remove_object(&key.replace(".index", ".copy"));
+        }
+        check_unbounded_read(history, &reader, Cursor::default(), random).unwrap();
+        for choose_cursor in [choose_subscriber_cursor, choose_arbitrary_cursor].repeat(5) {
+            check_unbounded_read(history, &reader, choose_cursor(history, random), random).unwrap();
         }
     });
 }
