@@ -12,7 +12,7 @@ messages before their dependencies, and repeats in reads without `until`. Filter
    older one. If their orders differ, neither copy has the link.
 2. A skip links a skipped message to a copy that the log had delivered. A replay passes the skipped one first, and the reader followed
    links in one direction only.
-3. The replay did not read the skips of a generation that served none of its messages.
+3. A generation may end with one copy. The replay did not read all newer links to the other one.
 4. If a disk is lost before it has caught up with the previous one, each generation may end with a copy that the other lacks. If the next
    log skips both, nothing links them.
 
@@ -27,5 +27,5 @@ unbounded one.
 **Cost.** Below the floor, a read with `until` that has passed its end on a chain reads the indexes of more generations, and is unavailable
 while one of those is lost. No format changes.
 
-**What remains.** The comparison for the fourth cause ends at a batch that is unreadable when the replay is planned, so that it does not
-block earlier history. A copy from there on can still be shown twice.
+**What remains.** The searches for the third and fourth cause can end at an index or a batch that is unreadable when the replay is
+planned, so that it does not block earlier history. A copy from there on can still be shown twice.

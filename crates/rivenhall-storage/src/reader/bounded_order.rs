@@ -117,10 +117,6 @@ impl Subscription {
         };
         self.visit_all_links(end, &mut add_runs)?;
         self.visit_all_links(&self.cursor, &mut add_runs)?;
-        if let Some(replay) = self.get_replay() {
-            let (limit, next_number) = (&replay.limit, replay.get_last_number() + 1);
-            reader.get_archive()?.visit_links_from(next_number, limit, add_runs)?;
-        }
         runs.sort_unstable_by_key(|&(chain, it)| (chain, it.first_sequence, it.original, it.count));
         runs.dedup();
         self.late_copies = Some(LateCopies { delivered, horizons: self.horizons.clone(), runs });

@@ -11,7 +11,7 @@ use super::bounded_order::{LateCopies, Precondition, SearchStep};
 use super::copy_horizon::CopyHorizons;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
-use crate::error::{Result, StorageError, ignore_deleted};
+use crate::error::{Result, StorageError, ignore_deleted, ignore_lost};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
 
@@ -38,7 +38,7 @@ pub struct Subscription {
     /// The chains of each firm of which the starting cursor covers an undelivered message. That may be
     /// a copy of any message of the firm.
     unlinked_chains: BTreeSet<NodeId>,
-    /// Links between archived copies that no source has linked. Loaded once per source.
+    /// Links that the generation of the replay may lack. Loaded once per source.
     pub(super) derived_links: Vec<Delivery>,
 }
 
@@ -175,6 +175,26 @@ impl StoreReader {
         Ok(*cursor < end)
     }
 
+    /// The deliveries of newer sources that link a message of `replay` to one beyond its limit, which
+    /// its generation may lack. A lost index ends the search, because the replay may be replacing it.
+    fn load_crossing_links(&self, replay: &Replay) -> Result<Vec<Delivery>> {
+        let (limit, mut deliveries) = (&replay.limit, Vec::new());
+        let mut add_delivery = |delivery: &Delivery| {
+            let is_crossing = |run: &DuplicateRun| {
+                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
+                count_covered(limit, first, run.count)
+                    > count_covered(limit, run.original, run.count)
+            };
+            if delivery.duplicates.iter().any(is_crossing) {
+                deliveries.push(delivery.clone());
+            }
+        };
+        self.visit_links(limit, &mut add_delivery)?;
+        let next_number = replay.get_last_number() + 1;
+        ignore_lost(self.get_archive()?.visit_links_from(next_number, limit, add_delivery))?;
+        Ok(deliveries)
+    }
+
     /// Visits the deliveries in the log that may link a covered message to an uncovered one. An
     /// original is delivered before its duplicates, so there is none in a covered segment.
     pub(super) fn visit_links(
@@ -306,6 +326,7 @@ impl Subscription {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
                 let replay = archive.plan_replay(cursor, floor, &mut add_links)?;
                 derived_links = archive.derive_links(reader, cursor)?;
+                derived_links.extend(reader.load_crossing_links(&replay)?);
                 derived_links.iter().for_each(add_links);
                 (Source::Archive(replay), LogIndex(0))
             }

@@ -116,7 +116,8 @@ fn d3_bounded_read_is_correct_if_only_a_skip_links_two_copies() {
 
 #[test]
 fn d3_unbounded_read_shows_each_instruction_once_across_generations() {
-    check_histories(|history, random| {
+    // With seed 667, the only link is in a later chunk of a newer generation.
+    check_seeds((0..SEED_COUNT).chain([667]), |history, random| {
         for prefix_limit in [1, 8] {
             let reader =
                 store_generations(history, &MemoryArchive::default(), prefix_limit, random);
