@@ -119,3 +119,39 @@ Seed 978 failed at b55ea40, because a node charged a chain for bytes "that nobod
 released the batches, but the upload of a new generation was unfinished, so the archive held them (G3). The check knew only peers and
 consumers as holders. A model that did not write the change confirmed that from the trace, and found the first replacement weaker: it exempted
 any archive that was behind. As that model proposed, the exemption now needs a restart, damage or a fault of the archive.
+
+## Changes from 4f361cd to c1a537a
+
+A model that did not write these changes read them. It ran nothing: no test, mutant or scenario.
+
+| Test | Was the old one wrong? | The replacement |
+|---|---|---|
+| `check_acked_numbers` | Outdated: a number after a conflict is now [free](bug-copy_overtakes_predecessor.md). | Weaker than that fix needs. `follows_conflict` accepts a conflict in any logged batch, even a third sibling's undelivered or dropped one. The node compares only delivered batches and its own. The filter must also require that the sender is `node`, or that the batch is the delivered one at a height within `log.delivered`. |
+| `returning_node_waits_for_waiting_consumer.py` | Outdated: its default case is fixed. | As strict for the lost disk. Weaker for the intact disk: `g7_returning_node_reaches_a_cursor_*` commits the cursor without a subscriber, and `full_node_shows_a_consumer_*` restarts no node. The former default case (4 nodes, 12 MiB, 45 s) must become a test that has to pass. |
+| `returning_node_compacts_its_backlog_while_another_member_is_absent` | Outdated: the node now learns the release that the test must withhold. | As strict: the same precondition, budget and assertions. |
+| `damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers` | No; the set-up moved to a function. | As strict. |
+| `distant_followers_catch_up_with_other_seeds` | No. | As strict: the same 12 seeds, and `thread::scope` propagates a panic. |
+| `scripts/test`, `scripts/test-python` | No. | As strict. The release build's status is checked before the first Rust test. Python has 4 workers instead of 3. |
+| The mutants "D3 cursor served early", "G7 no order" and "G1 lagging node ignores what all have released" | Two were outdated by changed code, and the third did not compile. | As strict: the same mutations. |
+| `check_histories`, `create_groups`, `answer_query`, `ScriptedNode` | No; they got parameters. | As strict: the defaults are unchanged. |
+| The deleted `slow_disk_fails_shutdown.py` | Outdated by the fix. | As strict: a CLI test requires status 0 of a real process. |
+| The deleted `copy_overtakes_predecessor.py` | Outdated by the fix. | Stricter assertions in four tests, which use no separate processes. They end before the opening, so none checks that subscribers then see both messages in order. One must deliver the opening and assert that. |
+| The deleted `damaged_superseded_batch_not_repaired.py`, with `superseded_support.py` | Outdated by the fix. | Slightly weaker. The script required a receipt for a retry with equal content; `d6_damaged_superseded_batch_is_copied_from_a_peer` submits only other content. It must also submit "a" and require `Certified`. Its damage is a mocked read failure. |
+
+### The proposal for `absent-member.toml` is not as strict
+
+The [proposal](bug-absent_member_exceeds_share.md) raises the budget to 224 MiB and the absence to 39 s. With `k` = 4, `m` = 2,100 and
+`b` = 1,000, `G` of docs/capacity.md is about 633 bytes per message and 406 per batch. The liar holds the whole run.
+
+| Calculated | Present | Proposed |
+|---|---|---|
+| Messages; duration | 156,000; 34 s | 258,000; 51 s |
+| `H`; the promised 0.66 `H` | 91 MiB; 60 MiB | 172 MiB; 113 MiB |
+| Sum of `G` | 107 MiB, 1.18 `H` | 176 MiB, 1.02 `H` |
+| Payload per budget: absence; whole run | 2.01; 2.38 | 2.04; 2.25 |
+| The quiet machine's held space, scaled, against the share's limit | 103 of 99.5 MiB | About 163 of 178 MiB |
+
+The present scenario does ask for more than the documents promise. So does the proposal, and so would any budget: twice the budget needs 0.68
+budgets of `G`, and 0.66 `H` is under 0.56 budgets. That promise is a lower bound, so it does not show the scenario to be wrong, and
+docs/performance.md records three runs without a refusal. The proposal dilutes the fixed overhead and the 12 s outside the absence. That turns a deficit
+of 4% into a margin of 8% without a change of the product. It may be an additional scenario, but it replaces nothing, and the bug stays open.
