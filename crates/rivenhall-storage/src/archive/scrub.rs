@@ -121,7 +121,7 @@ impl Archive {
         let (layout, floor) = (self.get_layout()?, reader.get_floor_cursor());
         let Some(last) = layout.generations.last() else { return Ok(None) };
         if let Some(number) = previous_number.filter(|&it| layout.find_generation(it).is_some())
-            && self.read_complete_chunk(reader, number)?.is_none()
+            && self.check_chunk(reader, number)?.is_none()
         {
             return Ok(previous_number);
         }
@@ -131,7 +131,7 @@ impl Archive {
                 if floor.includes(&end) {
                     break;
                 }
-                let Some(chunk) = self.read_complete_chunk(reader, number)? else {
+                let Some(chunk) = self.check_chunk(reader, number)? else {
                     return Ok(Some(number));
                 };
                 end = chunk.header.start.to_cursor();
@@ -141,6 +141,15 @@ impl Archive {
             }
         }
         Ok(None)
+    }
+
+    /// A chunk that fails to read twice, while the ID is readable, counts as incomplete. One bad sector
+    /// would otherwise stop all uploads.
+    fn check_chunk(&self, reader: &StoreReader, number: u64) -> Result<Option<Arc<Chunk>>> {
+        self.read_complete_chunk(reader, number).or_else(|_| {
+            self.objects.verify_id()?;
+            Ok(self.read_complete_chunk(reader, number).unwrap_or(None))
+        })
     }
 
     /// Returns `None` unless the index and the records of each delivery, or its patch, are intact.

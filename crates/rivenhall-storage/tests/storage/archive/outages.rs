@@ -27,6 +27,8 @@ pub(super) enum Fault {
     EmptyListing,
     /// Indexes are listed, but a read finds none.
     MissingIndexes,
+    /// A read of an object that the test has emptied fails, as on a bad sector.
+    UnreadableObject,
     /// A write takes effect nevertheless.
     Timeout,
     CorruptedBody,
@@ -84,6 +86,9 @@ impl ArchiveBackend for FaultyArchive {
     fn get_objects(&self, keys: &[&str]) -> io::Result<Vec<Option<Bytes>>> {
         let result = self.run_request(|archive, fault| {
             let mut objects = archive.get_objects(keys)?;
+            if fault == Some(Fault::UnreadableObject) && objects.contains(&Some(Bytes::new())) {
+                return Err(io::Error::other("input/output error"));
+            }
             if fault == Some(Fault::CorruptedBody) {
                 objects.iter_mut().flatten().for_each(|object| object.truncate(object.len() / 2));
             }
@@ -689,6 +694,23 @@ fn g3_copy_without_parts_is_detected_before_an_upload() {
 #[test]
 fn g3_copy_without_parts_is_detected_at_a_start_with_an_unchanged_url() {
     check_remounted_copy(Remount::WhileStopped);
+}
+
+#[test]
+fn unreadable_part_stops_no_upload_after_an_outage() {
+    let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), FaultyArchive::default());
+    cluster.restart_with_archive(ArchiveSettings::new(archive.clone()));
+    cluster.publish_rounds(4);
+    cluster.run_until_archived();
+    archive.start_fault(Fault::Unmounted);
+    cluster.run_until(|it| it.get_archive_status(0).heights.is_empty());
+    let key = list_keys(&archive.objects, "/parts/").remove(0);
+    archive.objects.put_objects(&[(key, Bytes::new())]).unwrap();
+    archive.start_fault(Fault::UnreadableObject);
+    cluster.publish_rounds(2);
+    cluster.run_until(|it| {
+        it.get_archive_status(0).heights == it.nodes[0].replica.durable_state().get_position()
+    });
 }
 
 #[test]
