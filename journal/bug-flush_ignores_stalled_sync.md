@@ -12,4 +12,5 @@ A time limit in the node was not built, because a gRPC client with a longer dead
 **Test.** `flush_fails_while_a_reachable_node_syncs_and_skips_a_paused_node` failed on the old code. In the tester's set-up, `subscribe --consumer`
 exited 0, and now exits 1 and names the node.
 
-**Cost.** `flush`, and so the end of `subscribe --consumer`, fail after their timeout while every commit takes a reachable node over 3 s.
+**Cost.** `flush`, and so the end of `subscribe --consumer`, fail after their timeout while a reachable node cannot store the commit.
+The first version also [failed beside a slow disk](bug-flush_fails_beside_slow_sibling.md).

@@ -1,9 +1,11 @@
 //! A named consumer: the cursor that each node of the firm keeps for it, and its commits.
 
 use std::future::pending;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rivenhall_api::{GrpcClient, decode_cursor, encode_cursor, proto};
 use rivenhall_protocol::{ConsumerName, Cursor, NodeId};
@@ -178,7 +180,12 @@ async fn commit_to_node(
             consumer: name.to_string(),
             cursor: encode_cursor(&cursor),
         };
-        let result = send_commit(&mut selector, &request).await;
+        // A newer cursor waits for this call, so it is deferred too.
+        let report_deferral = |deferral| {
+            let (cursor, result) = (cursors.borrow().clone(), Ok(deferral));
+            attempts.send_replace(Some(Attempt { cursor, started_at, result }));
+        };
+        let result = send_commit(&mut selector, &request, report_deferral).await;
         let rejection = result.as_ref().err().filter(|error| !error.is_temporary());
         if let Some(error) = rejection.filter(|_| !was_rejected) {
             tracing::warn!(%error, "a node rejects the consumer's commits");
@@ -194,13 +201,16 @@ async fn commit_to_node(
     }
 }
 
-/// A timeout is a deferral if the node responds to a status request meanwhile.
+/// A timeout is reported as a deferral if the node responds to a status request meanwhile. The call
+/// then continues, because a new one would wait for a later sync.
 async fn send_commit(
     selector: &mut NodeSelector,
     request: &proto::CommitCursorRequest,
+    report_deferral: impl Fn(CommitResponse),
 ) -> Result<CommitResponse, Error> {
     let (endpoint, is_stalled) = (&selector.endpoint().to_string(), &AtomicBool::new(false));
     let create_deferral = |cause: &str| CommitResponse::Deferred(format!("{endpoint}: {cause}"));
+    let commit_call = &OnceLock::new();
     let call = |mut connection: GrpcClient| async move {
         let status_call = request_availability(connection.clone());
         let probe_node = async {
@@ -208,8 +218,12 @@ async fn send_commit(
             is_stalled.store(status_call.await.is_ok(), Relaxed);
             pending().await
         };
+        let commit = commit_call.get_or_init(|| {
+            let request = request.clone();
+            async move { connection.commit_cursor(request).await.map(drop) }.boxed().shared()
+        });
         let result = tokio::select! {
-            result = connection.commit_cursor(request.clone()) => result,
+            result = commit.clone() => result,
             result = probe_node => result,
         };
         is_stalled.store(false, Relaxed);
@@ -217,16 +231,18 @@ async fn send_commit(
             Err(status) if status.code() == Code::ResourceExhausted => {
                 Ok(Response::new(create_deferral(status.message())))
             }
-            result => result.map(|_| Response::new(CommitResponse::Durable)),
+            result => result.map(|()| Response::new(CommitResponse::Durable)),
         }
     };
-    let result = selector.call_without_failover(&call).await;
-    if is_stalled.load(Relaxed) {
-        return Ok(create_deferral(
+    loop {
+        let result = selector.call_without_failover(&call).await;
+        if !is_stalled.swap(false, Relaxed) {
+            return result;
+        }
+        report_deferral(create_deferral(
             "the node responds, but has not stored the commit; check its disk",
         ));
     }
-    result
 }
 
 /// Repeats `call_nodes` while all of its results are temporary errors, and returns the successes.

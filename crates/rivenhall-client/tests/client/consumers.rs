@@ -178,3 +178,12 @@ async fn flush_fails_while_a_reachable_node_syncs_and_skips_a_paused_node() {
     firm.nodes[1].pause().await;
     consumer.flush(TEST_TIMEOUT).await.unwrap();
 }
+
+#[tokio::test]
+async fn flush_waits_for_a_commit_that_outlasts_the_call_timeout() {
+    let firm = crate::scripted::ScriptedFirm::start().await;
+    firm.nodes[1].commit_delay.send_replace(std::time::Duration::from_secs(4));
+    let consumer = open_consumer(&firm.client).await;
+    consumer.commit(&Cursor::from_iter([parse_id("2:7")])).unwrap();
+    consumer.flush(std::time::Duration::from_secs(40)).await.unwrap();
+}

@@ -49,6 +49,7 @@ pub(crate) struct ScriptedNode {
     pub(crate) commit_error: watch::Sender<Option<Status>>,
     /// Commits get no response while this is true.
     pub(crate) is_sync_stalled: watch::Sender<bool>,
+    pub(crate) commit_delay: watch::Sender<std::time::Duration>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -66,11 +67,13 @@ impl ScriptedNode {
         let (subscribe_sender, subscribe_calls) = mpsc::channel(CHANNEL_CAPACITY);
         let (status, commit_error) = (watch::Sender::default(), watch::Sender::default());
         let is_sync_stalled = watch::Sender::default();
+        let commit_delay = watch::Sender::default();
         let service = BroadcastServiceServer::new(Service {
             node,
             status: status.subscribe(),
             commit_error: commit_error.subscribe(),
             is_sync_stalled: is_sync_stalled.subscribe(),
+            commit_delay: commit_delay.subscribe(),
             publish_sender,
             subscribe_sender,
         });
@@ -87,6 +90,7 @@ impl ScriptedNode {
             status,
             commit_error,
             is_sync_stalled,
+            commit_delay,
             publish_calls,
             subscribe_calls,
             runtime: Some(runtime),
@@ -231,6 +235,7 @@ struct Service {
     status: watch::Receiver<proto::GetStatusResponse>,
     commit_error: watch::Receiver<Option<Status>>,
     is_sync_stalled: watch::Receiver<bool>,
+    commit_delay: watch::Receiver<std::time::Duration>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -280,6 +285,8 @@ impl BroadcastService for Service {
         _: Request<proto::CommitCursorRequest>,
     ) -> Result<Response<proto::CommitCursorResponse>, Status> {
         drop(self.is_sync_stalled.clone().wait_for(|is_stalled| !is_stalled).await);
+        let delay = *self.commit_delay.borrow();
+        tokio::time::sleep(delay).await;
         self.commit_error.borrow().clone().map_or(Ok(Response::new(Default::default())), Err)
     }
 
