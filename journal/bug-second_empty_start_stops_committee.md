@@ -7,5 +7,5 @@ Found by a model tester of the operator's tools. It is a remainder of [`empty_st
   one round above the tip, and started a full recovery.
 - **Fix.** A node also resumes a higher incarnation of round 1. No recovery signs under that round. An earlier resumption does, and S2 reveals
   its acks and headers as before.
-- **Test.** `s2_intact_disks_resume_after_each_start_of_all_nodes_on_empty_ones` failed with the fix disabled.
+- **Test.** `s2_intact_disks_resume_after_each_start_of_all_nodes_on_empty_ones` failed with the fix disabled. The tester's script failed before the fix, and passes.
 - **Cost.** None.
