@@ -24,4 +24,4 @@ has every link of the covered messages.
 
 **Cost.** A replay that fails on a lost index first tries each such generation.
 
-**What remains.** A retry, a certificate and a read with `until` that searches for copies still need the newest generation's index.
+**What remains.** A retry, a certificate and a read with `until` can still need the newest generation's index.

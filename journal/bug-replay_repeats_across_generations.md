@@ -20,12 +20,9 @@ messages before their dependencies, and repeats in reads without `until`. Filter
 the fourth cause, it compares the fingerprints of the concurrent batches in which two generations differ.
 
 **Failed attempt.** Reloading only the links of the shown messages left 8 of 600 histories with a repeat in a bounded read, and 11 in an
-unbounded one.
+unbounded one. The first version of the fix also ignored unreadable objects in its searches, which turned damage into a repeat.
 
-**Tests.** The three `d3_` tests of `bounded_reads/generations.rs`, which fail without the fix.
+**Tests.** The four `d3_` tests of `bounded_reads/generations.rs`, which fail without the fix.
 
-**Cost.** Below the floor, a read with `until` that has passed its end on a chain reads the indexes of more generations, and is unavailable
-while one of those is lost. No format changes.
-
-**What remains.** The searches for the third and fourth cause can end at an index or a batch that is unreadable when the replay is
-planned, so that it does not block earlier history. A copy from there on can still be shown twice.
+**Cost.** Below the floor, a read with `until` or from a cursor beyond its generation reads the indexes of newer generations and the
+batches in which two generations differ. It is unavailable while one of those is lost. No format changes.

@@ -12,7 +12,7 @@ use rivenhall_protocol::{
 
 use super::Archive;
 use super::layout::{Generation, Layout};
-use crate::error::{Result, ignore_lost};
+use crate::error::Result;
 use crate::reader::StoreReader;
 
 impl Archive {
@@ -71,8 +71,7 @@ impl Archive {
     }
 
     /// The batches of `chain` that `own` has beyond the end of `other`, with their fingerprints, as far
-    /// as they may be copies of what `other` has of `sibling` beyond the end of `own`. A damaged batch
-    /// ends the list, so that it does not block the replay of earlier ones.
+    /// as they may be copies of what `other` has of `sibling` beyond the end of `own`.
     fn load_concurrent_batches(
         &self,
         reader: &StoreReader,
@@ -85,14 +84,13 @@ impl Archive {
         }
         let start = own.base.get_chain(chain).height.max(other.end.get_chain(chain).height);
         for height in (start.0 + 1..=own.end.get_chain(chain).height.0).map(Height) {
-            let result = (reader.locate_archived(chain, |it| it.height >= height))
-                .and_then(|it| Ok((Delivery::clone(&it), it.load_fingerprints()?)));
-            let Some((delivery, (header, fingerprints))) = ignore_lost(result)? else { break };
+            let delivery = reader.locate_archived(chain, |it| it.height >= height)?;
+            let (header, fingerprints) = delivery.load_fingerprints()?;
             // D2: a batch has no copy of a message that it depends on.
             if header.dependencies[sibling.index()] >= sibling_height {
                 break;
             }
-            batches.push((delivery, fingerprints));
+            batches.push((Delivery::clone(&delivery), fingerprints));
         }
         Ok(batches)
     }

@@ -17,6 +17,8 @@ pub(crate) struct Replay {
     numbers: RangeInclusive<u64>,
     /// Messages that this does not cover are left to a later generation or to the log.
     pub(crate) limit: Cursor,
+    /// D3: whether its generation has every covered message, and so their links.
+    pub(crate) includes_cursor: bool,
     /// The end of the chunk that was read last.
     previous_end: Option<Cursor>,
     revision: u64,
@@ -113,7 +115,8 @@ impl Archive {
         let first_number = self
             .find_chunk(generation, |end| !cursor.includes(&end.to_cursor().intersect(&limit)))?;
         let numbers = first_number..=generation.last_number;
-        Ok(Replay { numbers, limit, previous_end: None, revision })
+        let includes_cursor = generation.end.to_cursor().includes(cursor);
+        Ok(Replay { numbers, limit, includes_cursor, previous_end: None, revision })
     }
 
     /// D3: visits the deliveries that may link a covered message to an uncovered one, in the

@@ -11,7 +11,7 @@ use super::bounded_order::{LateCopies, Precondition, SearchStep};
 use super::copy_horizon::CopyHorizons;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
-use crate::error::{Result, StorageError, ignore_deleted, ignore_lost};
+use crate::error::{Result, StorageError, ignore_deleted};
 use crate::index::IndexedDelivery;
 use crate::summary::ChainProgress;
 
@@ -176,7 +176,7 @@ impl StoreReader {
     }
 
     /// The deliveries of newer sources that link a message of `replay` to one beyond its limit, which
-    /// its generation may lack. A lost index ends the search, because the replay may be replacing it.
+    /// its generation may lack.
     fn load_crossing_links(&self, replay: &Replay) -> Result<Vec<Delivery>> {
         let (limit, mut deliveries) = (&replay.limit, Vec::new());
         let mut add_delivery = |delivery: &Delivery| {
@@ -191,7 +191,7 @@ impl StoreReader {
         };
         self.visit_links(limit, &mut add_delivery)?;
         let next_number = replay.get_last_number() + 1;
-        ignore_lost(self.get_archive()?.visit_links_from(next_number, limit, add_delivery))?;
+        self.get_archive()?.visit_links_from(next_number, limit, add_delivery)?;
         Ok(deliveries)
     }
 
@@ -325,8 +325,10 @@ impl Subscription {
             None => {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
                 let replay = archive.plan_replay(cursor, floor, &mut add_links)?;
-                derived_links = archive.derive_links(reader, cursor)?;
-                derived_links.extend(reader.load_crossing_links(&replay)?);
+                if self.end.is_some() || !replay.includes_cursor {
+                    derived_links = archive.derive_links(reader, cursor)?;
+                    derived_links.extend(reader.load_crossing_links(&replay)?);
+                }
                 derived_links.iter().for_each(add_links);
                 (Source::Archive(replay), LogIndex(0))
             }

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::position::compute_union;
 use rivenhall_protocol::{Cursor, NodeId};
-use rivenhall_storage::{ArchiveOptions, Archiver, MemoryArchive, StorageError, StoreReader};
+use rivenhall_storage::{
+    ArchiveBackend, ArchiveOptions, Archiver, MemoryArchive, StorageError, StoreReader,
+};
 
 use super::{
     CheckedRead, SEED_COUNT, check_histories, check_seeds, choose_arbitrary_cursor,
@@ -117,13 +119,43 @@ fn d3_bounded_read_is_correct_if_only_a_skip_links_two_copies() {
 #[test]
 fn d3_unbounded_read_shows_each_instruction_once_across_generations() {
     // With seed 667, the only link is in a later chunk of a newer generation.
-    check_seeds((0..SEED_COUNT).chain([667]), |history, random| {
+    check_unbounded_reads((0..SEED_COUNT).chain([667]), false);
+}
+
+/// With seed 73, only a comparison of archived batches links two copies.
+#[test]
+fn d3_unreadable_part_is_an_error_and_never_a_repeat() {
+    check_unbounded_reads([73].into_iter(), true);
+}
+
+/// An open bug: `journal/bug-replay_limit_reorders_requirement.md`.
+#[test]
+#[should_panic(expected = "1:1 is repeated or out of order")]
+fn d5_replay_shows_a_required_copy_before_a_liars_message() {
+    check_seeds([5628].into_iter(), |history, _| assert_eq!(history.liar, Some(NodeId(1))));
+    check_unbounded_reads([5628].into_iter(), false);
+}
+
+/// With `removes_parts`, each read is repeated without each part of the archive.
+fn check_unbounded_reads(seeds: impl Iterator<Item = u64>, removes_parts: bool) {
+    check_seeds(seeds, |history, random| {
         for prefix_limit in [1, 8] {
-            let reader =
-                store_generations(history, &MemoryArchive::default(), prefix_limit, random);
+            let archive = MemoryArchive::default();
+            let reader = store_generations(history, &archive, prefix_limit, random);
             for choose_cursor in [choose_subscriber_cursor, choose_arbitrary_cursor].repeat(5) {
-                check_unbounded_read(history, &reader, choose_cursor(history, random), random)
-                    .unwrap();
+                let start = choose_cursor(history, random);
+                check_unbounded_read(history, &reader, start.clone(), random).unwrap();
+                for key in list_keys(&archive, "/parts/").into_iter().filter(|_| removes_parts) {
+                    let part = archive.get_objects(&[&key]).unwrap().remove(0).unwrap();
+                    archive.remove_object(&key);
+                    let random = &mut StdRng::seed_from_u64(0);
+                    if let Err(error) =
+                        check_unbounded_read(history, &reader, start.clone(), random)
+                    {
+                        assert!(error.is_damage(), "{error}");
+                    }
+                    archive.put_objects(&[(key, part)]).unwrap();
+                }
             }
         }
     });
