@@ -15,8 +15,9 @@ Found by a model tester of storage. It is the remainder of [`recovery_waits_for_
   and `g7_unsent_batch_waits_*` failed without the order, and `d3_reads_ahead_of_the_node_*` without the check for copies. The tester's script passes with an intact disk.
 - **Cost** (reasoned). Behind such a backlog, the node's own receipts wait for its catch-up. A waiting subscription wakes once a second.
   If two siblings return together with unsent batches, their orders differ until the stall ends them. In one run of a model tester's script,
-  both paused for about 20 s, and then caught up.
+  both paused for about 20 s, and then caught up (`unsent_order_splits_siblings`). With a full disk and no consumer, that tester's receipts took 35 s
+  instead of 1.4 s. The order was kept, because without it a node hangs for good behind its sibling's backlog.
 - **Still open.** The late message is from a sibling of the backlog's sender, was never retried, and the order does not apply: it is another node's,
   or there was no restart, a second restart or a stall. A consumer that sets `until`, or does not commit past a hidden copy, is not helped either. Showing
   the message could repeat it. The node would have to search attested outlines of batches that it has not delivered; that was not attempted.
-  `tests/known_bugs/scripts/returning_node_waits_for_waiting_consumer.py`, the tester's variant with a lost disk, still fails.
+  `tests/known_bugs/scripts/returning_node_waits_for_waiting_consumer.py` still fails with `--lost-disk`. Without that flag, it must pass.

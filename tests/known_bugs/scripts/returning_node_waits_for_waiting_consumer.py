@@ -1,18 +1,21 @@
 """CORE-36: a node fills its disk before it reaches a cursor that its consumer got from a sibling, and does not catch up.
 
-Of seven nodes in firms of two, node 2 crashes with one unsent message. Its sibling publishes 30 MB, which the consumer reads on node 1.
-Node 2 returns. So does node 0, with an empty disk of its former 20 MiB, and the consumer continues there. With --control, there is no unsent message.
+Nodes 0 and 1 are one firm. Node 0 has 12 MiB, and crashes with one unsent message. Node 3 publishes 30 MB, which the consumer reads on
+node 1. Node 0 returns with its disk, and the consumer continues there. With --control, there is no unsent message.
+With --lost-disk, there are 7 nodes, the unsent message is node 2's, and node 0 returns with an empty disk of its former 20 MiB.
 """
 
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 import harness
 import storage_support as support
 
-NODE_COUNT, LATE_NODE, BUDGET = 7, 2, "20MiB"
+IS_DISK_LOST = "--lost-disk" in sys.argv
+NODE_COUNT, LATE_NODE, BUDGET = (7, 2, "20MiB") if IS_DISK_LOST else (4, 0, "12MiB")
 MESSAGE_COUNT = 300
 with support.create_cluster(
     NODE_COUNT, support.SMALL_LIMITS, nodes_per_firm=2, disk_budget="192MiB"
@@ -30,8 +33,9 @@ with support.create_cluster(
     cluster.publish_lines(3, ["x" * 100_000] * MESSAGE_COUNT)
     result = cluster.run_client(1, "subscribe", "--until", support.get_status(cluster, 3)["cursor"])
     cursor = harness.parse_records(result)[-1]["cursor"]
-    cluster.start_nodes([LATE_NODE])
-    shutil.rmtree(cluster.get_path(0, "data"))
+    if IS_DISK_LOST:
+        cluster.start_nodes([LATE_NODE])
+        shutil.rmtree(cluster.get_path(0, "data"))
     cluster.start_nodes([0], wait=False)
     arguments = [
         "--consumer",
