@@ -74,6 +74,19 @@ impl ArchiveBackend for ObjectStoreBackend {
         })))
     }
 
+    fn has_object(&self, key: &str) -> io::Result<bool> {
+        // In a directory, `head` opens the file.
+        if let Some(path) = self.directory.as_ref().map(|directory| directory.join(key)) {
+            return self.run_call(self.runtime.spawn_blocking(move || path.try_exists()))?;
+        }
+        self.run_call(async {
+            match self.store.head(&key.into()).await {
+                Err(Error::NotFound { .. }) => Ok(false),
+                result => result.map(|_| true),
+            }
+        })
+    }
+
     fn put_objects(&self, objects: &[(String, Bytes)]) -> io::Result<()> {
         let put_object = async |(key, content): &(String, Bytes)| {
             apply_timeout(self.store.put(&key.as_str().into(), content.clone().into())).await?;

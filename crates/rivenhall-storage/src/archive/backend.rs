@@ -9,6 +9,10 @@ use bytes::Bytes;
 pub trait ArchiveBackend: Send + Sync {
     /// Reads concurrently. An entry is `None` if that object does not exist.
     fn get_objects(&self, keys: &[&str]) -> io::Result<Vec<Option<Bytes>>>;
+    /// Whether the object exists. A backend whose reads can stall must not read its content.
+    fn has_object(&self, key: &str) -> io::Result<bool> {
+        Ok(self.get_objects(&[key])?.iter().any(Option::is_some))
+    }
     /// Writes concurrently, replacing existing objects.
     fn put_objects(&self, objects: &[(String, Bytes)]) -> io::Result<()>;
     /// Writes the object unless it exists, which is not an error.

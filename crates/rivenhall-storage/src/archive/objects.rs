@@ -151,6 +151,10 @@ impl Objects {
         Ok(None)
     }
 
+    pub(super) fn has_object(&self, key: &str) -> Result<bool> {
+        add_context("find", key, self.backend.has_object(key))
+    }
+
     pub(super) fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
         Ok(self.read_objects(&[key])?.pop().flatten())
     }

@@ -107,7 +107,7 @@ impl Archive {
     fn lacks_last_part(&self, reader: &StoreReader, number: u64) -> Result<bool> {
         let hash = self.read_chunk(number)?.and_then(|it| it.records.part_hashes.last().copied());
         let Some(hash) = hash else { return Ok(false) };
-        Ok(self.objects.read_object(&self.objects.get_part_key(number, &hash))?.is_none()
+        Ok(!self.objects.has_object(&self.objects.get_part_key(number, &hash))?
             && self.read_complete_chunk(reader, number)?.is_none())
     }
 
