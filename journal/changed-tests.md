@@ -155,3 +155,8 @@ The present scenario does ask for more than the documents promise. So does the p
 budgets of `G`, and 0.66 `H` is under 0.56 budgets. That promise is a lower bound, so it does not show the scenario to be wrong, and
 docs/performance.md records three runs without a refusal. The proposal dilutes the fixed overhead and the 12 s outside the absence. That turns a deficit
 of 4% into a margin of 8% without a change of the product. It may be an additional scenario, but it replaces nothing, and the bug stays open.
+
+### Follow-up on the copies of superseded messages
+
+`follows_conflict` now counts only the node's own and delivered batches. `d6_opening_after_a_conflict_shows_the_superseded_messages_in_order` delivers the
+opening. The test of a damaged batch now retries equal content. In the protocol, that retry gets `Compare` with the copy's fingerprint, and the next number `Certified`.

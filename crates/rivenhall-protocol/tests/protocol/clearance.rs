@@ -699,21 +699,28 @@ fn d6_opening_that_only_the_sibling_receives_blocks_no_producer() {
 
 #[test]
 fn d6_lagging_node_sends_no_copy_under_a_number_that_has_a_receipt() {
-    let fixture = Fixture::with_firms(7, 3);
-    let mut cluster = Cluster::new(&fixture);
-    cluster.nodes[2].submit_numbers(1, 1..=1, "other");
-    cluster.run_with_links(10 * SECOND, |source, destination| source.min(destination) >= 2);
-    assert!(has_receipt(&mut cluster.nodes[2], 1));
-    for sibling in [0, 2] {
-        cluster.nodes[1].receive_frame(sibling, &fixture.sign_announcement(sibling, 1));
+    for has_acked_original in [false, true] {
+        let fixture = Fixture::with_firms(7, 3);
+        let mut cluster = Cluster::new(&fixture);
+        cluster.nodes[2].submit_numbers(1, 1..=1, "other");
+        cluster.run_with_links(10 * SECOND, |source, destination| source.min(destination) >= 2);
+        assert!(has_receipt(&mut cluster.nodes[2], 1));
+        for sibling in [0, 2] {
+            cluster.nodes[1].receive_frame(sibling, &fixture.sign_announcement(sibling, 1));
+        }
+        cluster.nodes[1].receive_batches(&fixture.create_chain(0, 1, "a"));
+        if has_acked_original {
+            let log = &cluster.nodes[2].log;
+            let original = log.get_batch(log.list_deliveries().next().unwrap().batch).to_batch();
+            cluster.nodes[1].receive_batches([&original]);
+        }
+        cluster.nodes[1].submit_numbers(1, 1..=1, "a");
+        cluster.run_with_network(10 * SECOND, |source, _, message| {
+            (source != 0 && matches!(message, PeerMessage::NumberCheck(_))).then_some(MILLISECOND)
+        });
+        assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
+        assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
     }
-    cluster.nodes[1].receive_batches(&fixture.create_chain(0, 1, "a"));
-    cluster.nodes[1].submit_numbers(1, 1..=1, "a");
-    cluster.run_with_network(10 * SECOND, |source, _, message| {
-        (source != 0 && matches!(message, PeerMessage::NumberCheck(_))).then_some(MILLISECOND)
-    });
-    assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
-    assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
 }
 
 #[test]

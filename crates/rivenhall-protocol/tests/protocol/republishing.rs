@@ -53,6 +53,33 @@ fn d6_successor_of_an_undelivered_other_content_is_not_copied() {
 }
 
 #[test]
+fn d6_opening_after_a_conflict_shows_the_superseded_messages_in_order() {
+    let fixture = Fixture::with_firms(4, 3);
+    let (mut cluster, superseded) = (Cluster::new(&fixture), fixture.create_chain(0, 2, "a"));
+    let run_peers = |cluster: &mut Cluster| {
+        cluster.run_with_links(2 * SECOND, |source, destination| source.min(destination) > 0);
+    };
+    cluster.nodes[1].submit_numbers(1, 1..=1, "b");
+    run_peers(&mut cluster);
+    for node in &mut cluster.nodes[1..] {
+        node.receive_frame(0, &fixture.sign_announcement(0, 1));
+        node.receive_batches(&superseded);
+    }
+    cluster.nodes[1].submit_numbers(2, 2..=2, "c");
+    run_peers(&mut cluster);
+    let opening = fixture.open_incarnation(1, &superseded[1]);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.receive_frame(0, &opening));
+    run_peers(&mut cluster);
+    for Node { log, .. } in &cluster.nodes[1..] {
+        let batches = Vec::from_iter(log.list_deliveries().map(|it| log.get_batch(it.batch)));
+        let payloads = batches.iter().flat_map(|it| it.messages()).map(|it| it.payload);
+        assert_eq!(Vec::from_iter(payloads).concat(), b"bcaa");
+        let fingerprints = batches.iter().flat_map(|it| it.fingerprints().iter().copied());
+        assert_eq!(log.list_shown_fingerprints(), Vec::from_iter(fingerprints));
+    }
+}
+
+#[test]
 fn d6_copies_end_at_a_message_that_indirectly_requires_a_conflicting_one() {
     let fixture = Fixture::with_firms(7, 3);
     let batch = (fixture.draft_first(0).add_message(create_message("order", 1, "a")))
@@ -122,4 +149,15 @@ fn d6_damaged_superseded_batch_is_copied_from_a_peer() {
         let events = cluster.nodes[1].take_events(session);
         assert!(!events.iter().any(|it| matches!(it, SessionEvent::Certified(_))), "{events:?}");
     }
+
+    // The driver gives a retry the copy's receipt if their fingerprints are equal.
+    cluster.nodes[1].submit_numbers(3, 1..=2, "a");
+    cluster.run_with_links(2 * SECOND, |source, destination| source.min(destination) > 0);
+    let events = cluster.nodes[1].take_events(3);
+    let [SessionEvent::Compare(comparison)] = &events[..] else { panic!("{events:?}") };
+    assert_eq!(comparison.fingerprints, cluster.nodes[1].log.list_shown_fingerprints());
+    cluster.nodes[1].replica.resume_session(SessionId(3));
+    cluster.nodes[1].advance_replica();
+    cluster.run_with_links(2 * SECOND, |source, destination| source.min(destination) > 0);
+    assert!(matches!(cluster.nodes[1].take_events(3)[..], [SessionEvent::Certified(_)]));
 }

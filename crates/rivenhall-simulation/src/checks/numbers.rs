@@ -132,7 +132,7 @@ fn check_acked_numbers(world: &World, batch: &VerifiedBatch, copies: &Superseded
 }
 
 /// Whether the message with `number` on the branch of `tip` depends on an undelivered one whose
-/// number has other content in the log of `node`. It then gets no copy, and its number is free.
+/// number has other content that `node` has sent or delivered. Its own number is then free.
 fn follows_conflict(
     world: &World,
     node: NodeId,
@@ -156,8 +156,16 @@ fn follows_conflict(
             .map(|it| (it.producer.as_str(), it.producer_sequence));
         stack.extend(required.chain([(key.0, key.1 - 1)]).filter(|&it| dependencies.insert(it)));
     }
+    let is_delivered = |known: &KnownBatch| {
+        let header = known.header();
+        header.height <= log.delivered[header.sender.index()]
+            && history
+                .get_delivered(header.sender, header.height)
+                .is_some_and(|it| it.header() == header)
+    };
     (log.digests.iter().filter_map(|digest| history.batches.get(digest)))
         .filter(|it| it.header().sender != sender && firm.contains(&it.header().sender))
+        .filter(|it| it.header().sender == node || is_delivered(it))
         .flat_map(|it| it.batch.messages().zip(it.batch.fingerprints()))
         .any(|(message, fingerprint)| {
             let key = (message.producer, message.producer_sequence);
