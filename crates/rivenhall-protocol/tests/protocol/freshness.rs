@@ -126,6 +126,19 @@ fn c1_hung_sync_is_blamed_on_the_disk_and_verifies_nothing() {
 }
 
 #[test]
+fn c1_node_is_behind_until_its_delivery_of_the_reported_batches_is_durable() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (Node::new(&fixture, 0), fixture.create_chain(1, 1, "a"));
+    report_batches(&fixture, &mut node, &[1, 2, 3], &chain);
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), Some(Staleness::Behind));
+    node.is_disk_stalled = true;
+    node.receive_certified_batches(&chain);
+    assert_eq!(find_staleness_after(&mut node, SECOND), Some(Staleness::Behind));
+    node.resume_disk();
+    assert_eq!(find_staleness_after(&mut node, CHECK_DURATION), None);
+}
+
+#[test]
 fn c1_paused_process_checks_again_and_does_not_blame_its_disk() {
     let fixture = Fixture::new();
     let mut node = create_current_node(&fixture);
