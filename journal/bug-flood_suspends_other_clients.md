@@ -14,6 +14,7 @@ backlog. Many small floods, or a second one, therefore still starve no check.
 **Tests.** `d6_flood_suspends_no_client_with_a_small_share_of_the_backlog` failed on the old code with a refusal.
 `d6_floods_of_several_clients_starve_no_check` passes before and after, and guards the earlier fix. On real processes, the small message now takes 1.6 s.
 
-**Cost.** Behind floods of very different sizes, a named producer waits for one to drain after the other.
+**Cost.** Behind floods of very different sizes, a named producer waits for one to drain after the other. The exemption
+is therefore [limited to 128 KiB](bug-exempt_flood_starves_named_producer.md).
 
 **Limit.** A node has one chain, so another client's message still queues behind what a flood has in flight: 3 s in this case.

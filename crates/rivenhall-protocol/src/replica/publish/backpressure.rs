@@ -20,6 +20,8 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(25);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The smallest clients are exempt, as far as they have at most a quarter of the backlog together.
 const EXEMPT_SHARE_DIVISOR: usize = 4;
+/// A quarter of a large backlog would starve a check by itself. This takes 0.4 s at 300 kB/s.
+const MAX_EXEMPT_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 struct Suspension {
@@ -73,7 +75,8 @@ impl Backpressure {
         if now < self.next_suspension_at || !checks.lacks_timely_responses(now, state) {
             return;
         }
-        let max_exempt_bytes = in_flight_bytes.values().sum::<usize>() / EXEMPT_SHARE_DIVISOR;
+        let max_exempt_bytes =
+            MAX_EXEMPT_BYTES.min(in_flight_bytes.values().sum::<usize>() / EXEMPT_SHARE_DIVISOR);
         let suspension = self.suspension.get_or_insert(Suspension {
             producer,
             started_at: now,
