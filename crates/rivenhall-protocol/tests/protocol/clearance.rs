@@ -890,10 +890,9 @@ impl UnnamedClient {
     }
 }
 
-/// Runs `clients` for 45 s while node 0 sends 30 kB/s of batches to each peer. Returns the time
-/// that a named producer, which starts after 15 s, has waited for its receipt.
-fn run_on_slow_uplink(clients: &mut [UnnamedClient]) -> Duration {
-    const BYTES_PER_SECOND: u32 = 30_000;
+/// Runs `clients` for 45 s while node 0 sends `bytes_per_second` of batches to each peer. Returns the
+/// time that a named producer, which starts after 15 s, has waited for its receipt.
+fn run_on_slow_uplink(clients: &mut [UnnamedClient], bytes_per_second: u32) -> Duration {
     let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
     let (mut named_client, mut wait_time) = (RetryingClient::new(0), Duration::ZERO);
     let mut idle_times = [Duration::ZERO; 4];
@@ -913,7 +912,7 @@ fn run_on_slow_uplink(clients: &mut [UnnamedClient]) -> Duration {
             let idle_at = &mut idle_times[destination];
             *idle_at = now.max(*idle_at);
             if let PeerMessage::Batch(batch) = message {
-                *idle_at += SECOND * batch.body().len() as u32 / BYTES_PER_SECOND;
+                *idle_at += SECOND * batch.body().len() as u32 / bytes_per_second;
             }
             Some(*idle_at - now + MILLISECOND)
         });
@@ -925,7 +924,7 @@ fn run_on_slow_uplink(clients: &mut [UnnamedClient]) -> Duration {
 #[test]
 fn d6_flood_suspends_no_client_with_a_small_share_of_the_backlog() {
     let mut clients = [UnnamedClient::new(3000, 50), UnnamedClient::new(10, 1000)];
-    run_on_slow_uplink(&mut clients);
+    run_on_slow_uplink(&mut clients, 30_000);
     let [flooder, bystander] = clients;
     assert!(flooder.refusal_count > 0 && flooder.receipt_count > 300, "{flooder:?}");
     assert!(bystander.refusal_count == 0 && bystander.receipt_count > 700, "{bystander:?}");
@@ -937,9 +936,19 @@ fn d6_floods_of_several_clients_starve_no_check() {
     for window_sizes in [&[4; 12][..], &[100, 25]] {
         let mut clients =
             Vec::from_iter(window_sizes.iter().map(|&it| UnnamedClient::new(3000, it)));
-        let wait_time = run_on_slow_uplink(&mut clients);
+        let wait_time = run_on_slow_uplink(&mut clients, 30_000);
         assert!(wait_time < 25 * SECOND, "{wait_time:?} with windows of {window_sizes:?}");
     }
+}
+
+#[test]
+fn d6_large_floods_of_different_sizes_are_suspended_together() {
+    let [single_wait, split_wait] = [&[65][..], &[50, 15]].map(|window_sizes| {
+        let mut clients =
+            Vec::from_iter(window_sizes.iter().map(|&it| UnnamedClient::new(30_000, it)));
+        run_on_slow_uplink(&mut clients, 300_000)
+    });
+    assert!(split_wait <= single_wait + SECOND / 2, "{split_wait:?} against {single_wait:?}");
 }
 
 #[test]
