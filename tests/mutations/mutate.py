@@ -24,9 +24,10 @@ SYNC_METHOD = r"\.(sync_(?:all|data|directory|entries|file))\(\)"
 SYNC_FUNCTION = r"\b(f(?:data)?sync)\("
 SYNC_CALL = re.compile(rf"(?:[\w:]+\(\w+\)\?|[\w.]+){SYNC_METHOD}|{SYNC_FUNCTION}\w+\)")
 PRODUCT_SOURCE = re.compile(r"crates/(?!rivenhall-(?:fuzz|simulation|testbed)/)[\w-]+/src/")
+# The test `seeds` makes Cargo build the simulator's executable.
 BUILD_COMMAND = (
-    "cargo build --quiet --locked --workspace --all-features --message-format json"
-    " --test protocol --test storage --test cli --bin rivenhall-simulation"
+    "cargo test --no-run --quiet --locked --workspace --all-features --message-format json"
+    " --lib --test protocol --test storage --test cli --test seeds"
     " --config profile.dev.debug=false --config build.incremental=false"
 )
 # The cheapest that is likely to fail comes first. Each is an executable and its arguments.
@@ -34,6 +35,7 @@ SIMULATOR = "rivenhall-simulation --threads 1 --max-failures 1 --seeds 0..{seed_
 SYNC_DETECTORS = ["storage syncs::", "cli syncs::"]
 RULE_DETECTORS = [
     "protocol ::{rule}_",
+    "rivenhall_node ::{rule}_",
     "storage ::{rule}_ lookups:: subscriptions::",
     "protocol --skip encodings::",
     "storage archive::",
