@@ -31,6 +31,24 @@ impl Replay {
     }
 }
 
+impl Chunk {
+    pub(crate) fn get_number(&self) -> u64 {
+        self.header.generation.last_number
+    }
+
+    pub(crate) fn is_first_of_generation(&self) -> bool {
+        self.get_number() == self.header.generation.first_number
+    }
+
+    pub(crate) fn get_start_cursor(&self) -> Cursor {
+        self.header.start.to_cursor()
+    }
+
+    pub(crate) fn get_end_cursor(&self) -> Cursor {
+        self.header.generation.end.to_cursor()
+    }
+}
+
 impl Archive {
     /// By chain, the lowest height from which the archive continues to `floor` without a gap. It never
     /// blocks, and takes an archive that has not answered yet for complete.
@@ -103,6 +121,28 @@ impl Archive {
             }
         }
         Err(StorageError::Deleted)
+    }
+
+    /// D5: adds `end` to the limit of `replay`, unless chunk `number` is not among its chunks.
+    pub(crate) fn extend_replay(
+        &self,
+        replay: Replay,
+        cursor: &Cursor,
+        number: u64,
+        end: &Cursor,
+    ) -> Result<Replay> {
+        let layout = self.get_layout()?;
+        match layout
+            .generations
+            .iter()
+            .find(|it| (it.first_number..=it.last_number).contains(&number))
+        {
+            Some(generation) if replay.numbers.contains(&number) => {
+                let limit = replay.limit.entries().chain(end.entries()).collect();
+                self.create_replay(generation, cursor, limit, replay.revision)
+            }
+            _ => Ok(replay),
+        }
     }
 
     fn create_replay(

@@ -285,7 +285,7 @@ impl Subscription {
     }
 
     /// What the `visible` messages require, predecessors included, and `batch` does not provide.
-    fn list_required_numbers(
+    pub(super) fn list_required_numbers(
         &self,
         batch: &StoredBatch,
         visible: &[Range<usize>],

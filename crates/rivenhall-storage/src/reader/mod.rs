@@ -11,6 +11,7 @@ mod outgoing;
 mod queries;
 mod ranges;
 mod receipts;
+mod replay_order;
 mod subscription;
 
 use std::sync::Arc;

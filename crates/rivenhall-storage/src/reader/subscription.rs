@@ -9,6 +9,7 @@ use rivenhall_protocol::{Cursor, Delivery, DuplicateRun, LogIndex, MessageId, No
 
 use super::bounded_order::{LateCopies, Precondition, SearchStep};
 use super::copy_horizon::CopyHorizons;
+use super::replay_order::GenerationPrefix;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -30,6 +31,8 @@ pub struct Subscription {
     /// The entry of the end at which a read last stopped.
     awaited_id: Option<MessageId>,
     source: Source,
+    /// Set when the read of a chunk stops because the limit of the replay must be extended.
+    required_prefix: Option<GenerationPrefix>,
     /// The source has no delivery to show before this index.
     next_index: LogIndex,
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
@@ -103,7 +106,7 @@ impl StoreReader {
             .collect();
         let mut subscription =
             Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
-        Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))
+        Ok(ignore_deleted(subscription.open_source(None))?.map(|()| subscription))
     }
 
     fn create_subscription(&self, cursor: Cursor, until: Option<&Cursor>) -> Subscription {
@@ -116,6 +119,7 @@ impl StoreReader {
             reorder_limit: Cursor::default(),
             awaited_id: None,
             source: Source::Unknown,
+            required_prefix: None,
             next_index: LogIndex(0),
             seen_originals: BTreeMap::new(),
             derived_links: Vec::new(),
@@ -310,10 +314,10 @@ impl Subscription {
         if !self.reader.get_delivered_cursor().includes(&self.cursor) {
             return Ok(false);
         }
-        self.open_source().map(|()| true)
+        self.open_source(None).map(|()| true)
     }
 
-    fn open_source(&mut self) -> Result<()> {
+    fn open_source(&mut self, required_prefix: Option<GenerationPrefix>) -> Result<()> {
         let Self { reader, cursor, .. } = &*self;
         let (mut originals, mut derived_links) = (BTreeMap::new(), Vec::new());
         let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
@@ -324,7 +328,10 @@ impl Subscription {
             Some(index) => (Source::Log, index),
             None => {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
-                let replay = archive.plan_replay(cursor, floor, &mut add_links)?;
+                let mut replay = archive.plan_replay(cursor, floor, &mut add_links)?;
+                if let Some(GenerationPrefix { chunk_number, end }) = required_prefix {
+                    replay = archive.extend_replay(replay, cursor, chunk_number, &end)?;
+                }
                 if self.end.is_some() || !replay.includes_cursor {
                     derived_links = archive.derive_links(reader, cursor)?;
                     derived_links.extend(reader.load_crossing_links(&replay)?);
@@ -385,7 +392,8 @@ impl Subscription {
                 }
                 Source::Archive(replay) => {
                     if !self.read_chunk(replay.clone(), visit)? {
-                        return Ok(());
+                        let Some(prefix) = self.required_prefix.take() else { return Ok(()) };
+                        self.open_source(Some(prefix))?;
                     }
                 }
                 Source::Log => match self.read_log(visit) {
@@ -497,6 +505,16 @@ impl Subscription {
                 reader.get_archive()?.load_ordered_batch(reader, chunk, index, delivery)?
             }
         };
+        if let Tier::Archive(chunk) = tier
+            && let Some(prefix) = self.find_required_prefix(chunk, index, delivery, &batch)?
+        {
+            // A lost disk may have delivered more than the log has so far.
+            if !reader.get_delivered_cursor().includes(&prefix.end) {
+                return Ok(false);
+            }
+            self.required_prefix = Some(prefix);
+            return Ok(false);
+        }
         if needs_check && self.is_blocked(delivery, &batch, false)? {
             return self.show_unblocked(index, visit);
         }
@@ -576,6 +594,14 @@ impl Subscription {
     fn count_shown(&self, first: MessageId, count: u32) -> u32 {
         let count = self.end.as_ref().map_or(count, |end| count_covered(end, first, count));
         count_covered(&self.cursor, first, count)
+    }
+
+    /// Whether the cursor has passed the message `id` of `delivery`, or a copy that hides it.
+    pub(super) fn has_shown_copy(&self, delivery: &Delivery, id: MessageId) -> bool {
+        let seen = self.seen_originals.get(&id.sender).into_iter().flatten().cloned();
+        let duplicates = (delivery.duplicates.iter())
+            .map(|it| to_range(it.first_sequence, self.count_shown(it.original, it.count)));
+        self.cursor.covers(id) || duplicates.chain(seen).any(|it| it.contains(&id.sequence.0))
     }
 
     pub(super) fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {

@@ -128,9 +128,8 @@ fn d3_unreadable_part_is_an_error_and_never_a_repeat() {
     check_unbounded_reads([73].into_iter(), true);
 }
 
-/// An open bug: `journal/bug-replay_limit_reorders_requirement.md`.
+/// The snapshot covers the liar's message and only the later copy of the message that it requires.
 #[test]
-#[should_panic(expected = "1:1 is repeated or out of order")]
 fn d5_replay_shows_a_required_copy_before_a_liars_message() {
     check_seeds([5628].into_iter(), |history, _| assert_eq!(history.liar, Some(NodeId(1))));
     check_unbounded_reads([5628].into_iter(), false);
