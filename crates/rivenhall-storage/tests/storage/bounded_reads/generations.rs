@@ -183,3 +183,15 @@ fn g3_replay_uses_an_older_generation_instead_of_lost_indexes() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "1:2 is repeated or out of order")]
+fn bounded_replay_misorders_after_disk_losses() {
+    check_bounded_reads(8, [7768].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "2:6 is repeated or out of order")]
+fn unbounded_replay_misorders_after_disk_losses() {
+    check_unbounded_reads([9030].into_iter(), false);
+}
