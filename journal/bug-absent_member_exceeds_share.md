@@ -25,3 +25,6 @@ Found by a model tester that ran the scenarios. The bug is open.
   certificates. That is 1.18 `H`, and the documents promise a firm's share only up to 0.66 `H`. The absence alone takes 0.97 `H`.
   By calculation, a replacement that fills `H` and still passes twice the budget during the absence needs about 224 MiB and 39 s of absence.
 - **Test.** `tests/known_bugs/scripts/absent_member_exceeds_share.py` is expected to fail. The scenario is unchanged, and CI does not run it.
+- **That replacement was rejected** by an [independent check](changed-tests.md): it passes only by diluting the fixed overhead.
+  Both versions ran once at 4f361cd with `--max-backlog 2000`, at a load average near 100. Neither had a violation or `SHARE_EXCEEDED`, and both failed on
+  other refusals. The original did not drain either: its publishers got `TOO_OLD_TO_COMPARE` 566 times, probably for messages that were already compacted.

@@ -17,4 +17,5 @@ the subscriber has no other, it extends its limit to everything that precedes th
 while one of those indexes is lost. Before it extends the limit, it waits until the node has delivered the added messages. No format changes.
 
 **Open.** Longer runs found two failures whose causes are unknown. `check_bounded_reads(8, ..)` fails with seed 7768, with and without
-the fix. `check_unbounded_reads` fails with seed 9030, which was not run without the fix.
+the fix. `check_unbounded_reads` fails with seed 9030, which was not run without the fix at first.
+It fails that way too; see [replay_misorders_after_disk_losses](bug-replay_misorders_after_disk_losses.md).
