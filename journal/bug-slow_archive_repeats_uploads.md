@@ -20,3 +20,8 @@ link times out with all parts at once, as before the fix. With the fix, the test
 ## Cost
 
 The first part after a start or an error travels alone. A link that slows down suddenly costs one failed attempt.
+
+## What remains
+
+At 0.25 MB/s, 12 or 13 batches were still pending after 426 s, in 3 of 3 runs, one of them at 4f361cd. The node had sent only 38 MB, but received 70 MB.
+Probably the scrub reads the chunk again after its verification, and the next upload waits for that. No fix was attempted, and no test in this repository shows it.
