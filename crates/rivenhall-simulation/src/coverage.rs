@@ -18,6 +18,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B5: quorum of acks",
     "B6: frame rejected",
     "B7: evidence stored",
+    "B9: confirmation after a disk loss",
     "C1: disk is stalled",
     "C1: node is current",
     "C1: node is stale",

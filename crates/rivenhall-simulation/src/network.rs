@@ -317,6 +317,10 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
     if let PeerMessage::Ack(ack) = &message {
         let (now, process) = (world.now, world.get_process(id));
         process.received_acks.insert_ack(process.read_clock(now), ack);
+        let node = world.machines[id.machine].node;
+        if world.machines[id.machine].disk_loss.is_some() {
+            world.get_process(id).received_reports.insert_ack(node, ack);
+        }
     }
     if let Some(message) = liars::filter_incoming(world, id, peer, message) {
         world.pass_input(id, |replica, now| replica.handle_message(now, peer, message));

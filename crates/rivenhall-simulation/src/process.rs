@@ -29,6 +29,7 @@ pub(crate) struct Process {
     /// S2: the peers from which it has received a response.
     pub(crate) responders: BTreeSet<NodeId>,
     pub(crate) received_acks: checks::ReceivedAcks,
+    pub(crate) received_reports: checks::ReceivedReports,
     pub(crate) paused_until: Duration,
     pub(crate) is_committing: bool,
     commit_started_at: Duration,
@@ -56,6 +57,7 @@ impl Process {
             maintainer,
             responders: BTreeSet::new(),
             received_acks: Default::default(),
+            received_reports: Default::default(),
             paused_until: Duration::ZERO,
             is_committing: false,
             commit_started_at: now,

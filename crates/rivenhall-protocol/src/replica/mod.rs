@@ -517,6 +517,7 @@ impl Replica {
         let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
         let tables = (&*recovery, &*snapshots, &self.peers);
         retention.request_maintenance(now, tables, fetcher, tally, state, outbox);
+        self.freshness.prober.is_log_complete = self.recovery.can_sign();
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(&self.state, &mut self.outbox);
         }
@@ -558,7 +559,8 @@ impl Replica {
 
     fn confirm_deliveries(&mut self) {
         let Self { recovery, tally, state, outbox, .. } = self;
-        confirmation::confirm_deliveries(recovery.recent_announcers(), tally, state, outbox);
+        let (own_report, announcers) = (recovery.get_own_report(), recovery.recent_announcers());
+        confirmation::confirm_deliveries(own_report, announcers, tally, state, outbox);
     }
 
     /// R5: handles the parts of downloaded ranges like live messages, so that B5 and D3 apply to them.

@@ -36,6 +36,8 @@ pub(super) struct Prober {
     probed_at: Option<Duration>,
     /// Whether a client waits for the next probe.
     pub(super) is_requested: bool,
+    /// S2: otherwise this node may have lost deliveries, and needs `q` peers instead of `q-1`.
+    pub(super) is_log_complete: bool,
     /// The delivered heights after a record, until that is durable.
     sample: Option<(LogIndex, Vec<Height>)>,
     pub(super) unix_ms: Option<u64>,
@@ -102,7 +104,8 @@ impl Prober {
             }
             let mut times = Vec::from_iter(self.peers.values().filter_map(|it| it.confirmed_at));
             times.sort_unstable();
-            self.confirmed_at = times.into_iter().chain([now]).nth_back(committee.quorum() - 1);
+            times.extend(self.is_log_complete.then_some(now));
+            self.confirmed_at = times.into_iter().nth_back(committee.quorum() - 1);
         }
         self.sample.get_or_insert_with(|| (state.last_index(), state.get_position()));
         self.is_confirmed = self.get_expiry(committee).is_some_and(|time| now <= time);

@@ -196,3 +196,18 @@ fn c1_large_committee_probes_early_only_on_request() {
     node.run_for(SECOND);
     assert_eq!(count_probes(&node), 1);
 }
+
+/// Nodes 0, 1 and 3 have confirmed a batch. Node 0 loses its disk, and node 3 denies the batch.
+#[test]
+fn c1_node_that_has_lost_its_disk_is_not_current_with_only_q_minus_1_peers() {
+    let fixture = Fixture::new();
+    let mut node = Node::new(&fixture, 0);
+    node.restore_disk(0, true);
+    node.replica.handle_disconnected(NodeId(1));
+    node.pass_disk_check();
+    report_batches(&fixture, &mut node, &[2, 3], &[]);
+    // The responses of node 1 from before its disconnection expire.
+    assert_eq!(find_staleness_after(&mut node, 10 * SECOND), Some(Staleness::Behind));
+    node.replica.handle_connected(NodeId(1));
+    assert_eq!(find_staleness_after(&mut node, SECOND), None);
+}

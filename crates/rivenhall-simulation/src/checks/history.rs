@@ -30,6 +30,8 @@ pub(crate) struct History {
     pub(super) ever_delivered: Vec<Vec<Height>>,
     /// By chain, the highest batch of which an honest node has shown a client anything.
     pub(super) shown: Vec<Height>,
+    /// Every announcement that an honest node has recorded.
+    pub(super) announcements: BTreeSet<(NodeId, Incarnation)>,
     /// By node, `shown` at its last disk loss.
     pub(super) shown_before_loss: Vec<Vec<Height>>,
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost, unless
@@ -74,6 +76,7 @@ impl History {
             certifying_votes: BTreeMap::new(),
             ever_delivered: vec![vec![Height(0); committee.size()]; committee.size()],
             shown: vec![Height(0); committee.size()],
+            announcements: BTreeSet::new(),
             shown_before_loss: vec![Vec::new(); committee.size()],
             has_disk_loss: false,
             is_consumer_abandoned: false,

@@ -36,7 +36,7 @@ pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
     check_deletion, check_expiry, check_held_space, check_maintenance,
 };
-pub(crate) use self::shown::check_shown;
+pub(crate) use self::shown::{ReceivedReports, check_shown};
 use crate::machine::{self, Machine};
 use crate::process::ProcessId;
 use crate::world::World;
@@ -187,6 +187,15 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             coverage.count("S5: recovery completed");
             shown::check_recovered(world, machine);
             world.machines[machine].disk_loss = None;
+        }
+        Record::Recovery(RecoveryRecord::Announcement(announcement)) => {
+            shown::record_announcement(world, machine, announcement);
+        }
+        Record::Confirmation(ids) => {
+            let confirmed = log.replayed_state.confirmed_cursor().clone();
+            for &id in ids.iter().filter(|&&id| !confirmed.covers(id)) {
+                shown::check_confirmation(world, machine, id);
+            }
         }
         Record::DiskLoss => shown::record_disk_loss(world, machine),
         Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {

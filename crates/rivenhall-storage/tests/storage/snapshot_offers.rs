@@ -91,9 +91,9 @@ fn g5_every_message_outlives_a_false_floor_and_both_honest_holders_disks() {
         assert_eq!(list_delivered_ids(groups.iter().flatten()), expected, "node {node}");
         assert_eq!(reader.get_earliest_cursor().entries().count(), 0, "node {node}");
     }
-    // B9: above what `ABSENT` has reported, node 1 has the reports of only one peer.
+    // B9: node 0 is recovering and signs no ack, so only one peer has replied to node 1.
     assert_eq!(read_retained(&cluster, NodeId(0)), expected);
-    assert_eq!(read_retained(&cluster, NodeId(1)), expected[..30]);
+    assert_eq!(read_retained(&cluster, NodeId(1)), []);
     // The second report comes from `ABSENT`, which gets the messages only from the new disks.
     cluster.reconnect_node();
     cluster.blocked_link = Some((LIAR, ABSENT));

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::own_report::OwnReport;
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
@@ -162,12 +163,14 @@ impl Confirmations {
 
 /// Confirms what q nodes have reported, and releases the session events that waited for that.
 pub(in crate::replica) fn confirm_deliveries(
+    own_report: OwnReport,
     recent_announcers: &[NodeId],
     tally: &mut Tally,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    let has_reports = |chain, height| tally.has_reports(chain, height, recent_announcers, state);
+    let has_reports =
+        |chain, height| tally.has_reports(chain, height, own_report, recent_announcers, state);
     if let Some((first_index, cursor)) = outbox.confirmations.take_reported(has_reports) {
         let index = outbox.append_record(state, Record::Confirmation(cursor.entries().collect()));
         outbox.confirmations.unsynced.push_back((index, first_index));

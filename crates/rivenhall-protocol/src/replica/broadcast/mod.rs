@@ -6,6 +6,7 @@ pub(super) mod confirmation;
 pub(super) mod delivery;
 pub(super) mod intake;
 pub(super) mod lineage;
+pub(super) mod own_report;
 pub(super) mod pacer;
 pub(super) mod postponement;
 pub(super) mod recent;

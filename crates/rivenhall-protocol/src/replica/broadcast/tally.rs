@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::claims::{Claims, HeightMatrix};
+use super::own_report::OwnReport;
 use super::voters::Voters;
 use crate::replica::outbox::Outbox;
 use crate::state::logged_ack::AckStream;
@@ -325,12 +326,13 @@ impl Tally {
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
 
-    /// B9: whether this node and q-1 peers have delivered `chain` up to `height`. A report counts only
-    /// in an ack that satisfies B8, because its signer may have lost its disk since.
+    /// B9: whether q nodes have delivered `chain` up to `height`, which this node has. A report counts
+    /// only in an ack that satisfies B8, because its signer may have lost its disk since.
     pub(crate) fn has_reports(
         &mut self,
         chain: NodeId,
         height: Height,
+        own_report: OwnReport,
         recent_announcers: &[NodeId],
         state: &DurableState,
     ) -> bool {
@@ -343,17 +345,19 @@ impl Tally {
         let mut has_quorum = |excluded: &[NodeId]| {
             let stale_counts = &mut self.stale_counts[excluded.len().min(1)];
             stale_counts.update_counts(&self.queues, excluded, state);
-            let is_holder = |signer: &NodeId| {
+            let (mut peer_count, mut compatible_count) = (0, 0);
+            for signer in state.committee().node_ids().filter(|&signer| signer != state.node()) {
                 let stale_count = stale_counts.counts[signer.index()];
-                let queued =
-                    stale_count.and_then(|it| self.queues[signer.index()].iter().nth_back(it));
-                if *signer == state.node() {
-                    !excluded.contains(signer)
-                } else {
-                    queued.is_some_and(|it| it.ack.progress.delivered[chain.index()] >= height)
+                if let Some(QueuedAck { ack, .. }) =
+                    stale_count.and_then(|it| self.queues[signer.index()].iter().nth_back(it))
+                    && ack.progress.delivered[chain.index()] >= height
+                {
+                    peer_count += 1;
+                    compatible_count += usize::from(own_report.is_compatible(ack, state.node()));
                 }
-            };
-            state.committee().node_ids().filter(is_holder).nth(self.quorum - 1).is_some()
+            }
+            let own_count = usize::from(!excluded.contains(&state.node()));
+            peer_count.max(compatible_count + own_count) >= self.quorum
         };
         has_quorum(&[]) || (!recent_announcers.is_empty() && has_quorum(recent_announcers))
     }

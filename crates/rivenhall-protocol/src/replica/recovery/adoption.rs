@@ -41,6 +41,8 @@ pub(super) struct Adoption {
     /// The one to open. Never taken from the disk, which may be older than that incarnation's
     /// statements.
     announcement: Option<SignedAnnouncement>,
+    /// That of the last round that this process has started.
+    last_announced: Option<Incarnation>,
     announce_at: Duration,
     scan_at: Duration,
     query_at: Duration,
@@ -57,6 +59,10 @@ impl Adoption {
 
     pub(super) fn timeout(&self) -> Duration {
         self.scan_at
+    }
+
+    pub(super) fn last_announced(&self) -> Option<Incarnation> {
+        self.last_announced
     }
 
     pub(super) fn covered_count(&self) -> usize {
@@ -150,6 +156,7 @@ impl Adoption {
         let announcement = SignedAnnouncement::new(content, committee, key);
         intake::store_announcement(&announcement, state, outbox);
         self.announcement = incarnation.is_final().then_some(announcement);
+        self.last_announced = Some(incarnation);
         self.announce_at = now;
     }
 

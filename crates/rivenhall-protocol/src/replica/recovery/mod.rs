@@ -21,6 +21,7 @@ use self::conflicts::ConflictClaims;
 use self::exchange::Exchange;
 use self::settlement::Settlement;
 use super::broadcast::intake::{self, Intake};
+use super::broadcast::own_report::OwnReport;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
 use super::peers::Peers;
@@ -89,6 +90,16 @@ impl Recovery {
 
     pub(super) fn can_sign(&self) -> bool {
         matches!(self.mode, Mode::Signing)
+    }
+
+    pub(super) fn get_own_report(&self) -> OwnReport {
+        match &self.mode {
+            Mode::Signing => OwnReport::Valid,
+            Mode::Recovering(adoption) => {
+                adoption.last_announced().map_or(OwnReport::Invalid, OwnReport::ValidBesideReplies)
+            }
+            Mode::Checking(_) | Mode::Halted => OwnReport::Invalid,
+        }
     }
 
     pub(super) fn is_halted(&self) -> bool {

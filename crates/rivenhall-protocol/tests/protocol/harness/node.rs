@@ -88,7 +88,7 @@ impl Node {
     }
 
     /// S2: every peer responds that it holds nothing from this node.
-    fn pass_disk_check(&mut self) {
+    pub(crate) fn pass_disk_check(&mut self) {
         let response = RecoveryMessage::Response { nonce: self.nonce, statements: Arc::default() };
         let id = self.id;
         for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
