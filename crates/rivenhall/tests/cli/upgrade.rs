@@ -9,7 +9,6 @@ use crate::cluster::Workspace;
 use crate::process::{FAILED, Process, REFUSED, get_column};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
-const FIXTURE_BASE_PORT: usize = 7400;
 
 /// Changes only the ports and the archive's path. The TLS certificates and the replay retention last
 /// until 2126.
@@ -19,13 +18,16 @@ fn extract_cluster(release: &str, name: &str, node_count: usize) -> Workspace {
     command.args(["--extract", "--no-same-owner", "--strip-components=1", "--file"]);
     command.arg(format!("{FIXTURE_DIRECTORY}/{release}.tar.xz"));
     assert!(command.arg(name).current_dir(workspace.get_path("")).status().unwrap().success());
+    let committee = workspace.read_file("committee.toml");
+    let (_, first_port) = committee.split_once("127.0.0.1:").unwrap();
+    let released_base_port: usize = first_port.split('"').next().unwrap().parse().unwrap();
     let node_files = (0..node_count)
         .flat_map(|node| ["node", "client"].map(|name| format!("node-{node}/{name}.toml")));
     for name in node_files.chain(["committee.toml".to_owned()]) {
         let root = workspace.get_path("");
         let mut text = workspace.read_file(&name).replace("/ROOT/", root.to_str().unwrap());
         for offset in 0..node_count * PORTS_PER_NODE {
-            let [old, new] = [FIXTURE_BASE_PORT, workspace.base_port().into()]
+            let [old, new] = [released_base_port, workspace.base_port().into()]
                 .map(|base_port| format!(":{}\"", base_port + offset));
             text = text.replace(&old, &new);
         }
@@ -74,13 +76,25 @@ async fn assert_certificate(workspace: &Workspace, certificate: &Value, message:
     workspace.run(command).await.expect_output(&["valid", get_text(message, "id")]);
 }
 
-/// Checks every message, a cursor, the digest, and both the release's and the node's certificates.
 async fn assert_whole_history(workspace: &Workspace, node: usize) {
-    let messages = read_expected(workspace, "messages.jsonl");
-    assert_messages(workspace, node, "", &messages).await;
+    assert_history(workspace, node, &read_expected(workspace, "messages.jsonl"), None).await;
+}
+
+/// Checks every message, a cursor, the digest, and both the release's and the node's certificates.
+/// `start` is the cursor before `messages`, unless that is the beginning.
+async fn assert_history(
+    workspace: &Workspace,
+    node: usize,
+    messages: &[Value],
+    start: Option<&str>,
+) {
+    let format_start = |flag| start.map_or(String::new(), |cursor| format!("{flag} {cursor}"));
+    assert_messages(workspace, node, &format_start("--cursor"), messages).await;
     let flags = format!("--cursor {}", get_text(&messages[20], "cursor"));
     assert_messages(workspace, node, &flags, &messages[21..]).await;
-    let command = format!("digest --at {}", get_text(messages.last().unwrap(), "cursor"));
+    let messages = read_expected(workspace, "messages.jsonl");
+    let end = get_text(messages.last().unwrap(), "cursor");
+    let command = format!("digest {} --at {end}", format_start("--since"));
     let expected = &read_expected(workspace, "digest.json")[0];
     assert_eq!(&query_node(workspace, node, &command).await, expected);
     for released in read_expected(workspace, "certificates.jsonl") {
@@ -196,6 +210,156 @@ async fn released_abandonments_stay_in_effect(release: &str) {
     assert_intact(workspace, 2, &[0; 4]).await;
 }
 
+/// Publishes through each of `senders`, continuing its firm's producer at `next_numbers[firm]`.
+/// Every node of `readers` must then show exactly these messages after its present cursor.
+async fn assert_publishing_continues(
+    workspace: &Workspace,
+    senders: &[usize],
+    mut next_numbers: [u64; 2],
+    readers: &[usize],
+) {
+    let status = query_node(workspace, readers[0], "status --json").await;
+    let mut flags = String::new();
+    let mut expected = Vec::new();
+    for &node in senders {
+        let (firm, payload) = (node / 2, format!("new through node {node}"));
+        let number = next_numbers[firm];
+        next_numbers[firm] += 1;
+        let producer = format!("--producer payments-{firm} --first-sequence {number} {flags}");
+        let profile = format!("node-{node}");
+        workspace.publish(&profile, &producer, &payload).await.expect_success();
+        flags = format!("--requires firm-{firm}/payments-{firm}/{number}");
+        expected.push(serde_json::json!({"payload": payload, "producer_sequence": number}));
+    }
+    for &node in readers {
+        let flags = format!("--cursor {}", get_text(&status, "cursor"));
+        assert_messages(workspace, node, &flags, &expected).await;
+    }
+}
+
+/// The next number of each firm's producer.
+fn get_next_numbers(messages: &[Value]) -> [u64; 2] {
+    ["payments-0", "payments-1"].map(|producer| {
+        let messages = messages.iter().filter(|message| message["producer"] == producer);
+        messages.map(|message| message["producer_sequence"].as_u64().unwrap()).max().unwrap() + 1
+    })
+}
+
+fn remove_fields(message: &mut Value, fields: &[&str]) {
+    message.as_object_mut().unwrap().retain(|field, _| !fields.contains(&field.as_str()));
+}
+
+fn list_sorted_payloads(messages: &[Value]) -> Vec<&str> {
+    let mut payloads = Vec::from_iter(messages.iter().map(|it| get_text(it, "payload")));
+    payloads.sort_unstable();
+    payloads
+}
+
+async fn released_copies_stay_linked_and_both_contents_stay_visible(release: &str) {
+    let workspace = &extract_cluster(release, "duplicates", 4);
+    let nodes = [0, 1, 2, 3];
+    let _nodes = start_nodes(workspace, &nodes).await;
+    let mut messages = Vec::new();
+    for node in nodes {
+        messages = read_expected(workspace, &format!("messages-{node}.jsonl"));
+        assert_eq!(list_sorted_payloads(&messages[24..27]), ["pay 7", "pay 8", "pay 9"]);
+        let mut expected = messages.clone();
+        // The last message of a response also passes the hidden copy that follows it.
+        remove_fields(&mut expected[24], &["cursor"]);
+        assert_history(workspace, node, &expected, None).await;
+        assert_intact(workspace, node, &[0; 4]).await;
+        let status = query_node(workspace, node, "status --json").await;
+        let conflict_counts = get_column(status["members"].as_array().unwrap(), "conflict_count");
+        assert_eq!(conflict_counts.iter().filter_map(Value::as_u64).sum::<u64>(), 1);
+        // A cursor between the copies, or between the contents, continues on another node.
+        for index in 24..26 {
+            let flags = format!("--cursor {}", get_text(&messages[index], "cursor"));
+            let expected = &messages[index + 1..];
+            let rest = workspace.read_messages((node + 1) % 4, &flags, expected.len()).await;
+            assert_eq!(list_sorted_payloads(&rest), list_sorted_payloads(expected));
+        }
+    }
+    let flags = "--producer payments-0 --first-sequence 13 --requires firm-0/payments-0/12";
+    workspace.publish("node-0", flags, "other").await.expect_failure(REFUSED, &["CONFLICT"]);
+    assert_publishing_continues(workspace, &nodes, get_next_numbers(&messages), &nodes).await;
+}
+
+async fn released_batches_in_progress_are_shown_once(release: &str) {
+    let workspace = &extract_cluster(release, "interrupted", 4);
+    let confirmed = read_expected(workspace, "messages.jsonl");
+    // B9: without its peers, node 0 hides the delivery that it had not confirmed.
+    let _first_node = workspace.spawn_node(0);
+    workspace.wait_for_status(0, "connected_peer_count", 0).await;
+    let status = query_node(workspace, 0, "status --json").await;
+    let cursor = get_text(confirmed.last().unwrap(), "cursor");
+    assert_eq!(status["cursor"], cursor);
+
+    let _other_nodes = start_nodes(workspace, &[1, 2, 3]).await;
+    let nodes = [0, 1, 2, 3];
+    let mut messages = Vec::new();
+    for node in nodes {
+        // This count includes the second copy of "copied".
+        workspace.wait_for_status(node, "delivered_count", confirmed.len() + 3).await;
+        let rest = workspace.read_messages(node, &format!("--cursor {cursor}"), 2).await;
+        assert_eq!(get_column(&rest, "payload"), ["delivered", "acked"]);
+        for message in &rest {
+            let command = format!("certificate get {}", get_text(message, "id"));
+            let certificate = query_node(workspace, node, &command).await;
+            assert_certificate(workspace, &certificate, message).await;
+        }
+        messages = [confirmed.clone(), rest].concat();
+        // A node may deliver either copy first.
+        remove_fields(&mut messages[24], &["id", "sender", "sequence", "cursor"]);
+        remove_fields(&mut messages[25], &["cursor"]);
+        remove_fields(&mut messages[26], &["cursor"]);
+        assert_history(workspace, node, &messages, None).await;
+        assert_intact(workspace, node, &[0; 4]).await;
+    }
+    assert_publishing_continues(workspace, &nodes, get_next_numbers(&messages), &nodes).await;
+}
+
+async fn released_closing_batch_stays_in_effect(release: &str) {
+    let workspace = &extract_cluster(release, "closed", 4);
+    let _forked_node = workspace.spawn_node(3);
+    let _nodes = start_nodes(workspace, &[0, 1, 2]).await;
+    for node in 0..4 {
+        workspace.wait_until_status(node, |it| it["members"][3]["equivocating"] == true).await;
+        assert_whole_history(workspace, node).await;
+        assert_intact(workspace, node, &[0, 0, 0, 1]).await;
+    }
+    let command = "evidence verify --committee committee.toml expected/evidence.json";
+    workspace.run(command).await.expect_output(&["valid: node 3"]);
+    let result = workspace.publish("node-3", "--timeout 2s", "refused").await;
+    result.expect_failure(REFUSED, &["two histories"]);
+    let next_numbers = get_next_numbers(&read_expected(workspace, "messages.jsonl"));
+    assert_publishing_continues(workspace, &[0, 1, 2], next_numbers, &[0, 1, 2, 3]).await;
+}
+
+async fn released_recovery_finishes(release: &str) {
+    let workspace = &extract_cluster(release, "recovering", 4);
+    let nodes = [0, 1, 2, 3];
+    let _nodes = start_nodes(workspace, &nodes).await;
+    for node in nodes {
+        assert_whole_history(workspace, node).await;
+    }
+    let next_numbers = get_next_numbers(&read_expected(workspace, "messages.jsonl"));
+    assert_publishing_continues(workspace, &nodes, next_numbers, &nodes).await;
+}
+
+async fn released_snapshot_stays_the_start_of_the_history(release: &str) {
+    let workspace = &extract_cluster(release, "snapshot", 4);
+    let nodes = [0, 1, 2, 3];
+    let _nodes = start_nodes(workspace, &nodes).await;
+    let command = "subscribe --profile node-0/client.toml";
+    workspace.run(command).await.expect_failure(FAILED, &["deleted"]);
+    let messages = read_expected(workspace, "messages.jsonl");
+    let earliest = workspace.read_file("expected/earliest");
+    assert_eq!(query_node(workspace, 0, "status --json").await["earliest_cursor"], earliest);
+    assert_history(workspace, 0, &messages, Some(&earliest)).await;
+    assert_intact(workspace, 0, &[1, 0, 0, 0]).await;
+    assert_publishing_continues(workspace, &nodes, get_next_numbers(&messages), &[0]).await;
+}
+
 /// Defines a module that runs each of `tests` on the files of `release`.
 macro_rules! test_release {
     ($module:ident, $release:literal, [$($test:ident),+ $(,)?]) => {
@@ -227,5 +391,22 @@ test_release!(
         released_archive_serves_the_deleted_messages,
         released_patches_need_no_peer,
         released_abandonments_stay_in_effect,
+    ]
+);
+
+test_release!(
+    release_5fc7d67,
+    "5fc7d67",
+    [
+        released_cluster_keeps_its_messages_consumer_producers_and_evidence,
+        absent_node_catches_up_from_released_shards,
+        released_archive_serves_the_deleted_messages,
+        released_patches_need_no_peer,
+        released_abandonments_stay_in_effect,
+        released_copies_stay_linked_and_both_contents_stay_visible,
+        released_batches_in_progress_are_shown_once,
+        released_closing_batch_stays_in_effect,
+        released_recovery_finishes,
+        released_snapshot_stays_the_start_of_the_history,
     ]
 );
