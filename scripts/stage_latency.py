@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Splits the latency of a run into stages, along the path to each batch's last delivery.
 
-The nodes must have run with RUST_LOG=info,stage=trace, one on each host.
+It reads the logs of a testbed run that had one node on each host.
 """
 
 import argparse
@@ -80,7 +80,7 @@ def main() -> None:
     complete = [
         (steps["stored"][sender].start_ms, sender, steps)
         for (sender, _), steps in batches.items()
-        if sum(map(len, steps.values())) == 3 * node_count
+        if all(len(steps[step]) == node_count for step in ("stored", "acked", "delivered"))
     ]
     origin_ms = min(start_ms for start_ms, _, _ in complete)
     rows = [

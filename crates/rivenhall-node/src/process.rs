@@ -53,11 +53,11 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    /// Starts `binary_path node run` and appends its output to `log_path`. `http_address` is where the
+    /// Starts the `node run` of `command`'s program and appends its output to `log_path`. `http_address` is where the
     /// configuration makes the node serve `/readyz`, and `local_node_count` nodes share this machine.
     /// Must be called within a Tokio runtime.
     pub fn spawn(
-        binary_path: &Path,
+        command: &mut Command,
         config_path: &Path,
         log_path: &Path,
         http_address: SocketAddr,
@@ -72,7 +72,8 @@ impl NodeProcess {
         };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let cores_per_node = core_count as f64 / local_node_count as f64;
-        let mut child = Command::new(binary_path)
+        let path = command.as_std().get_program().into();
+        let mut child = command
             // Without a second core, more workers only wake each other.
             .envs((cores_per_node < 2.0).then_some((WORKER_THREADS_VARIABLE, "1")))
             // Huge pages double the memory that a lightly loaded node faults in.
@@ -87,7 +88,7 @@ impl NodeProcess {
             .process_group(0)
             .kill_on_drop(true)
             .spawn()
-            .map_err(|source| ProcessError::Spawn { path: binary_path.to_owned(), source })?;
+            .map_err(|source| ProcessError::Spawn { path, source })?;
         Ok(Self { _stdin: child.stdin.take(), child, log_path: log_path.to_owned(), http_address })
     }
 
@@ -185,6 +186,6 @@ async fn poll_readiness(http_address: SocketAddr) {
 pub fn read_log_tail(log_path: &Path) -> String {
     let log = std::fs::read_to_string(log_path)
         .unwrap_or_else(|error| format!("(cannot read it: {error})"));
-    let lines: Vec<&str> = log.lines().collect();
+    let lines: Vec<&str> = log.lines().filter(|line| !line.contains(" TRACE ")).collect();
     lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
 }

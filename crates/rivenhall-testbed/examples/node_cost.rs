@@ -220,7 +220,7 @@ async fn main() -> Result<()> {
     let (config_path, started_at) = (layout.node_config_path(OWN_NODE), Instant::now());
     let log_path = directory.path().join("node.log");
     let node = NodeProcess::spawn(
-        &node_binary,
+        &mut tokio::process::Command::new(&node_binary),
         &config_path,
         &log_path,
         configs[0].listen.http,

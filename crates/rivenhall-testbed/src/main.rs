@@ -11,8 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use rivenhall_simulation::{SimulateArguments, run_simulate};
 use rivenhall_testbed::{
-    CompareCommand, Deployment, HostOptions, LiarCommand, MergeOptions, PrepareOptions, Report,
-    RunOptions, merge_records, run_host, run_scenario,
+    CompareCommand, Deployment, HostOptions, LiarCommand, MergeOptions, NullBroadcastOptions,
+    PrepareOptions, Report, RunOptions, merge_records, run_host, run_null_broadcast, run_scenario,
 };
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -33,6 +33,8 @@ enum Command {
     Prepare(PrepareOptions),
     /// Run this machine's share of a prepared scenario; repeat the command after a power loss
     Host(HostOptions),
+    /// Measure the lag that this machine adds to a broadcast without any protocol
+    NullBroadcast(NullBroadcastOptions),
     /// Merge the records of all machines, and check every promise
     Merge {
         #[command(flatten)]
@@ -73,6 +75,7 @@ async fn run_command(command: Command) -> Result<()> {
             Ok(writeln!(io::stdout(), "{}", Deployment::prepare(&options)?)?)
         }
         Command::Host(options) => run_until_signal(run_host(&options)).await,
+        Command::NullBroadcast(options) => run_null_broadcast(&options),
         Command::Merge { options, output } => {
             output.write_report(async { merge_records(&options) }).await
         }

@@ -124,6 +124,37 @@ fn lost_host_counts_as_a_crashed_node_with_or_without_its_record() {
 }
 
 #[test]
+fn merged_report_sets_the_stages_and_machine_time_beside_the_limit() {
+    let mut run = Run::start(&format!("--hosts {HOSTS}"), 4, "");
+    run.hosts.iter_mut().for_each(|host| _ = host.wait().unwrap());
+    let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_SECONDS;
+    let spawn_null_broadcast = |index| {
+        run.spawn_command(&format!(
+            "null-broadcast run --index {index} --start-time {start_time} --duration 1 \
+             --data-directory data/{index} --output-directory output/{index}"
+        ))
+    };
+    run.hosts = (0..4).map(spawn_null_broadcast).collect();
+    let report = run.merge_records();
+    assert_eq!(report["passed"], true, "{report}");
+    assert_eq!(report["limit"]["missing_frame_count"], 0);
+    assert!(report["limit"]["p99_ms"]["max"].is_f64(), "{}", report["limit"]);
+
+    let phase = &report["phases"][0];
+    let list_values = |table: &str, key: &str| {
+        Vec::from_iter(phase[table].as_array().unwrap().iter().map(|row| row[key].clone()))
+    };
+    assert_eq!(list_values("stages", "stage"), ["stored", "acked", "delivered", "confirmed"]);
+    assert!(
+        list_values("machine_time", "activity").contains(&"Node threads: log".into()),
+        "{phase}"
+    );
+    let p99s_ms =
+        ["median", "p90", "max"].map(|key| phase["subscriber_p99_ms"][key].as_f64().unwrap());
+    assert!(p99s_ms[0] > 0.0 && p99s_ms.is_sorted(), "{p99s_ms:?}");
+}
+
+#[test]
 fn flood_and_filtered_subscriptions_are_reported_apart() {
     let settings = "load.accounts = 5
         load.extra_clients = { node = 0, phases = [0], publishers = 10, filtered_subscriptions = 2 }

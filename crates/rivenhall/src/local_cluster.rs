@@ -49,7 +49,7 @@ impl LocalCluster {
             let http_address = NodeConfig::load(&config_path)?.listen.http;
             let log_path = get_log_path(&self.layout, node);
             let process = NodeProcess::spawn(
-                &binary_path,
+                &mut tokio::process::Command::new(&binary_path),
                 &config_path,
                 &log_path,
                 http_address,

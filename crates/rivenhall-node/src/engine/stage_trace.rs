@@ -1,9 +1,9 @@
-//! With `RUST_LOG=stage=trace`, logs when sampled batches are stored, acked and delivered. All nodes
-//! sample the same batches, so `scripts/stage_latency.py` can join their logs.
+//! With `RUST_LOG=stage=trace`, logs when sampled batches are stored, acked, delivered and
+//! confirmed. All nodes sample the same batches, so the testbed's report can join their logs.
 
 use std::time::Instant;
 
-use rivenhall_protocol::{LogIndex, NodeId, Record};
+use rivenhall_protocol::{LogIndex, MessageId, NodeId, Record};
 use tracing::Level;
 
 /// Odd, so that the sample visits every stripe.
@@ -13,6 +13,8 @@ pub(super) struct StageTrace {
     node: NodeId,
     /// Per chain, the highest sampled height that this node has acked.
     acked_heights: Vec<u64>,
+    /// The first message and the height of each sampled delivery without a confirmation.
+    unconfirmed: Vec<(MessageId, u64)>,
 }
 
 /// The steps that one commit makes durable, each with its chain and height.
@@ -23,7 +25,7 @@ pub(super) struct SampledSteps {
 
 impl StageTrace {
     pub(super) fn new(node: NodeId, node_count: usize) -> Self {
-        Self { node, acked_heights: vec![0; node_count] }
+        Self { node, acked_heights: vec![0; node_count], unconfirmed: Vec::new() }
     }
 
     pub(super) fn sample_records(&mut self, records: &[(LogIndex, Record)]) -> SampledSteps {
@@ -42,7 +44,22 @@ impl StageTrace {
                         }
                     }
                 }
-                Record::Delivery(it) => steps.push(("delivered", it.chain.index(), it.height.0)),
+                Record::Delivery(it) => {
+                    steps.push(("delivered", it.chain.index(), it.height.0));
+                    if it.height.0.is_multiple_of(HEIGHT_STRIDE) && it.message_count > 0 {
+                        let first = MessageId { sender: it.chain, sequence: it.first_sequence };
+                        self.unconfirmed.push((first, it.height.0));
+                    }
+                }
+                Record::Confirmation(ids) => {
+                    let confirmed = self.unconfirmed.extract_if(.., |(first, _)| {
+                        ids.iter()
+                            .any(|id| id.sender == first.sender && id.sequence >= first.sequence)
+                    });
+                    steps.extend(
+                        confirmed.map(|(id, height)| ("confirmed", id.sender.index(), height)),
+                    );
+                }
                 _ => {}
             }
         }

@@ -6,8 +6,12 @@ use anyhow::{Context, Result, ensure};
 use rivenhall_api::{CommitteeFile, save_toml};
 use rivenhall_node::{NodeConfig, init_node, process::NodeProcess};
 use rivenhall_protocol::NodeId;
+use tokio::process::Command;
 
+use super::stage_log::STAGE_LOG_FILTER;
 use crate::{clients::list_consumers, deployment::apply_node_settings, host::HostSetup, wan::Wan};
+
+pub(super) const LOG_FILE_NAME: &str = "node.log";
 
 pub(super) struct NodeCommand {
     pub config: NodeConfig,
@@ -56,7 +60,7 @@ impl NodeCommand {
         Ok(Self {
             config: NodeConfig::load(&config_path)?,
             config_path,
-            log_path: log_directory.join("node.log"),
+            log_path: log_directory.join(LOG_FILE_NAME),
             binary_path,
             // That process is the network and all clients, which real nodes could not starve.
             has_low_priority: setup.is_only_host,
@@ -73,8 +77,9 @@ impl NodeCommand {
 
     pub(super) fn spawn_process(&self) -> Result<NodeProcess> {
         let Self { binary_path, config_path, log_path, config, .. } = self;
+        let log_filter = std::env::var("RUST_LOG").unwrap_or_else(|_| "info".to_owned());
         let process = NodeProcess::spawn(
-            binary_path,
+            Command::new(binary_path).env("RUST_LOG", format!("{log_filter},{STAGE_LOG_FILTER}")),
             config_path,
             log_path,
             config.listen.http,

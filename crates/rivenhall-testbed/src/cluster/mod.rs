@@ -3,6 +3,7 @@
 mod launch;
 mod monitor;
 mod node;
+mod stage_log;
 mod starvation;
 mod usage;
 
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use self::{launch::NodeCommand, monitor::NodeMonitor, node::SupervisedNode};
 pub(crate) use self::{
     monitor::{Downtime, NodeRecord, NodeSample},
+    stage_log::{Stage, StageEvent},
     usage::{MachineUsage, PROGRESS_INTERVAL, ProcessUsage, SAMPLE_INTERVAL},
 };
 use crate::{

@@ -1,13 +1,22 @@
 //! What is recorded about one node: its downtimes, and its resource usage over time.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::usage::{PROGRESS_INTERVAL, ProcessUsage, SAMPLE_INTERVAL};
+use super::{
+    launch::LOG_FILE_NAME,
+    stage_log::{StageEvent, read_stage_events},
+    usage::{PROGRESS_INTERVAL, ProcessUsage, SAMPLE_INTERVAL, ThreadUsage, measure_threads},
+};
 use crate::{
     clients::{Workload, connect_client},
     clock::Clock,
@@ -27,6 +36,13 @@ pub(crate) struct NodeRecord {
     pub signature_counts: Vec<(f64, f64)>,
     /// The same for the messages that the node had delivered.
     pub delivered_counts: Vec<(f64, f64)>,
+    /// The same for the CPU seconds of the threads of each name.
+    pub thread_times: BTreeMap<String, Vec<(f64, f64)>>,
+    /// The same for the seconds in which threads waited for a core.
+    pub runnable_times: Vec<(f64, f64)>,
+    /// From the node's log, after the run.
+    #[serde(skip)]
+    pub stage_events: Vec<StageEvent>,
     pub samples: Vec<NodeSample>,
     pub downtimes: Vec<Downtime>,
 }
@@ -61,6 +77,10 @@ impl NodeRecord {
         self.get_open_downtime().expect("a downtime is open")
     }
 
+    pub(crate) fn load_stage_events(&mut self, node_directory: &Path, load_start: SystemTime) {
+        self.stage_events = read_stage_events(&node_directory.join(LOG_FILE_NAME), load_start);
+    }
+
     pub(super) fn get_open_downtime(&mut self) -> Option<&mut Downtime> {
         self.downtimes.last_mut().filter(|downtime| downtime.end.is_none())
     }
@@ -73,11 +93,18 @@ pub(super) struct NodeMonitor {
     usage: ProcessUsage,
     /// The same for its count of bytes from other regions.
     cross_region_bytes: u64,
+    threads: BTreeMap<i32, ThreadUsage>,
 }
 
 impl NodeMonitor {
     pub(super) fn new(record: NodeRecord, pid: Option<u32>) -> Self {
-        Self { record, pid, usage: ProcessUsage::default(), cross_region_bytes: 0 }
+        Self {
+            record,
+            pid,
+            usage: ProcessUsage::default(),
+            cross_region_bytes: 0,
+            threads: BTreeMap::new(),
+        }
     }
 
     /// Takes a last reading of the present process.
@@ -93,6 +120,26 @@ impl NodeMonitor {
             self.record.peak_rss_bytes = self.record.peak_rss_bytes.max(usage.peak_rss_bytes);
             self.usage = usage;
         }
+    }
+
+    /// Adds up the increases, so that the totals outlast a thread.
+    fn record_threads(&mut self, now: Duration, threads: BTreeMap<i32, ThreadUsage>) {
+        let (mut cpu_seconds, mut runnable_seconds) = (BTreeMap::<&str, f64>::new(), 0.0);
+        for (id, usage) in &threads {
+            let previous = self.threads.remove(id).unwrap_or_default();
+            *cpu_seconds.entry(&usage.name).or_default() +=
+                usage.cpu_seconds - previous.cpu_seconds;
+            runnable_seconds += usage.runnable_seconds - previous.runnable_seconds;
+        }
+        let add_reading = |readings: &mut Vec<(f64, f64)>, increase: f64| {
+            let total = readings.last().map_or(0.0, |&(_, total)| total);
+            readings.push((now.as_secs_f64(), total + increase));
+        };
+        for (name, increase) in cpu_seconds {
+            add_reading(self.record.thread_times.entry(name.to_owned()).or_default(), increase);
+        }
+        add_reading(&mut self.record.runnable_times, runnable_seconds);
+        self.threads = threads;
     }
 
     fn record_sample(&mut self, now: Duration, disk_bytes: u64) {
@@ -118,10 +165,16 @@ pub(super) async fn sample_usage(
     loop {
         let directory = data_directory.clone();
         let disk_bytes = spawn_blocking(move || measure_size_bytes(&directory)).await??;
+        let is_sample_due = sample_time <= clock.now();
+        let pid = monitor.lock().pid;
+        if let Some(pid) = pid.filter(|_| is_sample_due) {
+            let threads = spawn_blocking(move || measure_threads(pid)).await?;
+            monitor.lock().record_threads(clock.now(), threads);
+        }
         {
             let monitor = &mut *monitor.lock();
             monitor.record.peak_disk_bytes = monitor.record.peak_disk_bytes.max(disk_bytes);
-            if sample_time <= clock.now() {
+            if is_sample_due {
                 monitor.record_sample(clock.now(), disk_bytes);
                 sample_time = clock.find_next_tick(SAMPLE_INTERVAL);
             }

@@ -1,6 +1,13 @@
 //! `rivenhall-testbed run`: a whole run on this machine.
 
-use std::{future, net::Ipv4Addr, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    future,
+    net::Ipv4Addr,
+    num::NonZeroU64,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -67,10 +74,11 @@ pub async fn run_scenario(options: &RunOptions) -> Result<Report> {
         node_binary,
         key_layout: layout.clone(),
         data_layout: layout.clone(),
-        output_layout: layout,
+        output_layout: layout.clone(),
     };
     let host = Host::start(setup, HostRecord::default(), None).await?;
-    let record =
-        host.run(Clock::start(), Duration::ZERO, async |_| Ok(()), future::ready(())).await;
-    Ok(Report::new(&workload, &[record]))
+    let (clock, load_start) = (Clock::start(), SystemTime::now());
+    let mut record = host.run(clock, Duration::ZERO, async |_| Ok(()), future::ready(())).await;
+    record.load_stage_events(&layout, load_start);
+    Ok(Report::new(&workload, &[record], &[]))
 }

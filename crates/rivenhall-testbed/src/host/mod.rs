@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-pub(crate) use self::record::HostRecord;
+pub(crate) use self::record::{HostRecord, HostSample};
 pub use self::{
     distributed::{HostOptions, run_host},
     local::{RunOptions, run_scenario},

@@ -6,12 +6,14 @@ use std::{
     io::Write,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use parking_lot::Mutex;
+use rivenhall_node::provision::ClusterLayout;
+use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::loss::apply_machine_losses;
@@ -21,6 +23,7 @@ use crate::{
     clock::{Clock, TimerLag},
     cluster::{MachineUsage, NodeRecord, ProcessUsage, SAMPLE_INTERVAL},
     deployment::Deployment,
+    null_broadcast::{LAG_RECORD_EXTENSION, LagRecord},
 };
 
 const RECORD_EXTENSION: &str = "record";
@@ -77,6 +80,13 @@ impl HostRecord {
         Ok(record)
     }
 
+    /// `load_start` is by the machine's own clock.
+    pub(super) fn load_stage_events(&mut self, layout: &ClusterLayout, load_start: SystemTime) {
+        for (&node, record) in &mut self.nodes {
+            record.load_stage_events(&layout.node_directory(NodeId(node as u16)), load_start);
+        }
+    }
+
     /// Atomically and durably replaces the file.
     pub(super) fn save(&self, path: &Path) -> Result<()> {
         let write_record = || {
@@ -131,7 +141,7 @@ pub(super) async fn sample_own_usage(record: Arc<Mutex<HostRecord>>, clock: Cloc
 pub struct MergeOptions {
     /// The directory that `prepare` wrote
     directory: PathBuf,
-    /// The hosts' record files, or directories that hold them at any depth
+    /// The record files of `host` and `null-broadcast`, or directories that hold them at any depth
     #[arg(required = true)]
     records: Vec<PathBuf>,
 }
@@ -139,9 +149,9 @@ pub struct MergeOptions {
 /// A host without a final record is an error in the report, unless its machine was lost.
 pub fn merge_records(options: &MergeOptions) -> Result<Report> {
     let (deployment, workload) = Deployment::load(&options.directory)?;
-    let mut records = Vec::new();
+    let (mut records, mut lag_records) = (Vec::new(), Vec::new());
     for path in &options.records {
-        load_records(path, &mut records)?;
+        load_records(path, &mut records, &mut lag_records)?;
     }
     let start_time =
         records.first().context("the given paths hold no host-N.record file")?.start_time;
@@ -169,17 +179,27 @@ pub fn merge_records(options: &MergeOptions) -> Result<Report> {
     };
     let mut records = Vec::from_iter((0..deployment.hosts.len()).map(get_record));
     apply_machine_losses(&deployment, &workload, &mut records);
-    Ok(Report::new(&workload, &records))
+    Ok(Report::new(&workload, &records, &lag_records))
 }
 
-fn load_records(path: &Path, records: &mut Vec<HostRecord>) -> Result<()> {
+fn load_records(
+    path: &Path,
+    records: &mut Vec<HostRecord>,
+    lag_records: &mut Vec<LagRecord>,
+) -> Result<()> {
     let metadata = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
     if metadata.is_dir() {
         for entry in fs::read_dir(path)? {
-            load_records(&entry?.path(), records)?;
+            load_records(&entry?.path(), records, lag_records)?;
         }
     } else if path.extension().is_some_and(|extension| extension == RECORD_EXTENSION) {
-        records.push(HostRecord::load(path)?);
+        let mut record = HostRecord::load(path)?;
+        let start_us = i64::from(record.start_time) * 1_000_000 - record.clock_offset_us;
+        let load_start = UNIX_EPOCH + Duration::from_micros(start_us.cast_unsigned());
+        record.load_stage_events(&ClusterLayout::new(path.with_file_name("")), load_start);
+        records.push(record);
+    } else if path.extension().is_some_and(|extension| extension == LAG_RECORD_EXTENSION) {
+        lag_records.push(LagRecord::load(path)?);
     }
     Ok(())
 }

@@ -152,7 +152,7 @@ mod tests {
             ..NodeRecord::default()
         };
         let host = HostRecord { nodes: [(0, node)].into(), ..HostRecord::default() };
-        let mut report = Report::new(&workload, &[host]);
+        let mut report = Report::new(&workload, &[host], &[]);
         report.phases[0].latency.completion_p99_ms = 300.0;
         list_misses(&report, &workload.scenario)
     }

@@ -4,8 +4,13 @@ mod downtimes;
 mod expectations;
 mod flood;
 mod lag;
+mod limit;
+mod machine_time;
+mod ranks;
 mod resources;
+mod stages;
 mod summary;
+mod time_tables;
 
 use std::collections::BTreeMap;
 
@@ -14,7 +19,11 @@ use serde::Serialize;
 use self::{
     downtimes::{DowntimeReport, list_downtimes},
     flood::FloodReport,
-    resources::{HostReport, NodeReport, Rates},
+    limit::LimitReport,
+    machine_time::{ActivityReport, list_activities},
+    ranks::Ranks,
+    resources::{HostReport, NodeReport},
+    stages::{StageReport, list_stages},
 };
 use crate::{
     checker::{
@@ -24,6 +33,7 @@ use crate::{
     clients::{PublishCounters, Workload},
     clock::{TimerLag, to_microseconds},
     host::HostRecord,
+    null_broadcast::LagRecord,
     scenario::Scenario,
 };
 
@@ -82,6 +92,7 @@ pub struct Report {
     /// How late the testbed's own timers fired. Far above 1 ms, it inflates the latencies.
     testbed_lag_mean_ms: f64,
     testbed_lag_max_ms: f64,
+    limit: LimitReport,
     phases: Vec<PhaseReport>,
     downtimes: Vec<DowntimeReport>,
     /// One entry per second of send time.
@@ -109,20 +120,30 @@ struct PhaseReport {
     rate_per_second: u64,
     offered_per_second: f64,
     completed_per_second: f64,
-    node_cores: Rates,
-    testbed_cores: Rates,
-    machine_cores: Rates,
-    steal_cores: Rates,
+    node_cores: Ranks,
+    testbed_cores: Ranks,
+    machine_cores: Ranks,
+    steal_cores: Ranks,
     /// The highest completion p99 of the phase's seconds.
     worst_second_p99_ms: f64,
     /// Verified by one node.
-    signatures_per_second: Rates,
+    signatures_per_second: Ranks,
     #[serde(flatten)]
     latency: Latency,
+    /// Over the subscribers of the honest nodes, their own outages included.
+    subscriber_p99_ms: Ranks,
+    /// The node of the subscriber with the highest p99.
+    slowest_node: usize,
+    stages: Vec<StageReport>,
+    machine_time: Vec<ActivityReport>,
 }
 
 impl Report {
-    pub(crate) fn new(workload: &Workload, records: &[HostRecord]) -> Self {
+    pub(crate) fn new(
+        workload: &Workload,
+        records: &[HostRecord],
+        lag_records: &[LagRecord],
+    ) -> Self {
         let scenario = &workload.scenario;
         let downtimes = list_downtimes(scenario, records);
         let verdict =
@@ -146,7 +167,8 @@ impl Report {
         let payload_bytes = completed_count * scenario.load.compute_mean_payload_bytes();
         let mut report = Self {
             passed: false,
-            phases: list_phases(scenario, &verdict, &nodes, &hosts),
+            limit: LimitReport::new(scenario, &count_sent_messages(workload, records), lag_records),
+            phases: list_phases(scenario, &verdict, records, &nodes, &hosts),
             violation_count: verdict.violation_count,
             violation_counts: verdict.violation_counts,
             violations: verdict.violations,
@@ -227,6 +249,15 @@ fn judge_records(workload: &Workload, records: &[HostRecord], outages: Vec<Outag
     judge_history(plan, &publishers, &subscribers, &options)
 }
 
+/// Indexed by the publishers' home node.
+fn count_sent_messages(workload: &Workload, records: &[HostRecord]) -> Vec<u64> {
+    let mut counts = vec![0; workload.scenario.topology.node_count];
+    for summary in records.iter().flat_map(|record| &record.clients.publishers) {
+        counts[workload.checker_plan.get_home_node(summary.producer)] += summary.offered_count;
+    }
+    counts
+}
+
 fn list_errors(records: &[HostRecord]) -> Vec<String> {
     let describe_error = |record: &HostRecord| match records.len() {
         1 => record.describe_error(),
@@ -238,28 +269,48 @@ fn list_errors(records: &[HostRecord]) -> Vec<String> {
 fn list_phases(
     scenario: &Scenario,
     verdict: &Verdict,
+    records: &[HostRecord],
     nodes: &[NodeReport],
     hosts: &[HostReport],
 ) -> Vec<PhaseReport> {
+    let stage_events = (records.iter().flat_map(|record| &record.nodes))
+        .filter(|&(&node, _)| scenario.is_honest(node))
+        .map(|(&node, record)| (node, &record.stage_events[..]))
+        .collect();
     let phases = scenario.load.iter_phases().zip(&verdict.phases).enumerate();
-    let phases = phases.map(|(index, ((start, phase), period))| PhaseReport {
-        start_seconds: start.as_secs_f64(),
-        end_seconds: (start + phase.duration).as_secs_f64(),
-        rate_per_second: phase.rate,
-        offered_per_second: period.offered_per_second,
-        completed_per_second: period.completed_per_second,
-        node_cores: nodes.iter().map(|node| node.cores_by_phase[index]).collect(),
-        testbed_cores: hosts.iter().map(|host| host.testbed_cores_by_phase[index]).collect(),
-        machine_cores: hosts.iter().map(|host| host.machine_cores_by_phase[index]).collect(),
-        steal_cores: hosts.iter().map(|host| host.steal_cores_by_phase[index]).collect(),
-        worst_second_p99_ms: (verdict.windows.iter().skip(start.as_secs() as usize))
-            .take(phase.duration.as_secs().max(1) as usize)
-            .fold(0.0, |worst_ms, window| window.completion.p99_ms.max(worst_ms)),
-        signatures_per_second: nodes
-            .iter()
-            .map(|node| node.signatures_per_second_by_phase[index])
-            .collect(),
-        latency: Latency::new(period.completion, period.receipt),
+    let phases = phases.map(|(index, ((start, phase), period))| {
+        let p99s_ms: Vec<_> = (verdict.subscribers.iter())
+            .filter_map(|latency| {
+                let node = nodes.iter().find(|node| node.node == latency.subscriber as usize)?;
+                Some((latency.phases[index].p99_ms, node))
+            })
+            .collect();
+        let slowest = p99s_ms.iter().max_by(|left, right| left.0.total_cmp(&right.0));
+        let (slowest_node, slowest_host) = slowest.map_or((0, 0), |(_, it)| (it.node, it.host));
+        let period_ms = start.as_secs_f64() * 1e3..(start + phase.duration).as_secs_f64() * 1e3;
+        PhaseReport {
+            start_seconds: start.as_secs_f64(),
+            end_seconds: (start + phase.duration).as_secs_f64(),
+            rate_per_second: phase.rate,
+            offered_per_second: period.offered_per_second,
+            completed_per_second: period.completed_per_second,
+            node_cores: nodes.iter().map(|node| node.cores_by_phase[index]).collect(),
+            testbed_cores: hosts.iter().map(|host| host.testbed_cores_by_phase[index]).collect(),
+            machine_cores: hosts.iter().map(|host| host.machine_cores_by_phase[index]).collect(),
+            steal_cores: hosts.iter().map(|host| host.steal_cores_by_phase[index]).collect(),
+            worst_second_p99_ms: (verdict.windows.iter().skip(start.as_secs() as usize))
+                .take(phase.duration.as_secs().max(1) as usize)
+                .fold(0.0, |worst_ms, window| window.completion.p99_ms.max(worst_ms)),
+            signatures_per_second: nodes
+                .iter()
+                .map(|node| node.signatures_per_second_by_phase[index])
+                .collect(),
+            latency: Latency::new(period.completion, period.receipt),
+            subscriber_p99_ms: p99s_ms.iter().map(|&(p99_ms, _)| p99_ms).collect(),
+            slowest_node,
+            stages: list_stages(&stage_events, period_ms),
+            machine_time: list_activities(hosts, nodes, slowest_host, index),
+        }
     });
     phases.collect()
 }

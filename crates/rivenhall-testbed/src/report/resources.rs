@@ -1,13 +1,13 @@
 //! The resource usage of each node and each machine, by load phase.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 
 use super::lag::Progress;
 use crate::{
     cluster::{NodeRecord, NodeSample},
-    host::HostRecord,
+    host::{HostRecord, HostSample},
     scenario::Scenario,
 };
 
@@ -18,6 +18,8 @@ pub(super) struct NodeReport {
     region: String,
     pub cpu_seconds: f64,
     pub cores_by_phase: Vec<f64>,
+    pub thread_cores_by_phase: BTreeMap<String, Vec<f64>>,
+    pub runnable_cores_by_phase: Vec<f64>,
     pub signatures_per_second_by_phase: Vec<f64>,
     pub peak_rss_bytes: u64,
     pub peak_disk_bytes: u64,
@@ -36,6 +38,9 @@ pub(super) struct HostReport {
     pub testbed_cpu_seconds: f64,
     pub testbed_cores_by_phase: Vec<f64>,
     pub machine_cores_by_phase: Vec<f64>,
+    pub interrupt_cores_by_phase: Vec<f64>,
+    pub disk_wait_cores_by_phase: Vec<f64>,
+    pub idle_cores_by_phase: Vec<f64>,
     pub steal_cores_by_phase: Vec<f64>,
     machine_cores_by_second: Vec<f32>,
     steal_cores_by_second: Vec<f32>,
@@ -70,14 +75,19 @@ impl NodeReport {
         let cpu_times = Readings(
             samples.map(|sample| (sample.time_seconds.into(), sample.cpu_seconds.into())).collect(),
         );
+        let compute_rates =
+            |readings: &[(f64, f64)]| Readings(readings.to_vec()).compute_rates_by_phase(scenario);
         Self {
             node,
             host,
             region: scenario.network.get_region_name(node).to_owned(),
             cpu_seconds: record.cpu_seconds,
             cores_by_phase: cpu_times.compute_rates_by_phase(scenario),
-            signatures_per_second_by_phase: Readings(record.signature_counts.clone())
-                .compute_rates_by_phase(scenario),
+            signatures_per_second_by_phase: compute_rates(&record.signature_counts),
+            thread_cores_by_phase: (record.thread_times.iter())
+                .map(|(name, readings)| (name.clone(), compute_rates(readings)))
+                .collect(),
+            runnable_cores_by_phase: compute_rates(&record.runnable_times),
             peak_rss_bytes: record.peak_rss_bytes,
             peak_disk_bytes: record.peak_disk_bytes,
             disk_budget_bytes: record.disk_budget_bytes,
@@ -90,12 +100,13 @@ impl NodeReport {
 
 impl HostReport {
     pub(super) fn new(record: &HostRecord, scenario: &Scenario) -> Self {
-        let [mut testbed, mut machine, mut steal] = [(); 3].map(|()| Readings(Vec::new()));
-        for sample in &record.samples {
-            testbed.0.push((sample.time_seconds, sample.testbed_cpu_seconds));
-            machine.0.push((sample.time_seconds, sample.machine.cpu_seconds));
-            steal.0.push((sample.time_seconds, sample.machine.steal_seconds));
-        }
+        let list_readings = |get_total: fn(&HostSample) -> f64| {
+            Readings(record.samples.iter().map(|it| (it.time_seconds, get_total(it))).collect())
+        };
+        let compute_rates = |get_total| list_readings(get_total).compute_rates_by_phase(scenario);
+        let testbed = list_readings(|sample| sample.testbed_cpu_seconds);
+        let machine = list_readings(|sample| sample.machine.cpu_seconds);
+        let steal = list_readings(|sample| sample.machine.steal_seconds);
         Self {
             host: record.host,
             clock_offset_ms: record.clock_offset_us as f64 / 1e3,
@@ -103,6 +114,9 @@ impl HostReport {
             testbed_cpu_seconds: testbed.compute_increase(0.0..f64::INFINITY),
             testbed_cores_by_phase: testbed.compute_rates_by_phase(scenario),
             machine_cores_by_phase: machine.compute_rates_by_phase(scenario),
+            interrupt_cores_by_phase: compute_rates(|sample| sample.machine.interrupt_seconds),
+            disk_wait_cores_by_phase: compute_rates(|sample| sample.machine.disk_wait_seconds),
+            idle_cores_by_phase: compute_rates(|sample| sample.machine.idle_seconds),
             steal_cores_by_phase: steal.compute_rates_by_phase(scenario),
             machine_cores_by_second: machine.compute_rates_by_second(scenario),
             steal_cores_by_second: steal.compute_rates_by_second(scenario),
@@ -134,23 +148,6 @@ impl Readings {
             if overlap > 0.0 { (after - before).max(0.0) * overlap / (end - start) } else { 0.0 }
         });
         increases.sum()
-    }
-}
-
-/// The median and the maximum over nodes or machines.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub(super) struct Rates {
-    pub median: f64,
-    pub max: f64,
-}
-
-impl FromIterator<f64> for Rates {
-    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
-        let mut values = Vec::from_iter(values);
-        values.sort_unstable_by(f64::total_cmp);
-        let [median, max] =
-            [values.get(values.len() / 2), values.last()].map(|value| *value.unwrap_or(&0.0));
-        Self { median, max }
     }
 }
 

@@ -5,11 +5,16 @@ use std::fmt::{self, Formatter};
 
 use bytesize::ByteSize;
 
-use super::{Latency, PhaseReport, Report, resources::Rates};
+use super::{Latency, PhaseReport, Report, ranks::Ranks, time_tables::write_time_tables};
 use crate::checker::Percentiles;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let count_milliseconds =
+            |it: &&PhaseReport| ((it.end_seconds - it.start_seconds) * 1e3) as u64;
+        if let Some(longest_phase) = self.phases.iter().max_by_key(count_milliseconds) {
+            write_time_tables(formatter, longest_phase, &self.limit)?;
+        }
         for violation in &self.violations {
             writeln!(formatter, "violation   {violation}")?;
         }
@@ -54,11 +59,9 @@ impl fmt::Display for Report {
 impl Report {
     fn write_slowest_subscriber(&self, formatter: &mut Formatter<'_>, index: usize) -> fmt::Result {
         let phase = &self.phases[index];
-        // Both lists begin with the honest nodes, in the same order.
-        let latencies_ms = self.subscribers.iter().map(|latency| latency.phases[index].p99_ms);
-        let slowest =
-            latencies_ms.zip(&self.nodes).max_by(|left, right| left.0.total_cmp(&right.0));
-        let Some((p99_ms, node)) = slowest else { return Ok(()) };
+        let slowest = self.nodes.iter().find(|node| node.node == phase.slowest_node);
+        let Some(node) = slowest else { return Ok(()) };
+        let p99_ms = phase.subscriber_p99_ms.max;
         let find_maximum = |lags_ms: &[u64]| {
             let lags_ms = lags_ms.iter().take(phase.end_seconds as usize + 1);
             *lags_ms.skip(phase.start_seconds as usize + 1).max().unwrap_or(&0)
@@ -176,7 +179,7 @@ impl fmt::Display for PhaseReport {
     }
 }
 
-impl fmt::Display for Rates {
+impl fmt::Display for Ranks {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:.2} (max {:.2})", self.median, self.max)
     }
