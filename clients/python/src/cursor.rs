@@ -28,7 +28,7 @@ impl Cursor {
 
     /// A cursor of another committee would silently skip messages.
     pub(crate) fn get_checked(&self, committee: &Committee) -> PyResult<&client::Cursor> {
-        if self.committee.digest() != committee.digest() {
+        if self.committee.genesis_digest() != committee.genesis_digest() {
             let rule = "it belongs to another committee";
             return Err(convert_error(client::InvalidInput::new("cursor", self.__str__(), rule)));
         }

@@ -152,7 +152,7 @@ impl Connector {
     ) -> Result<(GrpcClient, InputMonitor), ConnectError> {
         let channel = self.open_monitored_channel(endpoint).await?;
         let monitor = channel.monitor.clone();
-        let digest = self.committee.digest().to_string().parse().expect("hex is ASCII");
+        let digest = self.committee.genesis_digest().to_string().parse().expect("hex is ASCII");
         let client =
             BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
                 .max_decoding_message_size(transport::get_max_request_bytes(&self.committee));

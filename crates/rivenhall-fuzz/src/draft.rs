@@ -206,7 +206,7 @@ impl Signer {
     /// Without the key, `proof` stays as it is.
     fn sign_proof(self, proof: &mut AckProof, chain: NodeId) {
         let tips = vec![proof.tip; COMMITTEE.size()];
-        let progress = Progress { delivered: Vec::new(), released: Vec::new() };
+        let progress = Progress { delivered: Default::default(), released: Default::default() };
         if let Some(ack) = self.sign_ack(get_value(&proof.statement), tips, progress) {
             *proof = ack.prove_tip(chain);
         }

@@ -78,7 +78,7 @@ pub(crate) fn read_outline_file(input: &[u8]) -> Option<()> {
 
 fn attest_snapshot(node: &Node) -> Option<()> {
     let position = node.replica.durable_state().get_position();
-    let after = position.iter().map(|height| Height(height.0 / 3)).collect();
+    let after = position.values().map(|height| Height(height.0 / 3)).collect();
     let parts = [
         SnapshotPart::Headers,
         SnapshotPart::Producers { offset: 0 },

@@ -157,7 +157,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),
         request_chunk(SnapshotPart::Producers { offset: 0 }),
-        request_chunk(SnapshotPart::Outlines { after: vec![Height(0); COMMITTEE.size()] }),
+        request_chunk(SnapshotPart::Outlines { after: Position::zeroed(COMMITTEE.size()) }),
     ]
     .into_iter()
 }

@@ -82,7 +82,7 @@ impl Node {
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
         let Identity { committee, regions, signing_key, trust } = identity;
-        let (committee_digest, trust) = (committee.digest(), SharedTrust::new(trust));
+        let (committee_digest, trust) = (committee.genesis_digest(), SharedTrust::new(trust));
         let ports = Ports::bind(listen, ConnectionLimits::from_process_limit(committee.size())?)?;
         let peer_socket = ports.peer.get_socket().expect("it has just been bound");
 

@@ -82,7 +82,7 @@ impl Reloader {
         }
         let identity = tokio::task::spawn_blocking(move || check_config(&config));
         let identity = identity.await.map_err(|_| NodeError::Panicked("reload"))??;
-        let (actual, expected) = (identity.committee.digest(), self.committee_digest);
+        let (actual, expected) = (identity.committee.genesis_digest(), self.committee_digest);
         if actual != expected {
             let reason = format!(
                 "its digest is {actual}, but the node runs with {expected}; signing keys, firms \

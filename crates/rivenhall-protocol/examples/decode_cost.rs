@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rivenhall_protocol::{
     Ack, BatchBuilder, Committee, Digest, HeaderFields, Height, Limits, Member, Message, NodeId,
-    PeerMessage, Progress, SigningKey, Tip, UnverifiedMessage, encode_ack, encode_batch,
+    PeerMessage, Position, Progress, SigningKey, Tip, UnverifiedMessage, encode_ack, encode_batch,
 };
 
 const NODE_COUNT: usize = 64;
@@ -20,7 +20,7 @@ fn create_key(node: NodeId) -> SigningKey {
 
 fn create_ack(committee: &Committee, signer: NodeId, counter: u64) -> Bytes {
     let tips = vec![Tip { height: HEIGHT, digest: Digest([1; 32]), ..Tip::default() }; NODE_COUNT];
-    let heights = vec![HEIGHT; NODE_COUNT];
+    let heights = Position::from([HEIGHT; NODE_COUNT]);
     let progress = Progress { delivered: heights.clone(), released: heights };
     let key = create_key(signer);
     encode_ack(&Ack::sign(signer, counter, Default::default(), tips, progress, committee, &key))
@@ -35,7 +35,7 @@ fn create_batch(committee: &Committee, payload_sizes: &[usize], first_number: u6
         let message = Message { producer, producer_sequence, subject, requires, payload };
         builder.push(committee.firm_name(sender), &message);
     }
-    let fields = HeaderFields::new_child(committee, sender, None, vec![Height(0); NODE_COUNT]);
+    let fields = HeaderFields::new_child(committee, sender, None, Position::zeroed(NODE_COUNT));
     let batch = builder.sign(fields, committee, &create_key(sender));
     encode_batch(&batch.header, &batch.body).to_frame()
 }

@@ -41,7 +41,7 @@ impl Observer {
         expiry_unix_ms: u64,
         create_name: impl Fn(u64) -> String,
     ) {
-        let (committee, heights) = (&self.committee, vec![Height(0); NODE_COUNT.into()]);
+        let (committee, heights) = (&self.committee, Position::zeroed(NODE_COUNT.into()));
         let mut messages = Vec::new();
         for sender in committee.node_ids().step_by(2) {
             let mut builder = BatchBuilder::default();
@@ -92,7 +92,7 @@ impl Observer {
         }
         self.busy_time += start.elapsed();
         self.message_count += u32::from(NODE_COUNT / 2) * MESSAGES_PER_BATCH as u32;
-        assert_eq!(self.replica.durable_state().get_position()[0], tips[0].height);
+        assert_eq!(self.replica.durable_state().get_position()[NodeId(0)], tips[0].height);
     }
 
     fn print_report(&mut self, label: &str) {

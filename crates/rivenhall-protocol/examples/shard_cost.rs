@@ -4,8 +4,8 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
-    Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Height, Limits, Member,
-    Message, NodeId, PeerMessage, Progress, Protection, Range, Rebuild, SigningKey, Tip,
+    Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Limits, Member, Message,
+    NodeId, PeerMessage, Position, Progress, Protection, Range, Rebuild, SigningKey, Tip,
     encode_range, encode_shard,
 };
 
@@ -17,7 +17,7 @@ fn create_key(node: NodeId) -> SigningKey {
 }
 
 fn create_range(committee: &Committee, messages_per_batch: u64) -> Range {
-    let (heights, payload) = (vec![Height(0); committee.size()], [7; 2048]);
+    let (heights, payload) = (Position::zeroed(committee.size()), [7; 2048]);
     let mut batches = Vec::<Batch>::new();
     while batches.last().is_none_or(|batch| !batch.header.range.is_last) {
         let parent = batches.last().map(|batch| &*batch.header);

@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 mod crypto;
+mod membership;
 mod replica;
 mod state;
 mod types;
@@ -16,6 +17,9 @@ mod wire;
 
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
+pub use membership::committee::{Committee, CommitteeError, Member};
+pub use membership::history::CommitteeHistory;
+pub use membership::limits::Limits;
 pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
     Staleness, StatusView, format_nodes,
@@ -28,7 +32,7 @@ pub use state::{ConfirmedCursor, DurableState, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, Progress, ReleaseProof, VerifiedAck};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use types::certificate::{Certificate, VerifiedCertificate};
-pub use types::committee::{Committee, CommitteeError, Limits, Member};
+pub use types::chain_vector::{ChainValue, ChainVector, Position};
 pub use types::consumer::{
     CommitId, ConsumerCursors, ConsumerError, ConsumerName, ConsumerState, MAX_CONSUMERS,
     ReleaseBlocker,
@@ -44,7 +48,7 @@ pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence}
 pub use types::incarnation::{Announcement, Knowledge, SignedAnnouncement};
 pub use types::maintenance::{
     ArchiveStatus, DiskUsage, HeldSpace, Holder, MaintenanceReport, MaintenanceRequest,
-    PeerRelease, RetentionStatus, ShareUsage, covers_heights,
+    PeerRelease, RetentionStatus, ShareUsage,
 };
 pub use types::message::{
     MAX_PRODUCER_SEQUENCE, MAX_REQUIREMENTS, Message, RawMessage, RawRequirement,
@@ -57,7 +61,6 @@ pub use types::output::{
     ClientId, Comparison, DisseminationStatus, FetchResponse, MemberStatus, Outgoing, Output,
     Phase, Receipt, Refusal, RefusalReason, SessionEvent, SessionId, Status,
 };
-pub use types::position;
 pub use types::query::{Answer, Query};
 pub use types::range::{
     Protection, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,

@@ -130,11 +130,11 @@ fn run_store(
         }
         commit_samples.push(read_cpu_seconds() - start_cpu_s);
 
-        let released = state.released_heights().to_vec();
+        let released = state.released_heights().clone();
         let mut request = MaintenanceRequest {
             now: index * MAINTENANCE_INTERVAL,
             last_index: state.last_index(),
-            stable: if is_member_absent { Vec::new() } else { released.clone() },
+            stable: if is_member_absent { Default::default() } else { released.clone() },
             quorum_delivered: released.clone(),
             correctable: released.clone(),
             horizon: released.clone(),

@@ -47,7 +47,7 @@ pub(crate) fn build_backlog(world: &mut World) {
 /// Whether every other node has retired a range of `chain` that `absent` has not delivered.
 fn is_behind_all_floors(world: &World, absent: NodeId, chain: NodeId) -> bool {
     // It may also have stored the producer's window of two batches.
-    let mut height = world.machines[absent.index()].log.delivered[chain.index()] + 2;
+    let mut height = world.machines[absent.index()].log.delivered[chain] + 2;
     let mut headers = std::iter::from_fn(|| {
         height = height.next();
         Some(world.history.get_delivered(chain, height)?.header())

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use rivenhall_protocol::{
-    Ack, Announcement, Header, Height, PeerMessage, Record, RecoveryMessage, RecoveryRecord, Tip,
+    Ack, Announcement, Header, PeerMessage, Position, Record, RecoveryMessage, RecoveryRecord, Tip,
     VerifiedCertificate,
 };
 
@@ -49,8 +49,8 @@ pub(crate) fn describe_batch(header: &Header) -> String {
     format!("batch {sender}/{tip} ({count} messages, dependencies {dependencies})")
 }
 
-pub(crate) fn describe_heights(heights: &[Height]) -> String {
-    format!("{:?}", Vec::from_iter(heights.iter().map(|height| height.0)))
+pub(crate) fn describe_heights(heights: &Position) -> String {
+    format!("{:?}", Vec::from_iter(heights.values().map(|height| height.0)))
 }
 
 /// `HEIGHT.ROUND#DIGEST`

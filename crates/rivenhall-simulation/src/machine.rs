@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Committee, DurableState, Height, LogIndex, NodeId, Replica};
+use rivenhall_protocol::{Committee, DurableState, LogIndex, NodeId, Position, Replica};
 use rivenhall_storage::{
     Maintainer, MemoryFileSystem, StorageError, StoreReader, StoreWriter, format_store, open_store,
     prepare_store,
@@ -47,7 +47,7 @@ pub(crate) struct Machine {
     /// Set until the node has completed its recovery.
     pub(crate) disk_loss: Option<DiskLoss>,
     /// G2: what it had delivered before a disk loss, until it has that again, whole or as shards.
-    pub(crate) lost_heights: Option<Vec<Height>>,
+    pub(crate) lost_heights: Option<Position>,
     /// Whether a bit of its disk or an object of its archive has ever been damaged.
     pub(crate) is_damaged: bool,
     /// Whether the next process runs with `--rejoin`.

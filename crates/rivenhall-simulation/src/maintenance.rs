@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{MaintenanceRequest, covers_heights};
+use rivenhall_protocol::MaintenanceRequest;
 use rivenhall_storage::FileSystem;
 
 use crate::process::ProcessId;
@@ -47,7 +47,7 @@ fn run_step(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     world.coverage.add_events("G1: records carried", count_missing(".carry", &files, &old_files));
     let machine = &mut world.machines[id.machine];
     if machine.disk_loss.is_none() && report.missing_ranges.is_empty() {
-        machine.lost_heights.take_if(|lost| covers_heights(&request.released, lost));
+        machine.lost_heights.take_if(|lost| lost.is_within(&request.released));
     }
     world
         .coverage

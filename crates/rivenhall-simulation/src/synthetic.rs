@@ -149,12 +149,18 @@ impl SyntheticLoad {
                 let delivered: Vec<_> = (0..node_count)
                     .map(|it| find_tip(it, delivery_delays_us[node % regions.count()][it]).height)
                     .collect();
-                let progress =
-                    Progress { delivered: delivered.clone(), released: delivered.clone() };
+                let progress = Progress {
+                    delivered: delivered.clone().into(),
+                    released: delivered.clone().into(),
+                };
                 let (knowledge, tips) = (Knowledge::default(), tips.collect());
                 let ack = Ack::sign(peer, round + 1, knowledge, tips, progress, committee, key);
-                let fields =
-                    HeaderFields::new_child(committee, peer, parents[node].as_ref(), delivered);
+                let fields = HeaderFields::new_child(
+                    committee,
+                    peer,
+                    parents[node].as_ref(),
+                    delivered.into(),
+                );
                 let skewed_count = (first_count / node as f64).round() as u64;
                 let message_count = if self.skewed { skewed_count } else { message_count };
                 let batch = sign_batch(fields, message_count as usize, committee, key);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{ConfirmedCursor, Height, LogIndex, covers_heights};
+use rivenhall_protocol::{ConfirmedCursor, LogIndex, Position};
 
 use crate::identity::Salt;
 use crate::index::{IndexEntry, SegmentIndex};
@@ -83,9 +83,8 @@ impl Catalog {
     }
 
     /// The end of the last sealed segment within `heights`, or else of the deleted segments.
-    pub(crate) fn find_progress_within(&self, heights: &[Height]) -> &LogProgress {
-        let count =
-            self.sealed.partition_point(|it| covers_heights(heights, &it.progress.to_heights()));
+    pub(crate) fn find_progress_within(&self, heights: &Position) -> &LogProgress {
+        let count = self.sealed.partition_point(|it| it.progress.to_heights().is_within(heights));
         self.sealed[..count].last().map_or(&self.manifest.deleted, |it| &it.progress)
     }
 

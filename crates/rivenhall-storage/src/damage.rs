@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    BatchId, Committee, Delivery, Encoded, Height, Patch, RangeId, Record, Refetched,
+    BatchId, Committee, Delivery, Encoded, Patch, Position, RangeId, Record, Refetched,
 };
 
 use crate::directory::{Directory, FileName};
@@ -83,11 +83,9 @@ impl DamageQueue {
     }
 
     /// Whether a batch above `floor` and up to `heights` may still get its patch.
-    pub(crate) fn is_fetching_between(&self, floor: &[Height], heights: &[Height]) -> bool {
+    pub(crate) fn is_fetching_between(&self, floor: &Position, heights: &Position) -> bool {
         self.0.lock().entries.iter().any(|Entry { id, has_failed, .. }| {
-            !has_failed
-                && id.height > floor[id.chain.index()]
-                && Some(&id.height) <= heights.get(id.chain.index())
+            !has_failed && id.height > floor[id.chain] && id.height <= heights[id.chain]
         })
     }
 

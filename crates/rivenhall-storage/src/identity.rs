@@ -25,7 +25,7 @@ impl Identity {
     pub(crate) const ENCODED_BYTES: u64 = PREFIX_BYTES + 32 + 2 + 32;
 
     pub(crate) fn new(committee: &Committee, node: NodeId, salt: Salt) -> Self {
-        Self { committee_digest: committee.digest().0, node: node.0, salt }
+        Self { committee_digest: committee.genesis_digest().0, node: node.0, salt }
     }
 
     pub(crate) fn node(&self) -> NodeId {
@@ -105,7 +105,7 @@ impl Identity {
         node: NodeId,
     ) -> Result<()> {
         let path = directory.get_path();
-        let (stored, expected) = (Digest(self.committee_digest), committee.digest());
+        let (stored, expected) = (Digest(self.committee_digest), committee.genesis_digest());
         if stored != expected {
             return Err(StorageError::WrongCommittee { path, stored, expected });
         }

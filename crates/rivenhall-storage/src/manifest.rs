@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, Height, LogIndex, NodeId, PeerRelease};
+use rivenhall_protocol::{Delivery, LogIndex, NodeId, PeerRelease, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName};
@@ -26,7 +26,7 @@ pub(crate) struct Manifest {
     /// The progress at the end of the retired segments. Every later delivery is readable.
     pub(crate) retired: LogProgress,
     /// G1. A restarted node could not learn this again from a peer that is down.
-    pub(crate) stable: Vec<Height>,
+    pub(crate) stable: Position,
     /// G5: by node. A peer that loses its disk can learn only from others what it has released.
     pub(crate) peer_releases: Vec<PeerRelease>,
     /// The records of deleted segments that are still referenced.

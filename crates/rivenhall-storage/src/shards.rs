@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
-use rivenhall_protocol::{Batch, Committee, Height, Protection, RangeId, RangeProof, Shard};
+use rivenhall_protocol::{
+    Batch, Committee, Height, Position, Protection, RangeId, RangeProof, Shard,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Directory, FileName, NamedFile};
@@ -40,11 +42,11 @@ impl EncodedShard {
     pub(crate) fn new(
         batches: &[Batch],
         proof: &RangeProof,
-        correctable: &[Height],
+        correctable: &Position,
         store: &Store,
     ) -> Self {
         let last = &proof.certificate.headers[0];
-        let is_correctable = correctable.get(last.sender.index()) >= Some(&last.height);
+        let is_correctable = correctable[last.sender] >= last.height;
         let protection =
             if is_correctable { Protection::Correction } else { Protection::MerklePath };
         let shard =
@@ -81,7 +83,7 @@ struct Table {
     /// Whether a shard has been found damaged since [`ShardFiles::take_damage_flag`].
     has_new_damage: bool,
     /// No file was stable at these heights, and the table has not changed since.
-    searched_heights: Vec<Height>,
+    searched_heights: Option<Position>,
 }
 
 impl Table {
@@ -95,13 +97,13 @@ impl Table {
         }
         self.files.insert(file_number, entries.iter().map(|entry| entry.id).collect());
         self.next_file_number = file_number + 1;
-        self.searched_heights.clear();
+        self.searched_heights = None;
     }
 
     fn remove_location(&mut self, id: RangeId) {
         if let Some(location) = self.locations.remove(&id) {
             self.chain_bytes[id.chain.index()] -= u64::from(location.entry.size_bytes);
-            self.searched_heights.clear();
+            self.searched_heights = None;
         }
     }
 
@@ -241,17 +243,17 @@ impl ShardFiles {
     }
 
     /// The first `max_count` files without an intact shard of an unstable range.
-    pub(crate) fn list_stable_files(&self, stable: &[Height], max_count: usize) -> Vec<u64> {
+    pub(crate) fn list_stable_files(&self, stable: &Position, max_count: usize) -> Vec<u64> {
         let mut table = self.table.write();
-        if table.searched_heights == stable {
+        if table.searched_heights.as_ref() == Some(stable) {
             return Vec::new();
         }
-        let is_stable = |entry: ShardEntry| entry.last_height <= stable[entry.id.chain.index()];
+        let is_stable = |entry: ShardEntry| entry.last_height <= stable[entry.id.chain];
         let is_stable_file = |&number: &u64| table.list_entries(number).all(is_stable);
         let numbers =
             Vec::from_iter(table.files.keys().copied().filter(is_stable_file).take(max_count));
         if numbers.is_empty() {
-            table.searched_heights = stable.to_vec();
+            table.searched_heights = Some(stable.clone());
         }
         numbers
     }

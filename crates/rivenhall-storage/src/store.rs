@@ -248,5 +248,5 @@ fn estimate_batch_bytes(batch: &VerifiedBatch) -> usize {
 fn estimate_raw_batch_bytes(batch: &Batch) -> usize {
     /// The header's fixed fields, the signature, the summary and the cache entry.
     const FIXED_BYTES: usize = 768;
-    FIXED_BYTES + size_of_val(&batch.header.dependencies[..]) + batch.body.len()
+    FIXED_BYTES + size_of_val(batch.header.dependencies.as_slice()) + batch.body.len()
 }

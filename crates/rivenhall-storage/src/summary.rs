@@ -5,7 +5,8 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Delivery, Height, LogIndex, MessageId, NodeId, ProducerKey, Sequence,
+    Committee, Cursor, Delivery, Height, LogIndex, MessageId, NodeId, Position, ProducerKey,
+    Sequence,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +126,7 @@ impl LogProgress {
         size_of_val(&self.chains[..]) + size_of_val(&self.snapshot_cursor[..])
     }
 
-    pub(crate) fn to_position(&self, committee: &Committee) -> Vec<Height> {
+    pub(crate) fn to_position(&self, committee: &Committee) -> Position {
         committee.node_ids().map(|chain| self.get_chain(chain).height).collect()
     }
 
@@ -146,7 +147,7 @@ impl LogProgress {
     }
 
     /// Chains without a delivery may be missing at the end.
-    pub(crate) fn to_heights(&self) -> Vec<Height> {
+    pub(crate) fn to_heights(&self) -> Position {
         self.chains.iter().map(|chain| chain.height).collect()
     }
 

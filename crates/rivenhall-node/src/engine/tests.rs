@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Ack, BatchBuilder, Committee, Cursor, Fetch, FetchKind, HeaderFields, Height, Limits, Member,
-    Message, MessageId, NodeId, PeerMessage, ProducerName, Progress, RecoveryMessage, Refusal,
-    RefusalReason, Settings, SigningKey, Status, SubmissionBuilder, Tip, encode_ack, encode_batch,
+    Message, MessageId, NodeId, PeerMessage, Position, ProducerName, Progress, RecoveryMessage,
+    Refusal, RefusalReason, Settings, SigningKey, Status, SubmissionBuilder, Tip, encode_ack,
+    encode_batch,
 };
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StoreOptions, format_store, open_store,
@@ -106,7 +107,7 @@ impl Fixture {
                 },
             );
         }
-        let heights = vec![Height(0); 4];
+        let heights = Position::zeroed(4);
         let fields = HeaderFields::new_child(committee, NodeId(1), None, heights.clone());
         let batch = builder.sign(fields, committee, &SigningKey::from_seed([1; 32]));
         let tips = vec![Tip::default(), batch.header.tip(), Tip::default(), Tip::default()];
@@ -190,7 +191,7 @@ async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
                 &fixture.committee,
                 peer,
                 parent.as_ref(),
-                vec![Height(0); 4],
+                Position::zeroed(4),
             );
             let batch = builder.sign(
                 fields,

@@ -222,7 +222,7 @@ impl Router {
     /// Rejects a call that names another committee. Its cursors and message IDs would silently
     /// refer to other messages.
     fn check_committee(&self, headers: &HeaderMap) -> Result<(), Status> {
-        let digest = self.service.committee.digest().to_string();
+        let digest = self.service.committee.genesis_digest().to_string();
         match headers.get(COMMITTEE_DIGEST_KEY).map(|value| value.as_bytes()) {
             Some(value) if !value.eq_ignore_ascii_case(digest.as_bytes()) => {
                 let rule = format!(

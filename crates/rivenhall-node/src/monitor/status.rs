@@ -42,7 +42,7 @@ impl Monitor {
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            committee_digest: committee.digest().0.to_vec().into(),
+            committee_digest: committee.genesis_digest().0.to_vec().into(),
             committee_size: committee.size() as u32,
             quorum: committee.quorum() as u32,
             quorum_slack: available_count as i32 - committee.quorum() as i32,
@@ -199,7 +199,7 @@ fn encode_retention(
         repaired_batch_count: status.damage.repaired_count,
         scrub_pass_count: status.damage.scrub_pass_count,
         archive: status.archive.as_ref().map(|archive| proto::ArchiveStatus {
-            batch_count: archive.heights.iter().map(|height| height.0).sum(),
+            batch_count: archive.heights.values().map(|height| height.0).sum(),
             chunk_count: archive.chunk_count,
             owner: archive.is_owner == Some(true),
             error: archive.error.clone(),

@@ -104,7 +104,7 @@ fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), Co
     if hello.wire_version != WIRE_VERSION {
         return Err(ConnectionError::WireVersion(hello.wire_version));
     }
-    let expected = config.committee.digest();
+    let expected = config.committee.genesis_digest();
     if hello.committee_digest != expected {
         return Err(ConnectionError::Committee { actual: hello.committee_digest, expected });
     }
@@ -112,8 +112,11 @@ fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), Co
 }
 
 async fn write_hello(stream: &mut PeerStream, config: &TransportConfig) -> io::Result<()> {
-    let fields: [&[u8]; 3] =
-        [&WIRE_VERSION.to_be_bytes(), &config.committee.digest().0, &config.node.0.to_be_bytes()];
+    let fields: [&[u8]; 3] = [
+        &WIRE_VERSION.to_be_bytes(),
+        &config.committee.genesis_digest().0,
+        &config.node.0.to_be_bytes(),
+    ];
     stream.write_all(&fields.concat()).await?;
     stream.flush().await
 }

@@ -181,7 +181,7 @@ mod tests {
             keys.iter().map(|key| Member { firm: "firm".into(), public_key: key.public_key() });
         let committee = Committee::new(members.collect(), Default::default()).unwrap();
         let create_ack = |(signer, counter)| {
-            let progress = Progress { delivered: Vec::new(), released: Vec::new() };
+            let progress = Progress { delivered: Default::default(), released: Default::default() };
             let (signer, knowledge) = (NodeId(signer), Default::default());
             Ack::sign(signer, counter, knowledge, Vec::new(), progress, &committee, &keys[0])
         };

@@ -16,7 +16,7 @@ use crate::streams::{PublishCall, create_request, publish_all};
 /// The other peer's report lets the node fetch the certificate, but is no quorum.
 fn is_second_report(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Ack(ack)
-        if ack.signer() == NodeId(2) && ack.progress.delivered[0] > Height(1))
+        if ack.signer() == NodeId(2) && ack.progress.delivered[NodeId(0)] > Height(1))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -130,7 +130,7 @@ async fn client_of_another_committee_learns_both_digests() {
         client.publish(stream::pending()).await.unwrap_err(),
     ] {
         assert_eq!(status.code(), Code::FailedPrecondition);
-        assert_contains(status.message(), &committee.digest().to_string());
+        assert_contains(status.message(), &committee.genesis_digest().to_string());
         assert_contains(status.message(), &file.committee().unwrap().digest().to_string());
     }
 }
@@ -168,7 +168,7 @@ async fn client_with_default_grpc_settings_reads_the_status() {
         BroadcastServiceClient::new(endpoint.tls_config(config).unwrap().connect().await.unwrap());
 
     let status = client.get_status(GetStatusRequest::default()).await.unwrap().into_inner();
-    assert_eq!(status.committee_digest[..], committee.digest().0);
+    assert_eq!(status.committee_digest[..], committee.genesis_digest().0);
     assert_eq!((status.committee_size, status.quorum), (4, 3));
     assert!(status.ready && status.has_quorum && status.not_ready_reason.is_empty());
     assert_eq!(status.connected_peers, [1, 2]);

@@ -16,7 +16,7 @@ const MESSAGE_COUNT: u64 = 120;
 
 /// Replaces each part with a FIFO, which blocks its readers, and returns their paths.
 fn stall_parts(cluster: &Cluster, archive: &Path) -> Vec<PathBuf> {
-    let directory = archive.join(format!("{}/node-0/parts/0", cluster.committee.digest()));
+    let directory = archive.join(format!("{}/node-0/parts/0", cluster.committee.genesis_digest()));
     let paths = Vec::from_iter(directory.read_dir().unwrap().map(|entry| entry.unwrap().path()));
     for path in &paths {
         std::fs::remove_file(path).unwrap();

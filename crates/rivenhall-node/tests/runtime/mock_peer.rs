@@ -35,7 +35,12 @@ impl MockPeer {
     /// A peer that passes the handshake as `node`.
     pub(crate) fn new(cluster: &Cluster, node: u16) -> Self {
         let tls = cluster.load_config(node).tls;
-        Self { tls, wire_version: WIRE_VERSION, committee_digest: cluster.committee.digest(), node }
+        Self {
+            tls,
+            wire_version: WIRE_VERSION,
+            committee_digest: cluster.committee.genesis_digest(),
+            node,
+        }
     }
 
     /// Fails unless the tested node answers the hello and then a ping.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::verifier::verify_signatures;
 use crate::crypto::{Digest, Domain, Signature, SigningKey};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::PeerFault;
 use crate::types::ids::NodeId;
 use crate::wire::codec::{self, byte_string};

@@ -17,7 +17,7 @@ use sha2::{Digest as _, Sha512};
 
 use crate::crypto::signed::{Signable, Signed, build_signed_bytes};
 use crate::crypto::{Digest, PublicKey, Signature};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::NodeId;
 

@@ -118,7 +118,7 @@ fn list_possible_sources(
             || ack.is_some_and(|ack| {
                 !ack.statement.knowledge.is_vote(sender, ack.tips[sender.index()])
                     && ack.statement.version().0 >= state.get_incarnation(peer)
-                    && ack.progress.delivered[sender.index()] <= chain.delivered_height()
+                    && ack.progress.delivered[sender] <= chain.delivered_height()
             })
     };
     let own_node = (chain.certified_height() > chain.delivered_height()).then_some(state.node());
@@ -147,9 +147,12 @@ fn find_blocker(sender: NodeId, tally: &Tally, state: &DurableState) -> Option<B
         let exists = has_any_certificate || ack_count > committee.max_faulty();
         return exists.then_some(Blocker::Body);
     };
-    let dependency = (committee.node_ids().zip(batch.header.dependencies.iter()))
-        .find(|&(chain, &height)| height > state.get_chain(chain).delivered_height());
-    if let Some((chain, &height)) = dependency {
+    let dependency = batch
+        .header
+        .dependencies
+        .entries()
+        .find(|&(chain, height)| height > state.get_chain(chain).delivered_height());
+    if let Some((chain, height)) = dependency {
         return Some(Blocker::Dependency { chain, height });
     }
     let requirement = (batch.summary.requirements[batch.met_requirement_count..].iter())

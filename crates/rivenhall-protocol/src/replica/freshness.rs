@@ -12,6 +12,7 @@ use super::broadcast::tally::{Tally, select_height};
 use super::outbox::Outbox;
 use super::probes::Prober;
 use crate::state::DurableState;
+use crate::types::chain_vector::Position;
 use crate::{Committee, Height, LogIndex, NodeId, PeerMessage};
 
 /// Readiness and a subscriber's idle timeout wait for two ticks.
@@ -63,7 +64,7 @@ struct Connection {
 struct Check {
     started_at: Duration,
     /// Indexed by chain.
-    target: Vec<Height>,
+    target: Position,
     /// The end of the log when the target was delivered.
     reached_index: Option<LogIndex>,
 }
@@ -160,11 +161,12 @@ impl FreshnessTracker {
             return;
         }
         let check = self.check.get_or_insert_with(|| {
-            let target = vec![Height(u64::MAX); state.committee().size()];
+            let target = vec![Height(u64::MAX); state.committee().size()].into();
             Check { started_at: now, target, reached_index: None }
         });
         // A later report can refute a claim, or tell of a lost disk.
-        for (chain, target) in state.committee().node_ids().zip(&mut check.target) {
+        for chain in state.committee().node_ids() {
+            let target = &mut check.target[chain];
             let delivered = state.get_chain(chain).delivered_height();
             let claims = tally.get_claims(chain).delivered.iter();
             // Counting costs less than selecting, and shows that most chains need no target.
@@ -177,7 +179,7 @@ impl FreshnessTracker {
                 delivered
             };
         }
-        if state.delivered_heights().zip(&check.target).all(|(height, &target)| height >= target) {
+        if check.target.is_within(state.delivered_position()) {
             check.reached_index.get_or_insert(state.last_index());
         }
     }

@@ -50,11 +50,12 @@ use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::batch::VerifiedBatch;
+use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerState};
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
-use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::ids::{LogIndex, NodeId};
 use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
 use crate::types::output::{Outgoing, Output, Phase, SessionId};
@@ -443,7 +444,7 @@ impl Replica {
     /// G3: reports that the archive holds `heights`, which must be causally closed, such as the
     /// delivered heights at the end of a segment. It has no effect without
     /// [`Settings::has_archive`].
-    pub fn handle_archived(&mut self, heights: &[Height]) {
+    pub fn handle_archived(&mut self, heights: &Position) {
         holders::record_archived(heights, &mut self.state, &mut self.outbox);
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::outbox::Outbox;
 use crate::state::DurableState;
-use crate::types::position::is_within;
-use crate::{CheckRound, Committee, Height, LogIndex, NodeId, PeerMessage, Probe};
+use crate::types::chain_vector::Position;
+use crate::{CheckRound, Committee, LogIndex, NodeId, PeerMessage, Probe};
 
 /// Up to 128 nodes. At 1,000 nodes it is 4 s, unless a client waits for a probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -20,7 +20,7 @@ const CURRENT_AGE: Duration = Duration::from_secs(3);
 struct PeerResponses {
     /// The oldest and the newest response that this node has not caught up with, each with the time
     /// of its request.
-    pending: Vec<(Duration, Vec<Height>)>,
+    pending: Vec<(Duration, Position)>,
     confirmed_at: Option<Duration>,
     unix_ms: Option<u64>,
 }
@@ -39,7 +39,7 @@ pub(super) struct Prober {
     /// S2: otherwise this node may have lost deliveries, and needs `q` peers instead of `q-1`.
     pub(super) is_log_complete: bool,
     /// The delivered heights after a record, until that is durable.
-    sample: Option<(LogIndex, Vec<Height>)>,
+    sample: Option<(LogIndex, Position)>,
     pub(super) unix_ms: Option<u64>,
     /// This node has durably delivered all that `q-1` peers had delivered at this time.
     pub(super) confirmed_at: Option<Duration>,
@@ -98,7 +98,7 @@ impl Prober {
         }
         if let Some((_, position)) = self.sample.take_if(|it| outbox.is_readable(it.0)) {
             for PeerResponses { pending, confirmed_at, .. } in self.peers.values_mut() {
-                let reached = pending.iter().filter(|it| is_within(&it.1, &position));
+                let reached = pending.iter().filter(|it| it.1.is_within(&position));
                 *confirmed_at = reached.map(|it| it.0).max().max(*confirmed_at);
                 pending.retain(|it| Some(it.0) > *confirmed_at);
             }

@@ -3,6 +3,7 @@
 use super::Replica;
 use super::diagnosis::{MemberDiagnosis, ProducerProgress, diagnose_members};
 use super::freshness::Freshness;
+use crate::types::chain_vector::Position;
 use crate::types::counters::Counters;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::Holder;
@@ -148,7 +149,7 @@ impl<'a> StatusView<'a> {
         let Replica { state, snapshots, retention, pacer, .. } = self.0;
         let chains = state.committee().node_ids();
         let limits = chains.flat_map(|chain| state.list_limit_usage(chain, WARNING_PERCENT));
-        let floor = retention.report.snapshot_floor.as_deref().unwrap_or_default();
+        let floor = retention.report.snapshot_floor.as_ref().unwrap_or(Position::ZERO);
         let holders = state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
         (snapshots.list_warnings().chain(shards).chain(holders))

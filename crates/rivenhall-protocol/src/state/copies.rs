@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use crate::state::producers::Producers;
 use crate::state::record::DuplicateRun;
+use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::names::ProducerKey;
 use crate::types::outline::{History, Outline};
@@ -48,8 +49,8 @@ pub struct CopySearch {
     pub(crate) outline: Outline,
     /// Grouped by sibling.
     pub(crate) overlaps: Vec<Overlap>,
-    pub(crate) after: Vec<Height>,
-    pub(crate) until: Vec<Height>,
+    pub(crate) after: Position,
+    pub(crate) until: Position,
 }
 
 /// By producer, the lowest number that was inserted.
@@ -84,7 +85,7 @@ pub struct Copies {
 impl CopySearch {
     /// Equal for a search and its repetitions.
     pub fn to_key(&self) -> (LogIndex, Vec<Height>) {
-        (self.batch, self.until.clone())
+        (self.batch, self.until.as_slice().to_vec())
     }
 
     pub fn find_copies<H: History>(&self, history: &H) -> Result<Copies, H::Error> {

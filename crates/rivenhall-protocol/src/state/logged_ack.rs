@@ -8,9 +8,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::Signed;
+use crate::membership::committee::Committee;
 use crate::state::record::{Quorum, Record};
 use crate::types::ack::{AckProof, AckStatement, VerifiedAck};
-use crate::types::committee::Committee;
 use crate::types::error::PeerFault;
 use crate::types::header::Tip;
 use crate::types::ids::LogIndex;

@@ -25,8 +25,9 @@ use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
 use self::release::Release;
+use crate::membership::committee::Committee;
 use crate::types::certificate::VerifiedCertificate;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Evidence, Tip, get_producer_expiry};
 use crate::types::ids::{Height, LogIndex, NodeId};
@@ -90,7 +91,7 @@ impl DurableState {
             release,
             recovery,
         ));
-        let has_legacy_heights = !recovery.max_legacy_heights.is_empty();
+        let has_legacy_heights = recovery.max_legacy_heights.chain_count() > 0;
         let has_recovery_trailer = has_legacy_heights || !recovery.witnessed_forks.is_empty();
         if has_recovery_trailer || confirmed.is_recorded() || !release.resumed_consumers.is_empty()
         {
@@ -236,12 +237,12 @@ impl DurableState {
     }
 
     /// The delivered heights.
-    pub fn get_position(&self) -> Vec<Height> {
+    pub fn get_position(&self) -> Position {
         self.delivered_heights().collect()
     }
 
     /// By chain, the highest delivered height whose batch may have a message.
-    pub fn list_last_message_heights(&self) -> Vec<Height> {
+    pub fn list_last_message_heights(&self) -> Position {
         self.chains.iter().map(|chain| chain.last_message_height).collect()
     }
 
@@ -323,7 +324,11 @@ impl DurableState {
     }
 
     pub fn delivered_heights(&self) -> impl Iterator<Item = Height> {
-        self.release.delivered_heights().iter().copied()
+        self.delivered_position().values()
+    }
+
+    pub fn delivered_position(&self) -> &Position {
+        self.release.delivered_heights()
     }
 
     /// The highest delivered number of `producer` in the firm of `node`.

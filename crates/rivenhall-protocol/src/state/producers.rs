@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::committee::Committee;
 use crate::state::paged_map::PagedMap;
-use crate::types::committee::Committee;
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::names::ProducerKey;
@@ -51,8 +51,7 @@ impl Horizon {
             if node != chain && header.is_closing() {
                 continue;
             }
-            let height =
-                if node == chain { header.height } else { header.dependencies[chain.index()] };
+            let height = if node == chain { header.height } else { header.dependencies[chain] };
             horizon.height = horizon.height.min(height);
             horizon.expiry_unix_ms = horizon.expiry_unix_ms.min(header.producer_expiry_unix_ms);
         }

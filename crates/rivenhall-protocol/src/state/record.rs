@@ -9,12 +9,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
+use crate::membership::committee::Committee;
 use crate::state::RecoveryRecord;
 use crate::state::logged_ack::LoggedAck;
 use crate::types::ack::{Ack, VerifiedAck};
 use crate::types::batch::{Batch, VerifiedBatch};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::consumer::ConsumerName;
 use crate::types::cursor::Cursor;
 use crate::types::error::PeerFault;
@@ -63,7 +64,7 @@ pub enum HoldChange {
     Commit(ConsumerName, Cursor),
     Abandon(ConsumerName),
     /// The archived heights, or `None` if the node has no archive.
-    Archived(Option<Vec<Height>>),
+    Archived(Option<Position>),
 }
 
 /// A certificate that this node assembled, as references to earlier records. An ack covers every

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Chain, DurableState};
 use crate::crypto::signed::Signed;
 use crate::types::ack::AckStatement;
+use crate::types::chain_vector::Position;
 use crate::types::header::{Evidence, Tip};
 use crate::types::ids::{Height, Incarnation, NodeId};
 use crate::types::incarnation::{Knowledge, SignedAnnouncement};
@@ -45,7 +46,7 @@ pub(super) struct RecoveryState {
     pub(super) witnessed_forks: BTreeSet<NodeId>,
     /// B2: by chain, the highest batch that may be from an earlier release. Empty without an upgrade.
     #[serde(skip)]
-    pub(super) max_legacy_heights: Vec<Height>,
+    pub(super) max_legacy_heights: Position,
 }
 
 impl RecoveryState {

@@ -6,29 +6,29 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use crate::membership::committee::Committee;
 use crate::state::copies::{CopySearch, list_possible_overlaps};
 use crate::state::record::Delivery;
 use crate::types::batch::VerifiedBatch;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::damage::BatchId;
 use crate::types::header::Header;
-use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::ids::{LogIndex, NodeId};
 use crate::types::names::ProducerKey;
 use crate::types::outline::History;
-use crate::types::position::is_within;
 use crate::types::summary::{ProducerRun, RequiredNumber, Summary};
 
 /// The batches that a node has delivered between two positions, without their bodies.
 pub struct Redelivery {
     committee: Arc<Committee>,
-    start: Vec<Height>,
+    start: Position,
     /// Indexed by chain, in height order.
     chains: Vec<VecDeque<(Header, Arc<Summary>)>>,
     runs: BTreeMap<ProducerKey, Vec<(BatchId, ProducerRun)>>,
 }
 
 impl Redelivery {
-    pub fn new(committee: Arc<Committee>, start: Vec<Height>) -> Self {
+    pub fn new(committee: Arc<Committee>, start: Position) -> Self {
         let chains = vec![VecDeque::new(); committee.size()];
         Self { committee, start, chains, runs: BTreeMap::new() }
     }
@@ -53,7 +53,7 @@ impl Redelivery {
         let mut deliveries = Vec::new();
         while let Some((header, summary)) = chains.iter_mut().find_map(|batches| {
             batches.pop_front_if(|(header, summary)| {
-                is_within(&header.dependencies, &position)
+                header.dependencies.is_within(&position)
                     && summary.requirements.iter().all(|it| self.is_reached(it, &position))
             })
         }) {
@@ -73,21 +73,20 @@ impl Redelivery {
                 delivery.duplicates = copies.duplicates;
                 delivery.conflict_count = copies.conflict_count;
             }
-            position[header.sender.index()] = header.height;
+            position[header.sender] = header.height;
             deliveries.push(delivery);
         }
         Ok(chains.iter().all(VecDeque::is_empty).then_some(deliveries))
     }
 
     /// D5. A producer skips no number, so one that no batch here holds was reached earlier.
-    fn is_reached(&self, required: &RequiredNumber, position: &[Height]) -> bool {
+    fn is_reached(&self, required: &RequiredNumber, position: &Position) -> bool {
         let firm = self.committee.get_firm_of(required.node);
         let runs = self.runs.get(&required.producer).into_iter().flatten();
         let mut copies = runs.filter(|(id, run)| {
             firm.contains(&id.chain)
                 && (run.first_number..=run.last_number()).contains(&required.number)
         });
-        copies.clone().next().is_none()
-            || copies.any(|(id, _)| id.height <= position[id.chain.index()])
+        copies.clone().next().is_none() || copies.any(|(id, _)| id.height <= position[id.chain])
     }
 }

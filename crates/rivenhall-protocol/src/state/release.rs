@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::chain::PendingBatch;
 use super::{Chain, DurableState};
 use crate::state::record::HoldChange;
+use crate::types::chain_vector::Position;
 use crate::types::consumer::{ConsumerName, ConsumerState, ReleaseBlocker};
 use crate::types::cursor::Cursor;
-use crate::types::ids::{Height, MessageId, NodeId};
+use crate::types::ids::{MessageId, NodeId};
 
 /// `released` trails the slowest consumer by at most 1/31 of its longest backlog. The frontiers of
 /// 256 nodes take 256 KiB.
@@ -25,7 +26,7 @@ const BATCH_OVERHEAD_BYTES: u64 = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Frontier {
-    heights: Vec<Height>,
+    heights: Position,
     cursor: Cursor,
     /// Roughly the log space of everything up to this frontier.
     offset_bytes: u64,
@@ -56,11 +57,11 @@ pub(super) struct Release {
     #[serde(skip)]
     pub(super) resumed_consumers: BTreeSet<ConsumerName>,
     /// `None` without an archive.
-    archived: Option<Vec<Height>>,
+    archived: Option<Position>,
     /// In delivery order. Every consumer that is not new has passed the first, and the last is the
     /// present.
     frontiers: VecDeque<Frontier>,
-    heights: Vec<Height>,
+    heights: Position,
 }
 
 impl Release {
@@ -76,7 +77,7 @@ impl Release {
         }
     }
 
-    pub(super) fn delivered_heights(&self) -> &[Height] {
+    pub(super) fn delivered_heights(&self) -> &Position {
         &self.get_last_frontier().heights
     }
 
@@ -89,7 +90,7 @@ impl Release {
         let unneeded = self.frontiers.pop_back_if(|_| self.consumers.is_empty());
         let mut frontier = unneeded.unwrap_or_else(|| self.get_last_frontier().clone());
         let header = &batch.header;
-        frontier.heights[header.sender.index()] = header.height;
+        frontier.heights[header.sender] = header.height;
         let last_id = MessageId { sender: header.sender, sequence: header.last_sequence() };
         frontier.cursor.advance(last_id);
         frontier.offset_bytes += batch.weight_bytes() + BATCH_OVERHEAD_BYTES;
@@ -166,9 +167,8 @@ impl Release {
         }
         let consumed = &self.frontiers[0].heights;
         let archived = self.archived.as_ref().unwrap_or(consumed);
-        for ((released, consumed), archived) in self.heights.iter_mut().zip(consumed).zip(archived)
-        {
-            *released = *consumed.min(archived).max(released);
+        for (chain, height) in consumed.entries() {
+            self.heights.raise_entry(chain, height.min(archived[chain]));
         }
     }
 
@@ -195,7 +195,7 @@ impl Release {
 
 impl DurableState {
     /// By chain. They are causally closed, never decrease, and never exceed what is delivered.
-    pub fn released_heights(&self) -> &[Height] {
+    pub fn released_heights(&self) -> &Position {
         &self.release.heights
     }
 
@@ -234,8 +234,8 @@ impl DurableState {
     }
 
     /// `None` without an archive.
-    pub fn archived_heights(&self) -> Option<&[Height]> {
-        self.release.archived.as_deref()
+    pub fn archived_heights(&self) -> Option<&Position> {
+        self.release.archived.as_ref()
     }
 
     pub(crate) fn count_passed_frontiers(&self, cursor: &Cursor) -> usize {

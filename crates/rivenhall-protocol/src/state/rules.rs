@@ -2,8 +2,8 @@
 
 use super::DurableState;
 use super::chain::{Chain, PendingBatch};
+use crate::membership::committee::Committee;
 use crate::state::record::Delivery;
-use crate::types::committee::Committee;
 use crate::types::counters::Counter::*;
 use crate::types::counters::Counters;
 use crate::types::header::Header;
@@ -125,12 +125,10 @@ impl DurableState {
     /// Whether the batch's dependencies are delivered.
     fn check_dependencies(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
-        let unchecked = &batch.header.dependencies[batch.met_dependency_count..];
-        let delivered = &self.release.delivered_heights()[batch.met_dependency_count..];
-        let pairs = unchecked.iter().zip(delivered);
-        let met_count = pairs.take_while(|(dependency, delivered)| dependency <= delivered).count();
-        let is_met = met_count == unchecked.len();
-        self.get_pending_mut(sender, height).met_dependency_count += met_count;
+        let (dependencies, delivered) = (&batch.header.dependencies, self.delivered_position());
+        let met_count = dependencies.count_leading_within(delivered, batch.met_dependency_count);
+        let is_met = met_count == dependencies.chain_count();
+        self.get_pending_mut(sender, height).met_dependency_count = met_count;
         is_met
     }
 

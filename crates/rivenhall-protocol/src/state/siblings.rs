@@ -8,6 +8,7 @@ use super::DurableState;
 use crate::state::chain::PendingBatch;
 use crate::state::copies::{Copies, CopySearch, LowestNumbers, Overlap, find_overlaps};
 use crate::state::producers::Horizon;
+use crate::types::chain_vector::Position;
 use crate::types::header::{Slot, get_producer_expiry};
 use crate::types::ids::{Height, LogIndex, NodeId, Sequence};
 use crate::types::names::{ProducerKey, ProducerName};
@@ -23,7 +24,7 @@ pub(super) struct Findings {
     /// `copies` is complete for as long as the overlaps remain these.
     overlaps: Vec<Overlap>,
     /// Where the last search ended.
-    searched: Option<Vec<Height>>,
+    searched: Option<Position>,
     is_searching: bool,
     is_reuse_found: bool,
     /// The expiry time of the firm at which the batch last exceeded `max_producers`.
@@ -205,7 +206,7 @@ impl DurableState {
         let after = batch.findings.searched.as_ref().unwrap_or(&batch.header.dependencies).clone();
         let mut until = after.clone();
         for Overlap { sibling, .. } in &overlaps {
-            until[sibling.index()] = self.get_chain(*sibling).delivered_height();
+            until[*sibling] = self.get_chain(*sibling).delivered_height();
         }
         let outline = create_outline(batch);
         let search = CopySearch { batch: batch.index, outline, overlaps, after, until };
@@ -326,15 +327,15 @@ impl DurableState {
     }
 
     /// D4: the nodes that keep digests needed although their batches are within `position`.
-    pub(crate) fn list_digest_holders(&self, position: &[Height]) -> BTreeSet<NodeId> {
-        let is_held = |&(chain, &height): &(NodeId, &Height)| {
+    pub(crate) fn list_digest_holders(&self, position: &Position) -> BTreeSet<NodeId> {
+        let is_held = |&(chain, height): &(NodeId, Height)| {
             let last_height = self.get_chain(chain).last_message_height;
             // G5: a skip has only assumed a message there.
             let is_assumed = (self.get_chain(chain).delivered_header())
                 .is_some_and(|it| it.height == last_height && it.message_count == 0);
             !is_assumed && self.get_horizon(chain).height < height.min(last_height)
         };
-        let chains = self.committee.node_ids().zip(position).filter(is_held);
+        let chains = position.entries().filter(is_held);
         chains.filter_map(|(chain, _)| self.find_holder(chain, LimitKind::NeededDigests)).collect()
     }
 
@@ -343,7 +344,7 @@ impl DurableState {
         let own_header = self.own_chain().stored_header();
         let is_concurrent = |sibling: NodeId| {
             self.get_chain(sibling).last_message_height
-                > own_header.map_or(Height(0), |header| header.dependencies[sibling.index()])
+                > own_header.map_or(Height(0), |header| header.dependencies[sibling])
         };
         get_producer_expiry(own_header) < self.producer_expiry_unix_ms
             || self.committee.list_siblings(self.node).any(is_concurrent)
@@ -365,7 +366,7 @@ impl DurableState {
     }
 
     /// D4: by chain, the height above which digests are needed.
-    pub(crate) fn list_horizon_heights(&self) -> Vec<Height> {
+    pub(crate) fn list_horizon_heights(&self) -> Position {
         self.committee.node_ids().map(|chain| self.get_horizon(chain).height).collect()
     }
 
@@ -391,7 +392,7 @@ impl DurableState {
                 _ if header.is_closing() && node != sender => u64::MAX,
                 LimitKind::Producers => header.producer_expiry_unix_ms,
                 _ if node == sender => header.height.0,
-                _ => header.dependencies[sender.index()].0,
+                _ => header.dependencies[sender].0,
             })
         };
         let slowest = self.committee.list_siblings(sender).min_by_key(get_progress);

@@ -18,7 +18,6 @@ impl DurableState {
 
     /// Whether the sender may have signed `header` under an earlier release.
     pub(super) fn may_precede_upgrade(&self, header: &Header) -> bool {
-        let max_height = self.recovery.max_legacy_heights.get(header.sender.index());
-        max_height.is_some_and(|&max_height| header.height <= max_height)
+        header.height <= self.recovery.max_legacy_heights[header.sender]
     }
 }

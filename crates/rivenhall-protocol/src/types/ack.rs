@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::merkle;
 use crate::crypto::signed::{Hashable, Hashed, Signable, Signed};
 use crate::crypto::{Digest, Domain, SigningKey};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
-use crate::types::ids::{Height, Incarnation, NodeId};
+use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::Knowledge;
 
 /// The signed part of an ack. A certificate shows it with one tip and without the progress.
@@ -54,9 +55,9 @@ impl AckStatement {
 /// Vector clocks with one height per chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    pub delivered: Vec<Height>,
+    pub delivered: Position,
     /// What the signer will never fetch from a peer again.
-    pub released: Vec<Height>,
+    pub released: Position,
 }
 
 impl Hashable for Progress {
@@ -107,8 +108,8 @@ impl Ack {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
         let Progress { delivered, released } = &*self.progress;
-        let is_complete =
-            [self.tips.len(), delivered.len(), released.len()] == [committee.size(); 3];
+        let is_complete = [self.tips.len(), delivered.chain_count(), released.chain_count()]
+            == [committee.size(); 3];
         ensure(is_complete, PeerFault::Ack("expected one entry per node"))
     }
 
@@ -183,7 +184,7 @@ impl ReleaseProof {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
         let Progress { delivered, released } = &*self.progress;
-        let is_valid = [delivered.len(), released.len()] == [committee.size(); 2]
+        let is_valid = [delivered.chain_count(), released.chain_count()] == [committee.size(); 2]
             && self.statement.progress_digest == self.progress.digest();
         ensure(
             is_valid,

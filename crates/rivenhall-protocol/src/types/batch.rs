@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::crypto::merkle;
 use crate::crypto::{Digest, Domain, SigningKey};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Header, HeaderFields, SignedHeader};
 use crate::types::message::{FingerprintBatch, Message, RawMessage};

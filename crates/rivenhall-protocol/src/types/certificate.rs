@@ -6,8 +6,8 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::verifier::verify_signatures;
+use crate::membership::committee::Committee;
 use crate::types::ack::{AckProof, VerifiedAck};
-use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Domain;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::InvalidInput;
 use crate::types::ids::{MessageId, NodeId, Sequence};
 use crate::wire::codec;
@@ -114,7 +114,7 @@ impl Cursor {
 }
 
 fn compute_checksum(content: &[u8], committee: &Committee) -> [u8; CHECKSUM_BYTES] {
-    let digest = Domain::CURSOR.hash_parts(&[&committee.digest().0, content]);
+    let digest = Domain::CURSOR.hash_parts(&[&committee.genesis_digest().0, content]);
     std::array::from_fn(|index| digest.0[index])
 }
 

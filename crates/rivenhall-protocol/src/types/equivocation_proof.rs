@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Evidence;
 use crate::types::ids::NodeId;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::{Hashable, Hashed, Signable, Signed};
 use crate::crypto::{Digest, Domain};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{Height, Incarnation, NodeId, Sequence};
 use crate::types::range::RangePosition;
@@ -31,7 +32,7 @@ pub struct HeaderFields {
     /// D2: from this batch on, the chain has no unnamed producer that was created earlier.
     pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
-    pub dependencies: Vec<Height>,
+    pub dependencies: Position,
 }
 
 impl Hashable for HeaderFields {
@@ -57,7 +58,7 @@ impl HeaderFields {
         committee: &Committee,
         sender: NodeId,
         parent: Option<&Header>,
-        dependencies: Vec<Height>,
+        dependencies: Position,
     ) -> Self {
         let parent_tip = Tip::from_header(parent);
         let mut range = RangePosition::new_child(parent);
@@ -104,8 +105,8 @@ impl HeaderFields {
         let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
         let limits = committee.limits();
         committee.check_member(self.sender)?;
-        check(self.dependencies.len() == committee.size(), "wrong dependency count")?;
-        check(self.dependencies[self.sender.index()] < self.height, "it depends on itself")?;
+        check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
+        check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
         let max_body_bytes =
@@ -119,7 +120,7 @@ impl HeaderFields {
     pub(crate) fn validate_link(&self, parent: Option<&Header>) -> Result<(), PeerFault> {
         let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
         let parent_tip = Tip::from_header(parent);
-        let parent_dependencies = parent.iter().flat_map(|parent| &parent.dependencies);
+
         check(self.parent == parent_tip.digest, "it names another parent")?;
         check(self.height == parent_tip.height.next(), "it skips a height")?;
         check(self.first_sequence == get_next_sequence(parent), "sequences are not contiguous")?;
@@ -135,7 +136,7 @@ impl HeaderFields {
             "producer_expiry_unix_ms is below the parent's",
         )?;
         check(
-            parent_dependencies.zip(&self.dependencies).all(|(earlier, later)| earlier <= later),
+            parent.is_none_or(|parent| parent.dependencies.is_within(&self.dependencies)),
             "a dependency is below the parent's",
         )
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Domain;
 use crate::crypto::signed::{Hashable, Signable, Signed};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};

@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
+use crate::types::chain_vector::Position;
 use crate::types::consumer::{ConsumerCursors, ConsumerName};
 use crate::types::cursor::Cursor;
 use crate::types::damage::{BatchId, DamageStatus, Refetched};
-use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::ids::{LogIndex, NodeId};
 use crate::types::range::{RangeId, VerifiedRange};
 
 /// The input of one maintenance step. Everything that it states is durable. Heights are indexed
@@ -26,29 +27,29 @@ pub struct MaintenanceRequest {
     /// S3
     pub is_recovering: bool,
     /// What this node has released.
-    pub released: Vec<Height>,
+    pub released: Position,
     /// G3. It is below `released` after an archive is added. `None` without an archive.
-    pub archived: Option<Vec<Height>>,
+    pub archived: Option<Position>,
     /// S1: the results for damaged batches of earlier reports.
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
-    pub stable: Vec<Height>,
+    pub stable: Position,
     /// G4: the peers that are not abandoned.
     pub holding_peers: Vec<NodeId>,
     /// G4: what has been committed by all consumers that hold data and are behind `released`.
     pub lagging_cursor: Option<Cursor>,
     /// G5: what peers attest that every node has released. Empty until the node polls them.
-    pub released_by_all: Vec<Height>,
+    pub released_by_all: Position,
     /// G5: by node, what its newest ack has released. Empty if `stable` is that of an earlier request.
     pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.
-    pub quorum_delivered: Vec<Height>,
+    pub quorum_delivered: Position,
     /// G2: what a correction quorum reports as delivered. Its shards need no Merkle path.
-    pub correctable: Vec<Height>,
+    pub correctable: Position,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
     pub restored_ranges: Vec<Arc<VerifiedRange>>,
     /// D4: the heights above which digests are needed.
-    pub horizon: Vec<Height>,
+    pub horizon: Position,
     /// B1: this node's lowest uncertified batch, which possibly no peer has.
     pub uncertified_batch: Option<LogIndex>,
     /// The records up to `last_index` that later records may refer to.
@@ -85,16 +86,16 @@ pub struct MaintenanceReport {
     /// `snapshot_floor` for every peer that is not abandoned.
     pub peer_releases: Arc<Vec<PeerRelease>>,
     /// G1: the highest stable heights of any request, less what a reinstated peer holds again.
-    pub stable: Vec<Height>,
+    pub stable: Position,
     /// G5: the earliest position that the store can attest.
-    pub snapshot_floor: Option<Vec<Height>>,
+    pub snapshot_floor: Option<Position>,
     /// G5: the part of `snapshot_floor` that neither the log nor the archive can supply.
-    pub deleted: Vec<Height>,
+    pub deleted: Position,
     /// D4: by chain, the space of the needed digests whose batches are deleted.
     pub digest_bytes: Vec<u64>,
     /// G4: space is short, and maintenance has been unable to free any for a while, because these
     /// heights are not stable.
-    pub awaited: Option<Vec<Height>>,
+    pub awaited: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -142,7 +143,7 @@ impl ShareUsage {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ArchiveStatus {
     /// The log's deliveries up to these heights are verified in the archive.
-    pub heights: Vec<Height>,
+    pub heights: Position,
     pub chunk_count: u64,
     /// Whether this node is the one that may rely on the archive instead of its shards. `None`
     /// until the archive has answered.
@@ -189,12 +190,6 @@ pub struct RetentionStatus {
     pub archive: Option<ArchiveStatus>,
 }
 
-/// Whether `heights` is at least `required` on every chain. A missing entry is height 0.
-pub fn covers_heights(heights: &[Height], required: &[Height]) -> bool {
-    (required.iter().enumerate())
-        .all(|(chain, &height)| height <= heights.get(chain).copied().unwrap_or_default())
-}
-
 /// What an operator can do about a full disk.
 pub(crate) fn describe_remedy(holders: &[Holder]) -> String {
     if holders.is_empty() {
@@ -223,7 +218,7 @@ pub(crate) fn describe_share_remedy(holders: &[Holder], objecting_peers: &[NodeI
 /// G5: the most that a node is known to have released.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerRelease {
-    pub heights: Vec<Height>,
+    pub heights: Position,
     /// A signed release that covers the stable part of `heights`.
     pub proof: Option<ReleaseProof>,
 }

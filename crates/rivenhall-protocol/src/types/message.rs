@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut};
 
 use crate::crypto::simd_hash;
 use crate::crypto::{Digest, Domain};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::InvalidInput;
 use crate::types::names::{MAX_NAME_BYTES, Requirement, validate_producer_name};
 use crate::types::subject::validate_subject;

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::crypto::merkle;
+use crate::membership::committee::Committee;
 use crate::types::batch::{VerifiedBatch, hash_leaf};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
-use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{MessageId, Sequence};
 use crate::types::message::{Message, hash_payload};

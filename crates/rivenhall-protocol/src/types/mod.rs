@@ -4,7 +4,7 @@
 pub(crate) mod ack;
 pub(crate) mod batch;
 pub(crate) mod certificate;
-pub(crate) mod committee;
+pub(crate) mod chain_vector;
 pub(crate) mod consumer;
 pub(crate) mod counters;
 pub(crate) mod cursor;
@@ -22,7 +22,6 @@ pub(crate) mod names;
 pub(crate) mod opening;
 pub(crate) mod outline;
 pub(crate) mod output;
-pub mod position;
 pub(crate) mod query;
 pub(crate) mod range;
 pub(crate) mod snapshot;

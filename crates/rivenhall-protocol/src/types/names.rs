@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Domain;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::InvalidInput;
 use crate::wire::codec::byte_string;
 

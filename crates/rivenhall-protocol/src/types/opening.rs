@@ -4,10 +4,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Domain, SigningKey};
+use crate::membership::committee::Committee;
 use crate::types::ack::AckProof;
 use crate::types::batch::Batch;
 use crate::types::certificate::verify_quorum;
-use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{HeaderFields, SignedHeader, Slot, Tip};
 use crate::types::ids::{Height, Incarnation};

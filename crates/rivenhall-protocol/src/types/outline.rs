@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::state::record::Delivery;
 use crate::types::batch::VerifiedBatch;
+use crate::types::chain_vector::Position;
 use crate::types::header::SignedHeader;
 use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::summary::ProducerRun;
@@ -74,15 +75,15 @@ impl HeightRanges {
     }
 
     /// Whether no range exceeds its chain's entry in `position`.
-    pub fn is_within(&self, position: &[Height]) -> bool {
-        self.iter().all(|(chain, range)| *range.end() <= position[chain.index()])
+    pub fn is_within(&self, position: &Position) -> bool {
+        self.iter().all(|(chain, range)| *range.end() <= position[chain])
     }
 
     /// The lowest position that includes `position` and every range.
-    pub fn extend_position(&self, position: &[Height]) -> Vec<Height> {
-        let mut position = position.to_vec();
+    pub fn extend_position(&self, position: &Position) -> Position {
+        let mut position = position.clone();
         for (chain, range) in self.iter() {
-            position[chain.index()] = position[chain.index()].max(*range.end());
+            position[chain] = position[chain].max(*range.end());
         }
         position
     }
@@ -107,8 +108,8 @@ pub trait History {
     /// height order, until it breaks. It may leave out empty batches.
     fn visit_runs(
         &self,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>, Self::Error>,
     ) -> Result<(), Self::Error>;
 
@@ -125,12 +126,12 @@ pub trait History {
     fn visit_chain(
         &self,
         chain: NodeId,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         mut visit: impl FnMut(Height, &[ProducerRun]) -> Result<ControlFlow<()>, Self::Error>,
     ) -> Result<(), Self::Error> {
-        let mut end = after.to_vec();
-        end[chain.index()] = until[chain.index()];
+        let mut end = after.clone();
+        end[chain] = until[chain];
         self.visit_runs(after, &end, |_, height, runs| visit(height, runs))
     }
 }

@@ -7,14 +7,14 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::committee::Committee;
 use crate::state::copies::{CopySearch, find_overlaps};
 use crate::state::producers::{Horizon, Producers};
 use crate::state::record::{Delivery, DuplicateRun, Record};
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::header::SignedHeader;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::outline::History;
-use crate::types::position::compute_union;
 
 /// The outlines of its needed digests (D4) belong to a snapshot, but are stored apart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl Snapshot {
     /// Moves each chain that is below `position` up to it.
     pub fn advance_to<H: History>(
         &self,
-        position: &[Height],
+        position: &Position,
         committee: &Committee,
         history: &H,
     ) -> Result<Self, H::Error> {
@@ -65,8 +65,9 @@ impl Snapshot {
 
     /// Takes each chain's part from the snapshot in which it is higher.
     pub fn merge(mut self, other: &Self, committee: &Committee) -> Self {
-        let heights = self.headers.get_position().into_iter().zip(other.headers.get_position());
-        for (index, _) in heights.enumerate().filter(|(_, (own, other))| own < other) {
+        let heights = self.headers.get_position();
+        for (chain, _) in other.headers.get_position().entries().filter(|it| heights[it.0] < it.1) {
+            let index = chain.index();
             self.headers.0[index].clone_from(&other.headers.0[index]);
             self.producers[index].clone_from(&other.producers[index]);
         }
@@ -77,8 +78,8 @@ impl Snapshot {
     /// outlines above `horizon`, and those of this snapshot.
     pub fn plan_skips<H: History>(
         &self,
-        horizon: &[Height],
-        delivered: &[Height],
+        horizon: &Position,
+        delivered: &Position,
         committee: &Committee,
         history: &H,
     ) -> Result<Vec<Delivery>, H::Error> {
@@ -103,14 +104,14 @@ impl Snapshot {
                 ..Delivery::new(header, LogIndex(0), LogIndex(0))
             })
         };
-        headers.filter(|it| it.height > delivered[it.sender.index()]).map(plan_skip).collect()
+        headers.filter(|it| it.height > delivered[it.sender]).map(plan_skip).collect()
     }
 
     /// The records that move a node from `delivered` to this snapshot, if `skips` plans all of them.
     pub fn create_skip_records(
         &self,
         skips: &[Delivery],
-        delivered: &[Height],
+        delivered: &Position,
     ) -> Option<Vec<Record>> {
         let create_record = |header: &SignedHeader| {
             let delivery =
@@ -123,7 +124,7 @@ impl Snapshot {
             })))
         };
         let headers = self.headers.iter();
-        headers.filter(|it| it.height > delivered[it.sender.index()]).map(create_record).collect()
+        headers.filter(|it| it.height > delivered[it.sender]).map(create_record).collect()
     }
 
     /// D3: links the skipped messages of `chain` to their copies that the node has already
@@ -131,14 +132,14 @@ impl Snapshot {
     fn find_skipped_copies<H: History>(
         &self,
         chain: NodeId,
-        horizon: &[Height],
-        delivered: &[Height],
+        horizon: &Position,
+        delivered: &Position,
         committee: &Committee,
         history: &H,
     ) -> Result<Vec<DuplicateRun>, H::Error> {
         let position = self.headers.get_position();
-        let first_skipped = compute_union(delivered, &self.headers.get_horizon(committee));
-        let first_kept = compute_union(&position, horizon);
+        let first_skipped = delivered.union(&self.headers.get_horizon(committee));
+        let first_kept = position.union(horizon);
         let mut duplicates = Vec::new();
         for sender in committee.list_siblings(chain) {
             history.visit_chain(sender, &first_kept, delivered, |height, runs| {
@@ -182,23 +183,23 @@ impl SnapshotHeaders {
         self.0[chain.index()].as_ref().map_or(Height(0), |header| header.height)
     }
 
-    pub fn get_position(&self) -> Vec<Height> {
+    pub fn get_position(&self) -> Position {
         (0..self.0.len() as u16).map(|chain| self.get_height(NodeId(chain))).collect()
     }
 
     /// D4: the heights above which digests are needed.
-    pub fn get_horizon(&self, committee: &Committee) -> Vec<Height> {
+    pub fn get_horizon(&self, committee: &Committee) -> Position {
         self.list_horizons(committee).map(|horizon| horizon.height).collect()
     }
 
     /// Moves each chain that is below `position` up to it.
     pub fn advance_to<H: History>(
         &self,
-        position: &[Height],
+        position: &Position,
         history: &H,
     ) -> Result<Self, H::Error> {
         let mut headers = self.clone();
-        for (&height, chain) in position.iter().zip((0..).map(NodeId)) {
+        for (chain, height) in position.entries() {
             if height > self.get_height(chain) {
                 headers.0[chain.index()] = Some(history.load_signed_header(chain, height)?);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::ids::NodeId;

@@ -1,8 +1,8 @@
 //! The bounds that readers of archive indexes and outline files rely on. A checksum shows only that
 //! a file is as its writer left it.
 
+use crate::membership::committee::Committee;
 use crate::state::record::Delivery;
-use crate::types::committee::Committee;
 use crate::types::ids::MessageId;
 use crate::types::outline::{HeightRanges, OutlineSet};
 use crate::types::snapshot::Snapshot;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};

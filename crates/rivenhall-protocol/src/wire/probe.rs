@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::number_check::CheckRound;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::ids::Height;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Probe {
@@ -14,7 +14,7 @@ pub enum Probe {
     Response {
         round: CheckRound,
         /// Indexed by chain.
-        delivered: Vec<Height>,
+        delivered: Position,
         /// D1: the responder's last reading of its wall clock.
         unix_ms: Option<u64>,
     },
@@ -23,7 +23,10 @@ pub enum Probe {
 impl Probe {
     pub(crate) fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
         if let Self::Response { delivered, .. } = &self {
-            ensure(delivered.len() == committee.size(), postcard::Error::DeserializeBadEncoding)?;
+            ensure(
+                delivered.chain_count() == committee.size(),
+                postcard::Error::DeserializeBadEncoding,
+            )?;
         }
         Ok(self)
     }

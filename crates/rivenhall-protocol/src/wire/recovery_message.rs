@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::Signed;
+use crate::membership::committee::Committee;
 use crate::types::ack::{AckStatement, ReleaseProof};
-use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Evidence, SignedHeader, Slot, Tip};
 use crate::types::ids::{Height, Incarnation, NodeId};

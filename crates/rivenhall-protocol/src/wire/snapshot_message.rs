@@ -9,13 +9,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Digest, Domain, Signature};
+use crate::membership::committee::Committee;
 use crate::types::ack::ReleaseProof;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Header, SignedHeader};
-use crate::types::ids::{Height, NodeId};
+use crate::types::ids::NodeId;
 use crate::types::outline::{History, OutlineSet};
-use crate::types::position::is_within;
 use crate::types::snapshot::{Snapshot, SnapshotHeaders};
 use crate::wire::codec;
 
@@ -41,24 +41,24 @@ pub enum SnapshotMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
     /// The earliest position that the sender attests. It holds every later batch, or a shard of it.
-    pub floor: Vec<Height>,
+    pub floor: Position,
     /// The part of `floor` that the sender cannot supply from its log or its archive either.
-    pub deleted: Vec<Height>,
+    pub deleted: Position,
     /// G2: whether the sender has lost some of those shards.
     pub is_missing_shards: bool,
     /// What the sender knows the receiver to have released.
-    pub released: Vec<Height>,
+    pub released: Position,
     /// A signed release of the receiver that covers the stable part of `released`.
     pub release_proof: Option<Box<ReleaseProof>>,
     /// G1: what the sender knows every node that it has not abandoned to have released.
-    pub stable: Vec<Height>,
+    pub stable: Position,
     /// The part of `stable` that the abandoned nodes have released too.
-    pub released_by_all: Vec<Height>,
+    pub released_by_all: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkId {
-    pub position: Vec<Height>,
+    pub position: Position,
     pub part: SnapshotPart,
 }
 
@@ -71,7 +71,7 @@ pub enum SnapshotPart {
     },
     /// An [`OutlineSet`] that continues from `after`, chain by chain.
     Outlines {
-        after: Vec<Height>,
+        after: Position,
     },
 }
 
@@ -91,7 +91,7 @@ impl SnapshotMessage {
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let is_complete = |heights: &Vec<Height>| heights.len() == committee.size();
+        let is_complete = |heights: &Position| heights.chain_count() == committee.size();
         let is_valid_id = |ChunkId { position, part }: &ChunkId| match part {
             SnapshotPart::Outlines { after } => is_complete(position) && is_complete(after),
             _ => is_complete(position),
@@ -152,7 +152,7 @@ impl ChunkId {
             SnapshotPart::Outlines { after } => {
                 codec::encode(&self.load_outlines(after, committee, history)?)
             }
-            _ if !is_within(&base.headers.get_position(), &self.position) => return Ok(None),
+            _ if !base.headers.get_position().is_within(&self.position) => return Ok(None),
             SnapshotPart::Headers => {
                 let headers = base.headers.advance_to(&self.position, history)?;
                 signatures.extend(headers.iter().map(|header| header.signature));
@@ -170,14 +170,14 @@ impl ChunkId {
 
     fn load_outlines<H: History>(
         &self,
-        after: &[Height],
+        after: &Position,
         committee: &Committee,
         history: &H,
     ) -> Result<OutlineSet, H::Error> {
         let (mut set, mut weight_bytes) = (OutlineSet::default(), 0);
         let max_bytes = committee.limits().max_batch_bytes;
         for chain in committee.node_ids() {
-            let (first, mut last) = (after[chain.index()].next(), self.position[chain.index()]);
+            let (first, mut last) = (after[chain].next(), self.position[chain]);
             if first > last || weight_bytes >= max_bytes {
                 continue;
             }

@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::{Hashed, Signed};
+use crate::membership::committee::Committee;
 use crate::types::ack::{Ack, AckStatement, Progress};
-use crate::types::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
 use crate::types::ids::NodeId;

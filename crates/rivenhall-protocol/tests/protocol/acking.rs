@@ -76,7 +76,7 @@ fn b3_batch_must_be_consistent_with_its_parent() {
     assert_eq!(receive_child(|_| {}), (2, 0));
     assert_eq!(receive_child(|fields| fields.first_sequence.0 += 1), (1, 1));
     assert_eq!(receive_child(|fields| fields.first_sequence.0 -= 1), (1, 1));
-    assert_eq!(receive_child(|fields| fields.dependencies[2] = Height(0)), (1, 1));
+    assert_eq!(receive_child(|fields| fields.dependencies[NodeId(2)] = Height(0)), (1, 1));
     assert_eq!(receive_child(|fields| fields.height = Height(3)).0, 1);
     // A higher incarnation needs the proof of a recovery.
     assert_eq!(receive_child(|fields| fields.incarnation = Incarnation(1)).0, 1);
@@ -95,8 +95,14 @@ fn b3_signed_header_must_be_valid_and_describe_its_body() {
     use PeerFault::{Body, Header, Signature, UnknownNode};
     assert_rejected(|fields| fields.sender = NodeId(2), Signature(NodeId(2)));
     assert_rejected(|fields| fields.sender = NodeId(4), UnknownNode(NodeId(4)));
-    assert_rejected(|fields| fields.dependencies.truncate(1), Header("wrong dependency count"));
-    assert_rejected(|fields| fields.dependencies[1] = Height(1), Header("it depends on itself"));
+    assert_rejected(
+        |fields| fields.dependencies = Position::zeroed(1),
+        Header("wrong dependency count"),
+    );
+    assert_rejected(
+        |fields| fields.dependencies[NodeId(1)] = Height(1),
+        Header("it depends on itself"),
+    );
     assert_rejected(|fields| fields.height = Height(0), Header("it depends on itself"));
     assert_rejected(|fields| fields.first_sequence.0 = 0, Header("first_sequence out of range"));
     assert_rejected(

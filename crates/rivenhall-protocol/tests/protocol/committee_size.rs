@@ -10,9 +10,9 @@ const NODE_COUNT: u16 = 256;
 /// Reports `height` of chain 1 as delivered.
 fn sign_progress(fixture: &Fixture, signer: u16, height: u64) -> Ack {
     let (committee, key) = (&fixture.committee, create_key(signer));
-    let released = vec![Height(0); committee.size()];
+    let released = Position::zeroed(committee.size());
     let mut progress = Progress { delivered: released.clone(), released };
-    progress.delivered[1] = Height(height);
+    progress.delivered[NodeId(1)] = Height(height);
     let tips = vec![Tip::default(); committee.size()];
     Ack::sign(NodeId(signer), 1, Knowledge::default(), tips, progress, committee, &key)
 }
@@ -35,7 +35,7 @@ fn maintenance_reads_the_peers_progress_once_per_scan_interval() {
         node.replica.handle_maintenance(node.now, report);
         node.advance_replica();
         let request = node.maintenance_request.take().unwrap();
-        (request.peer_releases.len(), request.quorum_delivered[1])
+        (request.peer_releases.len(), request.quorum_delivered[NodeId(1)])
     });
     assert_eq!(results, [(0, Height(0)), (64, Height(1))]);
 }
@@ -73,10 +73,7 @@ fn r2_node_of_256_requests_eight_certificates_per_scan_and_starves_no_chain() {
     let mut node = Node::new(&fixture, 0);
     for chain in 1..=40 {
         let sender = 100 + chain;
-        node.handle_frame(
-            sender,
-            &fixture.draft_first(sender).set_dependency(chain.into(), 1).sign(),
-        );
+        node.handle_frame(sender, &fixture.draft_first(sender).set_dependency(chain, 1).sign());
     }
     let (mut peers, mut max_count) = (BTreeSet::new(), 0);
     for _ in 0..16 {

@@ -23,7 +23,14 @@ fn try_commit(node: &mut Node, name: &str, ids: &[&str]) -> Result<(), ConsumerE
 /// The `released` heights in the node's ack, once that is current.
 fn read_released(node: &mut Node) -> Vec<u64> {
     node.run_for(Duration::from_millis(40));
-    node.list_sent_acks().last().unwrap().progress.released.iter().map(|height| height.0).collect()
+    node.list_sent_acks()
+        .last()
+        .unwrap()
+        .progress
+        .released
+        .values()
+        .map(|height| height.0)
+        .collect()
 }
 
 fn find_blocker(node: &Node) -> Option<ReleaseBlocker> {
@@ -168,12 +175,12 @@ fn g3_released_passes_neither_the_archive_nor_a_consumer() {
     let mut node = create_node(&fixture, &["ledger"], true);
     node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
     try_commit(&mut node, "ledger", &["1:2"]).unwrap();
-    node.replica.handle_archived(&[Height(0), Height(1)]);
+    node.replica.handle_archived(&[Height(0), Height(1)].into());
     node.advance_replica();
     for mut node in node.list_restart_variants() {
         assert_eq!(read_released(&mut node), [0, 1, 0, 0]);
         assert_eq!(find_blocker(&node), Some(ReleaseBlocker::Archive));
-        node.replica.handle_archived(&[Height(0), Height(3)]);
+        node.replica.handle_archived(&[Height(0), Height(3)].into());
         assert_eq!(read_released(&mut node), [0, 2, 0, 0]);
     }
 }
@@ -220,7 +227,7 @@ fn g4_node_is_not_full_between_the_last_release_and_the_next_maintenance_step() 
         node.replica.set_abandoned(CommitId(0), &Holder::Node(NodeId(peer)), true).unwrap();
     }
     let disk = DiskUsage { capacity_bytes: 1 << 30, ..DiskUsage::default() };
-    let awaited = Some(vec![Height(0), Height(1)]);
+    let awaited = Some([Height(0), Height(1)].into());
     node.replica
         .handle_maintenance(node.now, MaintenanceReport { disk, awaited, ..Default::default() });
     let holders = vec![Holder::Consumer(parse_name("ledger"))];

@@ -134,8 +134,8 @@ fn signed_ack_needs_one_entry_per_node() {
             [[size - 1, size, size], [size, size + 1, size], [size, size, 0]]
         {
             let progress = Progress {
-                delivered: vec![Height(0); delivered_count],
-                released: vec![Height(0); released_count],
+                delivered: Position::zeroed(delivered_count),
+                released: Position::zeroed(released_count),
             };
             let ack = Ack::sign(
                 NodeId(1),

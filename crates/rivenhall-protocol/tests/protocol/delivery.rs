@@ -131,7 +131,7 @@ fn b5_batch_is_delivered_once_across_restarts() {
 fn b5_delivery_is_durable_before_a_publisher_or_peer_learns_of_it() {
     let mut node = Node::new(&Fixture::new(), 0);
     let is_reported = |node: &Node| {
-        node.list_sent_acks().iter().any(|ack| ack.progress.delivered[0] == Height(1))
+        node.list_sent_acks().iter().any(|ack| ack.progress.delivered[NodeId(0)] == Height(1))
     };
     node.submit_numbers(1, 1..=1, "a");
     node.is_disk_stalled = true;

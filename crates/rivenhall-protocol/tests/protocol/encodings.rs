@@ -96,7 +96,7 @@ fn encodings_are_pinned() {
         .unwrap();
     };
     let chunk =
-        ChunkId { position: vec![Height(3); 4], part: SnapshotPart::Producers { offset: 5 } };
+        ChunkId { position: [Height(3); 4].into(), part: SnapshotPart::Producers { offset: 5 } };
     let attestation = Attestation::new(chunk, "body".into(), Vec::new());
     let fetch = Fetch::new(FetchKind::Certificate, NodeId(2), Height(3), Height(300));
     let unsigned = [

@@ -23,7 +23,7 @@ fn run_with_lies(
 }
 
 /// An opening of incarnation 1 after `parent`, which depends on the first batch of `chain`.
-fn sign_dependent_opening(fixture: &Fixture, parent: &Batch, chain: usize) -> Batch {
+fn sign_dependent_opening(fixture: &Fixture, parent: &Batch, chain: u16) -> Batch {
     let header = fixture.draft_child(parent).set_dependency(chain, 1).sign().header;
     let opening = fixture.create_opening(1, parent, vec![parent; fixture.committee.quorum()]);
     opening.sign(HeaderFields::clone(&header), &fixture.committee, &create_key(header.sender.0))

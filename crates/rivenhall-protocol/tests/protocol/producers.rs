@@ -256,7 +256,7 @@ fn d5_redelivery_meets_a_requirement_first_even_if_the_sender_omits_the_dependen
     let batch = fixture.draft_first(3).add_message(create_cancellation("firm-2/p/2")).sign();
     node.receive_certified_batches(&orders);
     node.receive_certified_batches(from_ref(&batch));
-    let start = vec![Height(0); fixture.committee.size()];
+    let start = Position::zeroed(fixture.committee.size());
     let mut redelivery = Redelivery::new(fixture.committee.clone(), start);
     node.log.list_deliveries().for_each(|it| redelivery.push_batch(&node.log.get_batch(it.batch)));
     let deliveries = redelivery.create_deliveries(node.id, &node.log).unwrap().unwrap();

@@ -395,7 +395,10 @@ fn g4_disk_loss_ends_every_abandonment() {
     node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
     receive_empty_offers(&mut node, &[1, 2], 2);
     let state = node.replica.durable_state();
-    assert_eq!((state.get_position()[1], state.released_heights()[1]), (Height(2), Height(0)));
+    assert_eq!(
+        (state.get_position()[NodeId(1)], state.released_heights()[NodeId(1)]),
+        (Height(2), Height(0))
+    );
     assert!(!state.is_abandoned(NodeId(3)));
 
     // A decision during the recovery survives restarts.
@@ -408,7 +411,7 @@ fn g4_disk_loss_ends_every_abandonment() {
 
 /// Once a second, each of `peers` says that it has deleted nothing.
 fn receive_empty_offers(node: &mut Node, peers: &[u16], second_count: usize) {
-    let heights = vec![Height(0); 4];
+    let heights = Position::zeroed(4);
     let offer = PeerMessage::Snapshot(
         SnapshotMessage::Offer(SnapshotOffer {
             floor: heights.clone(),
@@ -581,7 +584,7 @@ fn g4_restored_consumer_without_a_commit_holds_what_was_released_during_its_aban
     let mut node = Node::with_settings(&fixture, 0, settings);
     node.replica.set_abandoned(CommitId(0), &Holder::Consumer(name), true).unwrap();
     node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
-    assert_eq!(node.replica.durable_state().released_heights()[1], Height(2));
+    assert_eq!(node.replica.durable_state().released_heights()[NodeId(1)], Height(2));
     node.restore_disk(node.log.records.len(), true);
     for mut node in node.list_restart_variants() {
         node.run_for(2 * SECOND);
@@ -621,7 +624,7 @@ fn d3_node_adopts_the_conflicts_that_it_has_skipped() {
 fn g5_requests_for_a_slow_chunk_back_off() {
     let fixture = Fixture::new();
     let last = fixture.create_chain(1, 5, "a").remove(4);
-    let floor = [0, 5, 0, 0].map(Height).to_vec();
+    let floor = Position::from([0, 5, 0, 0].map(Height));
     let offer = SnapshotOffer {
         deleted: floor.clone(),
         is_missing_shards: false,

@@ -190,7 +190,7 @@ fn r3_claim_of_the_maximum_height_blocks_neither_publishing_nor_repair() {
         node.run_for(2 * SECOND);
         assert!(node.list_requests(Batches).contains(&(2, 1..=2)));
         assert_eq!(
-            node.list_sent_acks().last().unwrap().progress.released,
+            node.list_sent_acks().last().unwrap().progress.released.as_slice(),
             [1, 0, 0, 0].map(Height)
         );
     }

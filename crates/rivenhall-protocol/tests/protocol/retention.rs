@@ -24,7 +24,7 @@ fn report_disk(
 
 /// `signer` reports `height` of chain 1 as delivered and released.
 fn receive_release(node: &mut Node, fixture: &Fixture, signer: u16, counter: u64, height: u64) {
-    let released = [0, height, 0, 0].map(Height).to_vec();
+    let released = Position::from([0, height, 0, 0].map(Height));
     let progress = Progress { delivered: released.clone(), released };
     let (tips, key) = (vec![Tip::default(); 4], create_key(signer));
     node.receive_frame(
@@ -50,7 +50,10 @@ fn g2_only_what_a_correction_quorum_has_delivered_is_correctable() {
         receive_release(&mut node, &fixture, peer, 1, height);
     }
     let request = report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES, None);
-    assert_eq!((request.quorum_delivered[1], request.correctable[1]), (Height(3), Height(2)));
+    assert_eq!(
+        (request.quorum_delivered[NodeId(1)], request.correctable[NodeId(1)]),
+        (Height(3), Height(2))
+    );
 }
 
 #[test]
@@ -60,7 +63,7 @@ fn stability_needs_every_node_that_is_not_abandoned_whatever_one_claims() {
     node.receive_certified_batches(&fixture.create_chain(1, 5, "payload"));
     let get_heights = |node: &mut Node| {
         let request = report_disk(node, CAPACITY_BYTES, CAPACITY_BYTES, None);
-        (request.stable[1].0, request.quorum_delivered[1].0)
+        (request.stable[NodeId(1)].0, request.quorum_delivered[NodeId(1)].0)
     };
     receive_release(&mut node, &fixture, 1, 1, 4);
     receive_release(&mut node, &fixture, 2, 1, 3);
@@ -373,7 +376,7 @@ fn g1_recovering_node_releases_what_it_has_delivered() {
     });
     assert!(cluster.nodes[0].replica.durable_state().is_recovering());
     let request = report_disk(&mut cluster.nodes[3], CAPACITY_BYTES, CAPACITY_BYTES, None);
-    assert_eq!(request.stable, [0, 1, 0, 0].map(Height));
+    assert_eq!(request.stable.as_slice(), [0, 1, 0, 0].map(Height));
     assert_eq!(request.peer_releases[0].as_ref().unwrap().progress.released, request.stable);
 }
 
@@ -382,7 +385,7 @@ fn g1_recovering_node_releases_what_it_has_delivered() {
 fn g5_release_below_the_stable_heights_does_not_replace_their_proof() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
-    let stable = [0, 5, 0, 0].map(Height).to_vec();
+    let stable = Position::from([0, 5, 0, 0].map(Height));
     let peer_releases = vec![PeerRelease { heights: stable.clone(), proof: None }; 4].into();
     let disk = DiskUsage {
         capacity_bytes: CAPACITY_BYTES,
@@ -535,7 +538,7 @@ fn g4_release_of_stable_data_by_a_reinstated_peer_does_not_blame_the_file_system
     node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
     (1..3).for_each(|peer| receive_release(&mut node, &fixture, peer, 100, 1));
     let report_stall = |node: &mut Node| {
-        let stable = [0, 1, 0, 0].map(Height).to_vec();
+        let stable = Position::from([0, 1, 0, 0].map(Height));
         let disk = DiskUsage { capacity_bytes: 1 << 30, ..DiskUsage::default() };
         let (awaited, has_more_work) = (Some(stable.clone()), true);
         let report =
@@ -570,7 +573,7 @@ fn g1_release_of_an_unrecorded_round_counts_only_until_the_next_ack() {
 
 fn request_stable_height(node: &mut Node) -> u64 {
     node.run_for(2 * SECOND);
-    report_disk(node, CAPACITY_BYTES, CAPACITY_BYTES, None).stable[1].0
+    report_disk(node, CAPACITY_BYTES, CAPACITY_BYTES, None).stable[NodeId(1)].0
 }
 
 /// Node 3 has released `height` of chain 1.
@@ -580,7 +583,7 @@ fn create_release_proof(
     counter: u64,
     height: u64,
 ) -> ReleaseProof {
-    let released = [0, height, 0, 0].map(Height).to_vec();
+    let released = Position::from([0, height, 0, 0].map(Height));
     let progress = Hashed::new(Progress { delivered: released.clone(), released });
     let mut statement = AckStatement::clone(&fixture.sign_ack(3, counter, &[], &[]).statement);
     statement.progress_digest = progress.digest();

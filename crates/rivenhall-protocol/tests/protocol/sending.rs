@@ -59,7 +59,10 @@ fn b1_dependencies_are_what_the_sender_has_delivered() {
     node.receive_batches(&fixture.create_chain(2, 1, "uncertified"));
     for mut node in node.list_restart_variants() {
         node.submit_numbers(1, 1..=1, "b");
-        assert_eq!(node.list_sent_batches(None)[0].header.dependencies, [0, 2, 0, 0].map(Height));
+        assert_eq!(
+            node.list_sent_batches(None)[0].header.dependencies.as_slice(),
+            [0, 2, 0, 0].map(Height)
+        );
     }
 }
 

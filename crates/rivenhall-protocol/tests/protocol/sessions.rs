@@ -139,7 +139,7 @@ fn d5_message_waits_for_predecessor_after_and_requires_until_its_timeout() {
 
         let mut timed_out = node.clone();
         node.receive_certificate(&dependency);
-        assert_eq!(node.list_sent_batches(None)[1].header.dependencies[1], Height(1));
+        assert_eq!(node.list_sent_batches(None)[1].header.dependencies[NodeId(1)], Height(1));
 
         timed_out.run_for(2 * SECOND);
         assert_eq!(timed_out.take_events(1), create_refusal(number, 1, reason));

@@ -48,11 +48,11 @@ impl<'a> Script<'a> {
         }
     }
 
-    fn list_delivered_heights(&self, round: u64) -> Vec<Height> {
+    fn list_delivered_heights(&self, round: u64) -> Position {
         let mut heights =
             vec![Height(round.saturating_sub(DELIVERY_ROUND_COUNT)); self.chains.len()];
         heights[OWN_NODE.index()] = Height(0);
-        heights
+        heights.into()
     }
 
     pub(super) fn sign_batches(&mut self, round: u64) {

@@ -1,10 +1,10 @@
 //! What an honest node may ack (B3, B4, S4), and the progress that it may report (B5).
 
-use rivenhall_protocol::{Ack, Digest, Height, NodeId, Tip};
+use rivenhall_protocol::{Ack, Digest, NodeId, Position, Tip};
 
 use super::batches;
 use super::history::History;
-use super::log_model::{LogModel, is_at_most};
+use super::log_model::LogModel;
 use crate::coverage::Coverage;
 use crate::describe::{describe_batch, describe_heights, describe_tip};
 
@@ -12,8 +12,8 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
     let (node, progress, previous) = (log.node(), &ack.progress, log.newest_own_ack.as_ref());
     assert!(
         log.has_delivered(&progress.delivered)
-            && is_at_most(&progress.released, &progress.delivered)
-            && previous.is_none_or(|it| is_at_most(&it.progress.released, &progress.released)),
+            && progress.released.is_within(&progress.delivered)
+            && previous.is_none_or(|it| it.progress.released.is_within(&progress.released)),
         "B5: node {node} reports {progress:?} after {:?}, and has delivered {}",
         previous.map(|it| &it.progress),
         describe_heights(&log.delivered)
@@ -35,7 +35,7 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
 
 /// B4: the node has delivered another branch, or `previous` is superseded.
 fn check_branch_change(history: &History, log: &LogModel, ack: &Ack, chain: NodeId, previous: Tip) {
-    let height = log.delivered[chain.index()].min(previous.height);
+    let height = log.delivered[chain].min(previous.height);
     let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
     assert!(
         history.find_ancestor(previous, height) != delivered.unwrap_or_default()
@@ -68,7 +68,7 @@ fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previ
         known.ackers.insert(node);
         let batch = known.batch.clone();
         let header = batch.header();
-        if header.height <= log.delivered[header.sender.index()] {
+        if header.height <= log.delivered[header.sender] {
             let delivered = history.get_delivered(header.sender, header.height);
             assert_eq!(Some(header), delivered.map(|it| it.header()), "B4: node {node}");
             return;
@@ -86,15 +86,15 @@ fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previ
 }
 
 /// G5: a node with an empty disk starts at these heights, so they must be causally closed.
-pub(super) fn check_release(history: &mut History, log: &LogModel, released: &[Height]) {
+pub(super) fn check_release(history: &mut History, log: &LogModel, released: &Position) {
     let node = log.node();
     assert!(log.has_delivered(released), "G1: node {node} releases undelivered batches");
-    for (chain, &height) in history.committee.node_ids().zip(released) {
-        let highest = &mut history.released[node.index()][chain.index()];
+    for (chain, height) in released.entries() {
+        let highest = &mut history.released[node.index()][chain];
         *highest = height.max(*highest);
         let Some(known) = history.get_delivered(chain, height) else { continue };
         assert!(
-            is_at_most(&known.header().dependencies, released),
+            known.header().dependencies.is_within(released),
             "G5: node {node} releases {}, without a dependency of {}",
             describe_heights(released),
             describe_batch(known.header())

@@ -32,7 +32,7 @@ pub(crate) fn check_conflict(
     let Machine { is_faulty: false, node, log, .. } = &world.machines[machine] else { return };
     let (history, firm) = (&world.history, world.committee.firm_name(*node));
     let mut batches = (world.committee.get_firm_nodes(firm).iter())
-        .flat_map(|&chain| history.list_delivered(chain, log.delivered[chain.index()]));
+        .flat_map(|&chain| history.list_delivered(chain, log.delivered[chain]));
     assert!(
         history.get_highest_number(&log.delivered, firm, producer.as_str()) >= number
             && !batches.any(|batch| batch.fingerprints().contains(&submitted)),
@@ -75,7 +75,7 @@ pub(crate) fn check_certificate(world: &mut World, process: ProcessId, id: Messa
 }
 
 fn find_fingerprint(world: &World, machine: usize, id: MessageId) -> Option<Digest> {
-    let height = world.machines[machine].log.delivered[id.sender.index()];
+    let height = world.machines[machine].log.delivered[id.sender];
     world.history.list_delivered(id.sender, height).find_map(|batch| {
         Some(batch.fingerprints()[batch.header().find_message_index(id.sequence)?])
     })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rivenhall_protocol::{Digest, Header, Message, VerifiedBatch};
 
 use super::history::History;
-use super::log_model::{LogModel, is_at_most};
+use super::log_model::LogModel;
 use crate::describe::{describe_batch, describe_heights};
 
 /// B1, B2, D1 and `after`. A message that `is_from_liar` is a copy (D6), and may be forged.
@@ -18,12 +18,12 @@ pub(super) fn check_own_batch(
     let (header, firm) = (batch.header(), history.committee.firm_name(log.node()));
     let description = || describe_batch(header);
     assert!(
-        is_at_most(&log.delivered, &header.dependencies),
+        log.delivered.is_within(&header.dependencies),
         "B1: the sender of {} has delivered {}",
         description(),
         describe_heights(&log.delivered)
     );
-    let window_end = log.delivered[log.node().index()] + history.committee.limits().window_batches;
+    let window_end = log.delivered[log.node()] + history.committee.limits().window_batches;
     // S5 exempts the batch that opens an incarnation.
     let parent = history.batches.get(&header.parent).map(|parent| parent.header().incarnation);
     assert!(
@@ -56,7 +56,7 @@ pub(super) fn check_link(history: &History, log: &LogModel, header: &Header) {
                 && header.height == parent.height.next()
                 && header.first_sequence.0 == parent.last_sequence().0 + 1
                 && header.incarnation >= parent.incarnation
-                && is_at_most(&parent.dependencies, &header.dependencies)
+                && parent.dependencies.is_within(&header.dependencies)
         }
     };
     assert!(is_linked, "B3: node {} acks the malformed {}", log.node(), describe_batch(header));

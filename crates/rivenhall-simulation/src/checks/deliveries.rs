@@ -53,7 +53,7 @@ fn check_votes(
             description()
         );
     }
-    let certified = &mut history.certified[chain.index()];
+    let certified = &mut history.certified[chain];
     *certified = height.max(*certified);
     let lowest = votes.iter().map(|(_, tip)| *tip).min_by_key(|tip| tip.height).unwrap_or_default();
     for signer in signers {
@@ -69,7 +69,7 @@ pub(super) fn check_delivery(
     faulty_count: usize,
 ) {
     let (node, &Delivery { chain, height, .. }) = (log.node(), delivery);
-    let expected_height = log.delivered[chain.index()].next();
+    let expected_height = log.delivered[chain].next();
     assert_eq!(height, expected_height, "P3: node {node} delivers on chain {chain}");
     let Record::Batch(batch) = log.get_record(delivery.batch) else {
         panic!("B5: node {node} delivers {chain}/{height} without its body");

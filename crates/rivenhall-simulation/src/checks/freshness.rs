@@ -55,7 +55,7 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
         );
     }
     let acks = process.received_acks.list_acks_before(freshness.verified_at.unwrap_or_default());
-    for (chain, &height) in world.machines[id.machine].log.delivered.iter().enumerate() {
+    for (chain, height) in world.machines[id.machine].log.delivered.entries() {
         let ahead = acks.iter().filter(|ack| ack.progress.delivered[chain] > height);
         let signers = ahead.map(|ack| ack.signer());
         let peers = Vec::from_iter(signers.filter(|&it| it != node && !world.config.is_faulty(it)));

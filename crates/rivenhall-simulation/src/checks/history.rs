@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Tip, VerifiedBatch,
+    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Position, Tip,
+    VerifiedBatch,
 };
 
 use super::log_model::LogModel;
@@ -21,19 +22,19 @@ pub(crate) struct History {
     /// By chain, the digests of the batches that any honest node has delivered.
     pub(super) chains: Vec<Vec<Digest>>,
     /// By chain, the highest height of which any honest node has held a certificate.
-    pub(super) certified: Vec<Height>,
+    pub(super) certified: Position,
     /// By signer and chain, the highest height that an ack has released, from any disk.
-    pub(super) released: Vec<Vec<Height>>,
+    pub(super) released: Vec<Position>,
     /// By signer and chain, the highest batch that an honest node has certified with its vote.
     pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
     /// By honest node and chain, the highest delivered height on any of its disks.
-    pub(super) ever_delivered: Vec<Vec<Height>>,
+    pub(super) ever_delivered: Vec<Position>,
     /// By chain, the highest batch of which an honest node has shown a client anything.
-    pub(super) shown: Vec<Height>,
+    pub(super) shown: Position,
     /// Every announcement that an honest node has recorded.
     pub(super) announcements: BTreeSet<(NodeId, Incarnation)>,
     /// By node, `shown` at its last disk loss.
-    pub(super) shown_before_loss: Vec<Vec<Height>>,
+    pub(super) shown_before_loss: Vec<Position>,
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost, unless
     /// that batch was shown.
     pub(crate) has_disk_loss: bool,
@@ -71,13 +72,13 @@ impl History {
         Self {
             batches: BTreeMap::new(),
             chains: vec![Vec::new(); committee.size()],
-            certified: vec![Height(0); committee.size()],
-            released: vec![vec![Height(0); committee.size()]; committee.size()],
+            certified: Position::zeroed(committee.size()),
+            released: vec![Position::zeroed(committee.size()); committee.size()],
             certifying_votes: BTreeMap::new(),
-            ever_delivered: vec![vec![Height(0); committee.size()]; committee.size()],
-            shown: vec![Height(0); committee.size()],
+            ever_delivered: vec![Position::zeroed(committee.size()); committee.size()],
+            shown: Position::zeroed(committee.size()),
             announcements: BTreeSet::new(),
-            shown_before_loss: vec![Vec::new(); committee.size()],
+            shown_before_loss: vec![Position::default(); committee.size()],
             has_disk_loss: false,
             is_consumer_abandoned: false,
             abandoned_liars: BTreeSet::new(),
@@ -140,9 +141,9 @@ impl History {
     }
 
     /// The producer's highest number in the delivered batches up to `heights`.
-    pub(super) fn get_highest_number(&self, heights: &[Height], firm: &str, producer: &str) -> u64 {
+    pub(super) fn get_highest_number(&self, heights: &Position, firm: &str, producer: &str) -> u64 {
         let get_number = |&chain: &NodeId| {
-            self.get_delivered(chain, heights[chain.index()])?.numbers.get(producer).copied()
+            self.get_delivered(chain, heights[chain])?.numbers.get(producer).copied()
         };
         self.committee.get_firm_nodes(firm).iter().filter_map(get_number).max().unwrap_or(0)
     }
@@ -162,11 +163,11 @@ impl History {
     }
 
     /// Covers the messages of the delivered batches up to `heights`.
-    pub(crate) fn to_cursor(&self, heights: &[Height]) -> Cursor {
-        let get_last_id = |(sender, &height)| {
+    pub(crate) fn to_cursor(&self, heights: &Position) -> Cursor {
+        let get_last_id = |(sender, height)| {
             let sequence = self.get_delivered(sender, height)?.header().last_sequence();
             Some(MessageId { sender, sequence })
         };
-        self.committee.node_ids().zip(heights).filter_map(get_last_id).collect()
+        heights.entries().filter_map(get_last_id).collect()
     }
 }

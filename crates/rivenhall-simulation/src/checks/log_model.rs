@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    AckStream, Digest, DurableState, Height, LogIndex, NodeId, Record, Tip, VerifiedAck,
+    AckStream, Digest, DurableState, LogIndex, NodeId, Position, Record, Tip, VerifiedAck,
 };
 
 #[derive(Clone)]
 pub(crate) struct LogModel {
     /// The last commit, until it succeeds or a recovery shows how much of it is durable.
     pub(crate) unconfirmed_records: Vec<(LogIndex, Record)>,
-    pub(crate) delivered: Vec<Height>,
+    pub(crate) delivered: Position,
     /// The digests of the stored batches and of this node's acks.
     pub(super) digests: BTreeSet<Digest>,
     pub(super) records: Vec<Record>,
@@ -48,8 +48,8 @@ impl LogModel {
         &self.records[index.0 as usize - 1]
     }
 
-    pub(super) fn has_delivered(&self, heights: &[Height]) -> bool {
-        is_at_most(heights, &self.delivered)
+    pub(super) fn has_delivered(&self, heights: &Position) -> bool {
+        heights.is_within(&self.delivered)
     }
 
     pub(super) fn truncate(&mut self, record_count: usize) {
@@ -76,16 +76,9 @@ impl LogModel {
                 self.digests.insert(ack.statement.digest());
                 self.newest_own_ack = Some(ack.clone());
             }
-            Record::Delivery(delivery) => self.delivered[delivery.chain.index()] = delivery.height,
-            Record::Skip(skip) => {
-                self.delivered[skip.delivery.chain.index()] = skip.delivery.height
-            }
+            Record::Delivery(delivery) => self.delivered[delivery.chain] = delivery.height,
+            Record::Skip(skip) => self.delivered[skip.delivery.chain] = skip.delivery.height,
             _ => {}
         }
     }
-}
-
-/// The partial order of vector clocks.
-pub(super) fn is_at_most(heights: &[Height], limits: &[Height]) -> bool {
-    heights.iter().zip(limits).all(|(height, limit)| height <= limit)
 }

@@ -22,7 +22,6 @@ mod snapshots;
 mod statements;
 
 use rand::RngExt;
-use rivenhall_protocol::position::raise_heights;
 use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, RecoveryRecord};
 use rivenhall_storage::{StorageError, StoreReader};
 
@@ -137,7 +136,7 @@ pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: Log
         let log = &mut world.machines[machine].log;
         log.apply_record(&record);
         if matches!(record, Record::Delivery(_) | Record::Skip(_)) {
-            raise_heights(&mut world.history.ever_delivered[machine], &log.delivered);
+            world.history.ever_delivered[machine].raise_to(&log.delivered);
         }
     }
 }

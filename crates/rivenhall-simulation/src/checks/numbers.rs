@@ -101,7 +101,7 @@ pub(super) fn list_superseded_messages(history: &History, log: &LogModel) -> Sup
         let header = known.header();
         if siblings.contains(&header.sender)
             && header.incarnation < get_incarnation(header.sender)
-            && header.height > log.delivered[header.sender.index()]
+            && header.height > log.delivered[header.sender]
             && log.digests.contains(digest)
         {
             messages.extend(known.batch.fingerprints().iter().map(|&it| (it, header.sender)));
@@ -144,7 +144,7 @@ fn follows_conflict(
     let (sender, firm) = (tip.header().sender, world.committee.get_firm_of(node));
     let branch = std::iter::successors(Some(tip), |it| history.batches.get(&it.header().parent));
     let undelivered = BTreeMap::from_iter(
-        (branch.take_while(|it| it.header().height > log.delivered[sender.index()]))
+        (branch.take_while(|it| it.header().height > log.delivered[sender]))
             .flat_map(|it| it.batch.messages().zip(it.batch.fingerprints()))
             .map(|it| ((it.0.producer, it.0.producer_sequence), it)),
     );
@@ -158,7 +158,7 @@ fn follows_conflict(
     }
     let is_delivered = |known: &KnownBatch| {
         let header = known.header();
-        header.height <= log.delivered[header.sender.index()]
+        header.height <= log.delivered[header.sender]
             && history
                 .get_delivered(header.sender, header.height)
                 .is_some_and(|it| it.header() == header)
@@ -182,7 +182,7 @@ fn find_acked_batch(world: &World, node: NodeId, chain: NodeId) -> Option<&Known
     let is_truncated = later_records.any(|record| {
         matches!(record, Record::Recovery(RecoveryRecord::Truncation { chain: it, .. }) if *it == chain)
     });
-    let height = log.delivered[chain.index()].min(tip.height);
+    let height = log.delivered[chain].min(tip.height);
     let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
     let is_on_branch = history.find_ancestor(tip, height) == delivered.unwrap_or_default();
     history.batches.get(&tip.digest).filter(|_| is_on_branch && !is_truncated)

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::Height;
+use rivenhall_protocol::{Height, Position};
 
 use crate::clients::start_producer;
 use crate::describe::describe_heights;
@@ -28,7 +28,7 @@ pub(crate) fn start_progress_check(world: &mut World) {
     poll_progress(world, None);
 }
 
-fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
+fn poll_progress(world: &mut World, mut target: Option<Position>) {
     let promised = compute_promised_heights(world);
     let obstacle = find_unresolved_producer(world).or_else(|| {
         let target = target.get_or_insert(promised);
@@ -56,11 +56,11 @@ fn poll_progress(world: &mut World, mut target: Option<Vec<Height>>) {
 
 /// A faulty sender's batch that no client has seen may be lost with the only disk that had its
 /// certificate.
-fn compute_promised_heights(world: &World) -> Vec<Height> {
+fn compute_promised_heights(world: &World) -> Position {
     let mut heights = world.history.certified.clone();
-    for chain in world.config.faulty_nodes.iter().filter(|_| world.history.has_disk_loss) {
-        let delivered = world.list_honest_machines().map(|it| it.log.delivered[chain.index()]);
-        heights[chain.index()] = delivered.fold(world.history.shown[chain.index()], Height::max);
+    for &chain in world.config.faulty_nodes.iter().filter(|_| world.history.has_disk_loss) {
+        let delivered = world.list_honest_machines().map(|it| it.log.delivered[chain]);
+        heights[chain] = delivered.fold(world.history.shown[chain], Height::max);
     }
     heights
 }
@@ -72,7 +72,7 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
     })
 }
 
-fn find_lagging_node(world: &World, target: &[Height]) -> Option<String> {
+fn find_lagging_node(world: &World, target: &Position) -> Option<String> {
     let machine = world.list_honest_machines().find(|it| !it.log.has_delivered(target))?;
     let (delivered, target) = (describe_heights(&machine.log.delivered), describe_heights(target));
     Some(format!("P1, P5: node {} has delivered {delivered} of {target}", machine.node))
@@ -85,7 +85,7 @@ fn find_stale_node(world: &World) -> Option<String> {
     })
 }
 
-fn find_lagging_subscriber(world: &World, target: &[Height]) -> Option<String> {
+fn find_lagging_subscriber(world: &World, target: &Position) -> Option<String> {
     let target = world.history.to_cursor(target);
     let index = world.subscribers.iter().position(|it| !it.cursor.includes(&target))?;
     Some(format!("P6: subscriber {index} has not reached {target:?}"))

@@ -1,6 +1,6 @@
 //! What an honest node may delete (G1), and how much disk it may use (P7).
 
-use rivenhall_protocol::{Cursor, LogIndex, MaintenanceReport, MaintenanceRequest, covers_heights};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceReport, MaintenanceRequest};
 use rivenhall_storage::FileSystem;
 
 use crate::clients::CONSUMER_INDEX;
@@ -78,13 +78,13 @@ pub(crate) fn check_held_space(
     let has_shards = || machine.disk.list_files().unwrap().iter().any(|it| it.ends_with(".shards"));
     // G3: after a restart or a fault, the archive's position can be behind the node's release.
     let is_held_by_archive = (id.start_count > 1 || machine.is_damaged || has_archive_fault)
-        && request.archived.as_ref().is_some_and(|archived| !covers_heights(archived, delivered));
-    let is_released = covers_heights(&request.stable, delivered)
+        && request.archived.as_ref().is_some_and(|archived| !delivered.is_within(archived));
+    let is_released = delivered.is_within(&request.stable)
         && (request.lagging_cursor.is_none() || !world.history.is_consumer_abandoned)
         && !is_held_by_archive
         && !has_shards();
     for (chain, (&size_bytes, height)) in
-        report.held.chain_bytes.iter().zip(&world.history.certified).enumerate()
+        report.held.chain_bytes.iter().zip(world.history.certified.values()).enumerate()
     {
         assert!(
             size_bytes == 0 || (height.0 > 0 && !is_released),

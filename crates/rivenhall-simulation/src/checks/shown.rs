@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rivenhall_protocol::{Ack, Height, Incarnation, MessageId, NodeId, SignedAnnouncement};
 
-use super::log_model::is_at_most;
 use crate::describe::describe_heights;
 use crate::world::World;
 
@@ -21,8 +20,8 @@ impl ReceivedReports {
     pub(crate) fn insert_ack(&mut self, own_node: NodeId, ack: &Ack) {
         let named = ack.statement.knowledge.get_incarnation(own_node);
         let is_reply = self.new_incarnations.contains(&named);
-        for (&height, chain) in ack.progress.delivered.iter().zip(0..) {
-            let highest = self.heights.entry((is_reply, ack.signer(), NodeId(chain))).or_default();
+        for (chain, height) in ack.progress.delivered.entries() {
+            let highest = self.heights.entry((is_reply, ack.signer(), chain)).or_default();
             *highest = height.max(*highest);
         }
     }
@@ -87,15 +86,15 @@ pub(crate) fn check_shown(world: &mut World, machine: usize, id: MessageId) {
     }
     let height = find_height(world, id);
     let holders = world.list_honest_machines().filter(|it| match it.disk_loss {
-        Some(_) => world.history.ever_delivered[it.node.index()][id.sender.index()] >= height,
-        None => it.log.delivered[id.sender.index()] >= height,
+        Some(_) => world.history.ever_delivered[it.node.index()][id.sender] >= height,
+        None => it.log.delivered[id.sender] >= height,
     });
     let (holder_count, history) = (holders.count(), &mut world.history);
     assert!(
         holder_count + world.config.faulty_nodes.len() >= history.compute_quorum(),
         "B9: node {machine} shows {id}, which only {holder_count} honest nodes hold"
     );
-    let shown = &mut history.shown[id.sender.index()];
+    let shown = &mut history.shown[id.sender];
     *shown = height.max(*shown);
 }
 
@@ -109,7 +108,7 @@ pub(super) fn check_recovered(world: &World, machine: usize) {
     let shown = &world.history.shown_before_loss[machine];
     let delivered = &world.machines[machine].log.delivered;
     assert!(
-        is_at_most(shown, delivered),
+        shown.is_within(delivered),
         "S4: node {machine} ends its recovery at {}, and clients had seen {}",
         describe_heights(delivered),
         describe_heights(shown)

@@ -16,8 +16,7 @@ pub(super) fn check_skip(
     coverage: &mut Coverage,
 ) {
     let (node, &Delivery { chain, height, first_sequence, .. }) = (log.node(), skip);
-    let (delivered, released) =
-        (log.delivered[chain.index()], history.released[node.index()][chain.index()]);
+    let (delivered, released) = (log.delivered[chain], history.released[node.index()][chain]);
     let is_rejoining = history.has_requested_rejoin && history.abandoned_node == Some(node);
     history.has_skipped_unreleased |= height > released;
     coverage.add_events("G5: unreleased batches skipped", (height > released).into());

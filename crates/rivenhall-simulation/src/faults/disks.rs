@@ -28,9 +28,7 @@ fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
         machine.disk_loss.get_or_insert(DiskLoss::Evident);
         if world.config.is_deleting {
             let lost = machine.lost_heights.get_or_insert_with(|| machine.log.delivered.clone());
-            lost.iter_mut()
-                .zip(&machine.log.delivered)
-                .for_each(|(lost, &height)| *lost = height.max(*lost));
+            lost.raise_to(&machine.log.delivered);
         }
         world.history.has_disk_loss = true;
     })

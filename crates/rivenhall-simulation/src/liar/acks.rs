@@ -59,8 +59,8 @@ impl Claims {
             let index = context.draw_node().index();
             let height = context.draw_height_above(self.tips[index].height);
             self.tips[index].height = height;
-            self.progress.delivered[index] = height;
-            self.progress.released[index] = height;
+            self.progress.delivered[NodeId(index as u16)] = height;
+            self.progress.released[NodeId(index as u16)] = height;
         }
         if context.draw_lie(Behavior::FalseIncarnations, 0.5) {
             let node = context.draw_node();

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::RngExt;
 use rivenhall_protocol::{
     Batch, BatchBuilder, Fetch, Header, HeaderFields, Height, Incarnation, Message, NodeId,
-    Opening, ProducerName, Requirement, VerifiedBatch,
+    Opening, Position, ProducerName, Requirement, VerifiedBatch,
 };
 
 use super::Behavior;
@@ -44,14 +44,12 @@ impl Branch {
     }
 
     /// A well-formed child of the tip that depends on at least `dependencies`.
-    fn create_child(&self, dependencies: &[Height], context: &Context) -> HeaderFields {
+    fn create_child(&self, dependencies: &Position, context: &Context) -> HeaderFields {
         let parent = self.get_tip();
-        let mut heights = dependencies.to_vec();
-        heights.resize(context.committee.size(), Height(0));
-        heights[context.node.index()] = Height(0);
-        let inherited = parent.iter().flat_map(|parent| &parent.dependencies);
-        for (height, &inherited) in heights.iter_mut().zip(inherited) {
-            *height = inherited.max(*height);
+        let mut heights = Position::zeroed(context.committee.size()).union(dependencies);
+        heights[context.node] = Height(0);
+        if let Some(parent) = parent {
+            heights.raise_to(&parent.dependencies);
         }
         HeaderFields::new_child(&context.committee, context.node, parent, heights)
     }
@@ -141,7 +139,7 @@ impl ChainForger {
         if firm == context.own_firm() {
             let mut dependencies = header.dependencies.clone();
             if context.draw_lie(Behavior::ReuseNumbers, FINAL_LIE_PROBABILITY) {
-                dependencies[header.sender.index()] = header.height;
+                dependencies[header.sender] = header.height;
             } else if !context.should_lie(Behavior::ConflictingContent) {
                 return;
             }
@@ -154,7 +152,7 @@ impl ChainForger {
     }
 
     pub(super) fn create_child_at(&self, parent: Height, context: &Context) -> HeaderFields {
-        self.main_branch.copy_prefix(parent).create_child(&[], context)
+        self.main_branch.copy_prefix(parent).create_child(Position::ZERO, context)
     }
 
     /// Replaces the batches above `parent` with `opening` and a message. The victims may go on
@@ -166,8 +164,11 @@ impl ChainForger {
         context: &mut Context,
     ) {
         let prefix = self.main_branch.copy_prefix(parent);
-        let batch =
-            opening.sign(prefix.create_child(&[], context), &context.committee, &context.key);
+        let batch = opening.sign(
+            prefix.create_child(Position::ZERO, context),
+            &context.committee,
+            &context.key,
+        );
         let old_branch = std::mem::replace(&mut self.main_branch, prefix);
         self.victim_branch = context.rng.random_bool(0.5).then_some(old_branch);
         self.has_diverged = true;
@@ -202,13 +203,13 @@ impl ChainForger {
             requires: requires.into(),
             payload: &[],
         };
-        self.insert_batch(&[], &[message], context);
+        self.insert_batch(Position::ZERO, &[message], context);
     }
 
     /// Appends a batch that the replica does not have, with other payloads than `messages`.
     fn insert_batch(
         &mut self,
-        dependencies: &[Height],
+        dependencies: &Position,
         messages: &[Message],
         context: &mut Context,
     ) {
@@ -238,7 +239,7 @@ fn falsify_header(fields: &mut HeaderFields, context: &mut Context) -> bool {
     if chain != context.node
         && context.draw_lie(Behavior::InventDependencies, FINAL_LIE_PROBABILITY)
     {
-        let dependency = &mut fields.dependencies[chain.index()];
+        let dependency = &mut fields.dependencies[chain];
         *dependency = context.draw_height_above(*dependency);
     } else if context.draw_lie(Behavior::SkipHeights, FINAL_LIE_PROBABILITY) {
         match context.rng.random() {

@@ -108,7 +108,7 @@ fn send_flood(peer: NodeId, own_height: Height, context: &mut Context) {
         let fields = HeaderFields {
             height: context.draw_height_above(own_height.next()),
             parent: Digest(context.rng.random()),
-            ..HeaderFields::new_child(&committee, context.node, None, dependencies)
+            ..HeaderFields::new_child(&committee, context.node, None, dependencies.into())
         };
         context.send_batch(peer, &sign_batch(fields, &messages, 0, context));
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, Attestation, ChunkId, Height, NodeId, PeerMessage, SnapshotMessage, SnapshotOffer,
-    SnapshotPart,
+    Ack, Attestation, ChunkId, Height, NodeId, PeerMessage, Position, SnapshotMessage,
+    SnapshotOffer, SnapshotPart,
 };
 
 use super::Behavior;
@@ -32,7 +32,7 @@ pub(super) fn request_chunk(ack: &Ack, context: &mut Context) {
     let part = match context.rng.random_range(0..3) {
         0 => SnapshotPart::Producers { offset: 0 },
         1 => SnapshotPart::Producers { offset: usize::MAX },
-        _ => SnapshotPart::Outlines { after: vec![Height(0); context.committee.size()] },
+        _ => SnapshotPart::Outlines { after: Position::zeroed(context.committee.size()) },
     };
     let chunk = ChunkId { position: ack.progress.delivered.clone(), part };
     send_message(ack.signer(), SnapshotMessage::Request { chunk, is_body_needed: true }, context);
@@ -45,12 +45,12 @@ fn falsify_offer(offer: &mut SnapshotOffer, context: &mut Context) {
         1 => released.fill(Height(0)),
         // A position that is not causally closed, and that sorts among the earliest.
         2 => {
-            let chain = context.draw_node().index();
+            let chain = context.draw_node();
             floor.fill(Height(0));
             floor[chain] = released[chain];
         }
         _ => {
-            released.iter_mut().for_each(|height| *height = context.draw_height_above(*height));
+            *released = released.values().map(|height| context.draw_height_above(height)).collect();
             floor.clone_from(released);
         }
     }

@@ -1,6 +1,6 @@
 use rivenhall_protocol::{
-    Ack, Batch, BatchBuilder, Certificate, HeaderFields, Height, Knowledge, Limits, Member,
-    Message, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
+    Ack, Batch, BatchBuilder, Certificate, HeaderFields, Knowledge, Limits, Member, Message,
+    Position, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
 };
 
 use super::*;
@@ -23,7 +23,7 @@ fn sign_first_batch(committee: &Committee) -> PeerMessage {
     };
     let mut builder = BatchBuilder::default();
     builder.push(committee.firm_name(LIAR), &message);
-    let fields = HeaderFields::new_child(committee, LIAR, None, vec![Height(0); NODE_COUNT]);
+    let fields = HeaderFields::new_child(committee, LIAR, None, Position::zeroed(NODE_COUNT));
     let batch = builder.sign(fields, committee, &create_key(LIAR));
     decode_frame(&encode_batch(&batch.header, &batch.body), committee)
 }
@@ -32,7 +32,7 @@ fn sign_certificate(batch: &Batch, committee: &Committee) -> PeerMessage {
     let sign_proof = |signer| {
         let mut tips = vec![Tip::default(); NODE_COUNT];
         tips[LIAR.index()] = batch.header.tip();
-        let heights = vec![Height(0); NODE_COUNT];
+        let heights = Position::zeroed(NODE_COUNT);
         let progress = Progress { delivered: heights.clone(), released: heights };
         Ack::sign(signer, 1, Knowledge::default(), tips, progress, committee, &create_key(signer))
             .prove_tip(LIAR)

@@ -115,8 +115,7 @@ impl Liar {
             ));
         }
         if self.has_reports {
-            let reports =
-                find_acks(&nodes[1..], |ack| ack.progress.delivered[CHAIN.index()] > Height(0));
+            let reports = find_acks(&nodes[1..], |ack| ack.progress.delivered[CHAIN] > Height(0));
             options.push(self.build_once(
                 Kind::Report,
                 Tip::default(),
@@ -183,10 +182,9 @@ impl Liar {
 
     /// Claims the delivery of the liar's first batch.
     fn sign_report(&self) -> Ack {
-        let (mut tips, mut delivered) = (vec![Tip::default(); 4], vec![Height(0); 4]);
-        (tips[CHAIN.index()], delivered[CHAIN.index()]) =
-            (self.branches[0].header.tip(), Height(1));
-        let progress = Progress { delivered, released: vec![Height(0); 4] };
+        let (mut tips, mut delivered) = (vec![Tip::default(); 4], Position::zeroed(4));
+        (tips[CHAIN.index()], delivered[CHAIN]) = (self.branches[0].header.tip(), Height(1));
+        let progress = Progress { delivered, released: Position::zeroed(4) };
         Ack::sign(CHAIN, 2, Knowledge::default(), tips, progress, &COMMITTEE, &create_key(CHAIN))
     }
 
@@ -264,7 +262,7 @@ fn sign_announcement() -> SignedAnnouncement {
 }
 
 fn create_fields(parent: Option<&Header>) -> HeaderFields {
-    HeaderFields::new_child(&COMMITTEE, CHAIN, parent, vec![Height(0); COMMITTEE.size()])
+    HeaderFields::new_child(&COMMITTEE, CHAIN, parent, Position::zeroed(COMMITTEE.size()))
 }
 
 /// The first matching ack of each incarnation of each honest node. It knows the least.
@@ -286,7 +284,7 @@ pub(crate) fn sign_acks(
         let knowledge = Knowledge { incarnations: incarnations.clone(), ..Knowledge::default() };
         let mut tips = vec![Tip::default(); COMMITTEE.size()];
         tips[CHAIN.index()] = tip;
-        let heights = vec![Height(0); COMMITTEE.size()];
+        let heights = Position::zeroed(COMMITTEE.size());
         let progress = Progress { delivered: heights.clone(), released: heights };
         Ack::sign(liar, counter, knowledge, tips, progress, &COMMITTEE, &create_key(liar))
     };

@@ -76,7 +76,7 @@ impl Node {
 
     /// Whether its present disk has a delivery.
     pub(crate) fn is_holder(&self) -> bool {
-        self.disk.get_position()[CHAIN.index()] > Height(0)
+        self.disk.get_position()[CHAIN] > Height(0)
     }
 
     fn apply_input(mut self, input: &Input) -> Self {

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rivenhall_protocol::position::compute_intersection;
-use rivenhall_protocol::{BatchId, Height, LogIndex};
+use rivenhall_protocol::{BatchId, LogIndex, Position};
 
 use super::layout::Layout;
 use super::layout_file::LayoutFile;
@@ -64,8 +63,8 @@ impl Archiver {
         let store = &reader.store;
         let saved = LayoutFile::recover_file(store)?;
         // Without a layout file, an earlier release may have recovered while the archive was failing.
-        let has_recovered = context.archived.iter().any(|it| it.0 > 0)
-            && store.catalog.read().progress.has_snapshot();
+        let has_recovered =
+            !context.archived.is_zero() && store.catalog.read().progress.has_snapshot();
         let is_provisional = !context.is_adopting
             && (context.is_recovering
                 || saved.as_ref().map_or(has_recovered, |it| it.is_provisional));
@@ -78,7 +77,7 @@ impl Archiver {
             || known.is_some_and(|it| it.url != context.url || it.must_verify_parts);
         let saved_heights = (known.filter(|_| !must_verify_parts))
             .and_then(|saved| saved.layout.find_continuation(&reader.get_floor_cursor()))
-            .map(|last| compute_intersection(&last.end.to_heights(), &context.archived));
+            .map(|last| last.end.to_heights().intersection(&context.archived));
         // A node that restarts during an outage can still delete these, after its first step.
         archive.status.lock().heights = saved_heights.unwrap_or_default();
         assert!(store.archive.set(archive.clone()).is_ok(), "a store has one archive");
@@ -458,7 +457,7 @@ impl Archiver {
     /// Whether no peer has supplied the damaged batch, and none retains it for this node's sake.
     fn is_unrepairable(&self, id: BatchId) -> bool {
         let store = &self.reader.store;
-        let covers = |heights: &[Height]| heights.get(id.chain.index()) >= Some(&id.height);
+        let covers = |heights: &Position| heights[id.chain] >= id.height;
         store.damage.has_failed(id)
             && (covers(&self.context.released)
                 || covers(&self.context.archived)

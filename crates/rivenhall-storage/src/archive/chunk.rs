@@ -62,7 +62,7 @@ pub(super) fn index_deliveries(
     deliveries: Vec<IndexedDelivery>,
     committee: &Committee,
 ) -> SegmentIndex {
-    SegmentIndex::from_deliveries(deliveries, committee.digest().0)
+    SegmentIndex::from_deliveries(deliveries, committee.genesis_digest().0)
 }
 
 impl ChunkHeader {

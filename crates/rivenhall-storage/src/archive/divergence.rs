@@ -87,7 +87,7 @@ impl Archive {
             let delivery = reader.locate_archived(chain, |it| it.height >= height)?;
             let (header, fingerprints) = delivery.load_fingerprints()?;
             // D2: a batch has no copy of a message that it depends on.
-            if header.dependencies[sibling.index()] >= sibling_height {
+            if header.dependencies[sibling] >= sibling_height {
                 break;
             }
             batches.push((Delivery::clone(&delivery), fingerprints));

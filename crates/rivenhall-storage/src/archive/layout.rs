@@ -4,8 +4,7 @@
 //! and a subscription changes from one to the next, and finally to the log, at a causally closed
 //! position.
 
-use rivenhall_protocol::position::raise_heights;
-use rivenhall_protocol::{Committee, Cursor, Height, MessageId, NodeId, covers_heights};
+use rivenhall_protocol::{Committee, Cursor, MessageId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::ArchiveIdentity;
@@ -29,9 +28,9 @@ impl Generation {
     }
 
     fn includes(&self, other: &Self) -> bool {
-        covers_heights(&other.base.to_heights(), &self.base.to_heights())
+        self.base.to_heights().is_within(&other.base.to_heights())
             && other.base.to_floor_cursor().includes(&self.base.to_floor_cursor())
-            && covers_heights(&self.end.to_heights(), &other.end.to_heights())
+            && other.end.to_heights().is_within(&self.end.to_heights())
     }
 }
 
@@ -94,9 +93,9 @@ impl Layout {
     }
 
     /// The highest archived height of each chain.
-    pub(super) fn compute_end_heights(&self, committee: &Committee) -> Vec<Height> {
-        let mut heights = vec![Height(0); committee.size()];
-        self.generations.iter().for_each(|it| raise_heights(&mut heights, &it.end.to_heights()));
+    pub(super) fn compute_end_heights(&self, committee: &Committee) -> Position {
+        let mut heights = Position::zeroed(committee.size());
+        self.generations.iter().for_each(|it| heights.raise_to(&it.end.to_heights()));
         heights
     }
 

@@ -31,8 +31,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Certificate, Committee, Cursor, Digest, DurableState, Encoded, Height,
-    LogIndex, Patch, Refetched, SigningKey, covers_heights,
+    ArchiveStatus, BatchId, Certificate, Committee, Cursor, Digest, DurableState, Encoded,
+    LogIndex, Patch, Position, Refetched, SigningKey,
 };
 
 pub use self::archiver::Archiver;
@@ -92,8 +92,8 @@ pub struct ArchiveContext {
     /// The key of the indexes' MACs.
     pub secret: Digest,
     /// What the log says is archived. Empty if the node had no archive.
-    pub archived: Vec<Height>,
-    pub released: Vec<Height>,
+    pub archived: Position,
+    pub released: Position,
     pub is_recovering: bool,
 }
 
@@ -102,9 +102,9 @@ impl ArchiveContext {
     pub fn new(state: &DurableState, key: &SigningKey, committee_file: Bytes) -> Self {
         Self {
             committee_file,
-            secret: key.derive_archive_secret(state.committee().digest()),
-            archived: state.archived_heights().unwrap_or_default().to_vec(),
-            released: state.released_heights().to_vec(),
+            secret: key.derive_archive_secret(state.committee().genesis_digest()),
+            archived: state.archived_heights().cloned().unwrap_or_default(),
+            released: state.released_heights().clone(),
             is_recovering: state.is_recovering(),
             ..Self::default()
         }
@@ -202,9 +202,9 @@ impl Archive {
     }
 
     /// G3: whether the log may delete up to `heights`. A request may be older than this answer.
-    pub(crate) fn allows_deletion(&self, heights: &[Height]) -> bool {
+    pub(crate) fn allows_deletion(&self, heights: &Position) -> bool {
         self.has_finished_step.load(Ordering::SeqCst)
-            && covers_heights(&self.status.lock().heights, heights)
+            && heights.is_within(&self.status.lock().heights)
     }
 
     /// Whether the archiver knows what the archive holds, and who owns it.
@@ -213,11 +213,12 @@ impl Archive {
     }
 
     /// If this node owns the archive, raises `heights` as far as that continues them without a gap.
-    pub(crate) fn raise_to_owned(&self, heights: &mut [Height]) {
+    pub(crate) fn raise_to_owned(&self, heights: &mut Position) {
         let is_owner = self.status.lock().is_owner == Some(true);
         let layout = self.layout.lock().clone().filter(|_| is_owner).unwrap_or_default();
         for Generation { base, end, .. } in &layout.generations {
-            for (chain, height) in self.committee.node_ids().zip(&mut *heights) {
+            for chain in self.committee.node_ids() {
+                let height = &mut heights[chain];
                 if base.get_chain(chain).height <= *height {
                     *height = end.get_chain(chain).height.max(*height);
                 }

@@ -33,7 +33,7 @@ impl Objects {
         committee: &Committee,
         node: NodeId,
     ) -> Self {
-        let committee_directory = committee.digest().to_string();
+        let committee_directory = committee.genesis_digest().to_string();
         let node_directory = format!("{committee_directory}/node-{node}");
         Self { backend, committee_directory, node_directory, expected_id: Mutex::default() }
     }

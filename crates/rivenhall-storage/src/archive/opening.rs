@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Digest, Height, covers_heights};
+use rivenhall_protocol::{Digest, Height, Position};
 
 use super::indexes::ArchiveIdentity;
 use super::layout::{Generation, Layout};
@@ -18,7 +18,7 @@ use crate::store::Store;
 pub(super) enum Expectation {
     Layout(Arc<Layout>),
     /// Without a layout file, the log still shows that an archive with chunks covers these heights.
-    Heights(Vec<Height>),
+    Heights(Position),
     /// The disk or the archive is new.
     Unknown,
     /// The operator accepts the archive as it is, even if it lacks chunks.
@@ -29,7 +29,7 @@ impl Expectation {
     pub(super) fn new(store: &Store, context: &ArchiveContext, saved: Option<&LayoutFile>) -> Self {
         let catalog = store.catalog.read();
         // G5: the heights of a snapshot count as archived, although no chunk holds them.
-        let uploaded = store.committee.node_ids().zip(&context.archived).map(|(chain, &height)| {
+        let uploaded = context.archived.entries().map(|(chain, height)| {
             (
                 chain,
                 if height > catalog.progress.get_skipped(chain).height {
@@ -43,12 +43,10 @@ impl Expectation {
         match saved {
             _ if context.is_adopting => Self::Adoption,
             // A node that has run without an archive may get any other one.
-            Some(saved)
-                if saved.url == context.url || context.archived.iter().any(|it| it.0 > 0) =>
-            {
+            Some(saved) if saved.url == context.url || !context.archived.is_zero() => {
                 Self::Layout(saved.layout.clone())
             }
-            None if has_uploaded => Self::Heights(Vec::from_iter(
+            None if has_uploaded => Self::Heights(Position::from_iter(
                 uploaded.map(|(chain, height)| height.min(catalog.retired.get_chain(chain).height)),
             )),
             _ => Self::Unknown,
@@ -92,7 +90,7 @@ impl Archive {
             (None, Expectation::Heights(heights)) => {
                 let layout = self.discover_layout(false)?;
                 if layout.generations.is_empty()
-                    || !covers_heights(&layout.compute_end_heights(&self.committee), heights)
+                    || !heights.is_within(&layout.compute_end_heights(&self.committee))
                 {
                     let reason = "it lacks batches that this node has archived".to_owned();
                     return Err(StorageError::WrongArchive { reason });

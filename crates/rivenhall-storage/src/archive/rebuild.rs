@@ -10,8 +10,8 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    BatchId, Height, History, LogIndex, NodeId, Outline, ProducerRun, Redelivery, SignedHeader,
-    VerifiedBatch,
+    BatchId, Height, History, LogIndex, NodeId, Outline, Position, ProducerRun, Redelivery,
+    SignedHeader, VerifiedBatch,
 };
 
 use super::Archive;
@@ -208,12 +208,12 @@ impl History for PatchedHistory<'_> {
 
     fn visit_runs(
         &self,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         for chain in self.archive.committee.node_ids() {
-            for height in (after[chain.index()].0 + 1..=until[chain.index()].0).map(Height) {
+            for height in (after[chain].0 + 1..=until[chain].0).map(Height) {
                 if visit(chain, height, &self.load_outline(chain, height)?.runs)?.is_break() {
                     return Ok(());
                 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rivenhall_protocol::{BatchId, Cursor, Delivery, DuplicateRun, Height};
+use rivenhall_protocol::{BatchId, Cursor, Delivery, DuplicateRun, Position};
 
 use super::layout::{Generation, Layout};
 use super::{Archive, Chunk};
@@ -52,9 +52,12 @@ impl Chunk {
 impl Archive {
     /// By chain, the lowest height from which the archive continues to `floor` without a gap. It never
     /// blocks, and takes an archive that has not answered yet for complete.
-    pub(crate) fn extend_floor_heights(&self, mut floor: Vec<Height>) -> Vec<Height> {
-        let Some(layout) = self.layout.lock().clone() else { return vec![Height(0); floor.len()] };
-        for (chain, height) in self.committee.node_ids().zip(&mut floor) {
+    pub(crate) fn extend_floor_heights(&self, mut floor: Position) -> Position {
+        let Some(layout) = self.layout.lock().clone() else {
+            return Position::zeroed(floor.chain_count());
+        };
+        for chain in self.committee.node_ids() {
+            let height = &mut floor[chain];
             while let Some(generation) = layout.generations.iter().find(|it| {
                 it.base.get_chain(chain).height < *height
                     && *height <= it.end.get_chain(chain).height

@@ -49,7 +49,7 @@ impl Archive {
         numbers: &RangeInclusive<u64>,
         mut visit: impl FnMut(Arc<Chunk>, Vec<(Arc<Delivery>, ProducerRun)>) -> Result<bool>,
     ) -> Result<bool> {
-        let hash = ProducerHash::new(&self.committee.digest().0, producer);
+        let hash = ProducerHash::new(&self.committee.genesis_digest().0, producer);
         let layout = self.get_layout()?;
         let (mut number, mut result) = (layout.last_number, Ok(false));
         while number > 0 {

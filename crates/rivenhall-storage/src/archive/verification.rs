@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{
-    Delivery, DuplicateRun, Header, LogIndex, NodeId, Sequence, VerifiedBatch,
-};
+use rivenhall_protocol::{Delivery, DuplicateRun, Header, LogIndex, Sequence, VerifiedBatch};
 
 use super::{Archive, Chunk};
 use crate::error::{Result, ignore_deleted};
@@ -35,7 +33,7 @@ impl Archive {
 }
 
 fn follows_dependencies(chunk: &Chunk, index: LogIndex, header: &Header) -> bool {
-    (0..).map(NodeId).zip(&header.dependencies).all(|(chain, &height)| {
+    header.dependencies.entries().all(|(chain, height)| {
         height <= chunk.header.start.get_chain(chain).height
             || (chunk.index.find_delivery(chain, |it| it.height >= height))
                 .is_some_and(|dependency| dependency.index < index)

@@ -3,8 +3,7 @@
 //! With an archive no outline is saved, so an absence of any length takes no local space. Maintenance
 //! must never wait for the object store, so it leaves this work to the archiver's thread.
 
-use rivenhall_protocol::position::{compute_union, is_within};
-use rivenhall_protocol::{Height, Snapshot};
+use rivenhall_protocol::{Position, Snapshot};
 
 use crate::error::{Result, StorageError, ignore_deleted, ignore_lost};
 use crate::reader::StoreReader;
@@ -16,7 +15,7 @@ const MAX_CHUNKS_PER_STEP: usize = 8;
 #[derive(Default)]
 pub(super) struct ArchiveTask {
     /// Empty until maintenance asks for something.
-    target: Vec<Height>,
+    target: Position,
     /// The next base. Maintenance writes it, within the space that it reserves.
     pub(super) result: Option<Snapshot>,
     /// The archive lacks a delivery too. Maintenance clears this when it replaces the base.
@@ -25,10 +24,9 @@ pub(super) struct ArchiveTask {
 
 impl Store {
     /// Returns whether the archiver will move the base to `target`.
-    pub(super) fn defer_to_archiver(&self, target: &[Height]) -> bool {
+    pub(super) fn defer_to_archiver(&self, target: &Position) -> bool {
         let task = &mut self.history.catalog.write().archive_task;
-        task.target.resize(target.len(), Height(0));
-        task.target = compute_union(&task.target, target);
+        task.target.raise_to(target);
         self.get_archive().is_ok() && !task.has_failed
     }
 }
@@ -43,7 +41,7 @@ impl StoreReader {
         };
         let (target, position) = (target.clone(), catalog.headers.get_position());
         drop(catalog);
-        if !is_within(&target, &position) {
+        if !target.is_within(&position) {
             let result = self.derive_next_base(&target);
             let result =
                 if is_damage_final { ignore_lost(result) } else { ignore_deleted(result) }?;
@@ -53,23 +51,23 @@ impl StoreReader {
         Ok(())
     }
 
-    fn derive_next_base(&self, target: &[Height]) -> Result<Snapshot> {
+    fn derive_next_base(&self, target: &Position) -> Result<Snapshot> {
         let (committee, history) = (&self.store.committee, self.open_history());
         let base = self.store.read_base()?.snapshot;
         let mut position = base.headers.get_position();
         for _ in 0..MAX_CHUNKS_PER_STEP {
             let mut chains = committee.node_ids();
-            let Some(chain) = chains.find(|it| position[it.index()] < target[it.index()]) else {
+            let Some(chain) = chains.find(|&it| position[it] < target[it]) else {
                 break;
             };
-            let height = position[chain.index()].next();
+            let height = position[chain].next();
             for delivery in history.list_deliveries_from(chain, height, target)? {
-                let reached = &mut position[delivery.chain.index()];
+                let reached = &mut position[delivery.chain];
                 if delivery.height == reached.next() {
                     *reached = delivery.height;
                 }
             }
-            if position[chain.index()] < height {
+            if position[chain] < height {
                 return Err(StorageError::Deleted);
             }
         }

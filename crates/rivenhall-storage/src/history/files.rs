@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::position::is_within;
 use rivenhall_protocol::{
     Committee, Digest, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet,
-    SignedHeader, SnapshotHeaders,
+    Position, SignedHeader, SnapshotHeaders,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -71,7 +70,8 @@ impl OutlineFile {
     pub(super) fn estimate_memory_bytes(&self) -> usize {
         /// A signature, a digest, and the fixed fields both decoded and encoded.
         const HEADER_BYTES: usize = 400;
-        let header_sizes = self.headers.iter().map(|it| HEADER_BYTES + 12 * it.dependencies.len());
+        let header_sizes =
+            self.headers.iter().map(|it| HEADER_BYTES + 12 * it.dependencies.chain_count());
         self.set.outlines.iter().map(Outline::estimate_size_bytes).chain(header_sizes).sum()
     }
 
@@ -99,8 +99,8 @@ impl OutlineFile {
 pub(super) struct UnreadFiles {
     numbers: Vec<u64>,
     /// Both are those of the state at the start.
-    position: Vec<Height>,
-    message_heights: Vec<Height>,
+    position: Position,
+    message_heights: Position,
 }
 
 impl UnreadFiles {
@@ -113,8 +113,8 @@ impl UnreadFiles {
     /// Whether a base with `headers` needs none of their headers and outlines. A horizon never passes
     /// the last empty batches of an idle firm, so it is compared with `message_heights`.
     fn is_obsolete(&self, headers: &SnapshotHeaders, committee: &Committee) -> bool {
-        is_within(&self.position, &headers.get_position())
-            && is_within(&self.message_heights, &headers.get_horizon(committee))
+        self.position.is_within(&headers.get_position())
+            && self.message_heights.is_within(&headers.get_horizon(committee))
     }
 }
 
@@ -161,7 +161,7 @@ impl Store {
             .collect()
     }
 
-    pub(super) fn list_files_within(&self, position: &[Height]) -> Vec<u64> {
+    pub(super) fn list_files_within(&self, position: &Position) -> Vec<u64> {
         let files = &self.history.catalog.read().files;
         files
             .iter()
@@ -171,24 +171,21 @@ impl Store {
     }
 
     /// D4: by chain, its space in the files that hold nothing of it up to `horizon`.
-    pub(crate) fn measure_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
+    pub(crate) fn measure_digest_bytes(&self, horizon: &Position) -> Vec<u64> {
         let mut digest_bytes = vec![0; self.committee.size()];
         for (chain, space) in &self.history.catalog.read().chain_spaces {
-            let height = horizon.get(chain.index()).copied().unwrap_or_default();
-            digest_bytes[chain.index()] = space.sum_bytes_above(height);
+            digest_bytes[chain.index()] = space.sum_bytes_above(horizon[*chain]);
         }
         digest_bytes
     }
 
     /// D4: like [`Self::measure_digest_bytes`], with what the segments will add when they are retired.
     /// The fingerprints of small messages exceed their segment.
-    pub(crate) fn forecast_digest_bytes(&self, horizon: &[Height]) -> Vec<u64> {
+    pub(crate) fn forecast_digest_bytes(&self, horizon: &Position) -> Vec<u64> {
         let mut digest_bytes = self.measure_digest_bytes(horizon);
         let catalog = self.catalog.read();
         let unretired = &catalog.sealed[catalog.count_retired()..];
-        for ((chain, size_bytes), &height) in
-            self.committee.node_ids().zip(&mut digest_bytes).zip(horizon)
-        {
+        for ((chain, height), size_bytes) in horizon.entries().zip(&mut digest_bytes) {
             let start = if catalog.retired.get_chain(chain).height >= height {
                 &catalog.retired
             } else {
@@ -217,7 +214,7 @@ impl Store {
         let (position, horizon) = (headers.get_position(), headers.get_horizon(&self.committee));
         let is_reducible = |ranges: &HeightRanges| {
             ranges.is_within(&position)
-                && ranges.iter().any(|(chain, heights)| *heights.end() <= horizon[chain.index()])
+                && ranges.iter().any(|(chain, heights)| *heights.end() <= horizon[chain])
         };
         self.history
             .catalog
@@ -230,12 +227,11 @@ impl Store {
 
     /// Replaces a file within the base by its part above `horizon`. One silent node would otherwise
     /// keep the outlines of all chains. The caller holds the write lock.
-    pub(super) fn reduce_outline_file(&self, number: u64, horizon: &[Height]) -> Result<()> {
+    pub(super) fn reduce_outline_file(&self, number: u64, horizon: &Position) -> Result<()> {
         let Some(file) = self.load_outline_file(number)? else { return Ok(()) };
         let mut set = OutlineSet::default();
         for (chain, heights) in file.set.ranges.iter() {
-            let (first, last) =
-                (horizon[chain.index()].next().max(*heights.start()), *heights.end());
+            let (first, last) = (horizon[chain].next().max(*heights.start()), *heights.end());
             if first <= last {
                 set.ranges.insert(chain, first..=last);
                 set.outlines.extend(
@@ -257,7 +253,10 @@ impl Store {
             let summaries = &self.history.catalog.read().files;
             summaries.get(&number).is_some_and(|summary| summary.ranges == file.set.ranges)
                 && file.set.is_well_formed(&self.committee)
-                && file.headers.iter().all(|it| it.dependencies.len() == self.committee.size())
+                && file
+                    .headers
+                    .iter()
+                    .all(|it| it.dependencies.chain_count() == self.committee.size())
         };
         let file = file.filter(is_well_formed).map(Arc::new);
         match &file {

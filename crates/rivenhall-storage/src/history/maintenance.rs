@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::position::{compute_intersection, compute_union, is_within};
-use rivenhall_protocol::{Delivery, Height, LogIndex, Outline};
+use rivenhall_protocol::{Delivery, Height, LogIndex, Outline, Position};
 
 use super::Base;
 use super::files::OutlineFile;
@@ -21,7 +20,7 @@ const LOOKAHEAD_DIVISOR: usize = 8;
 #[derive(Default)]
 pub(crate) struct HistoryMaintainer {
     /// With a base at this position, every outline file was needed.
-    checked_limit: Vec<Height>,
+    checked_limit: Option<Position>,
 }
 
 impl HistoryMaintainer {
@@ -37,11 +36,11 @@ impl HistoryMaintainer {
         store.defer_to_archiver(&get_snapshot_floor(step));
         // A later base would free little, and shorten the replay history of a recovering node.
         let retired = store.catalog.read().retired.to_position(&store.committee);
-        let limit = compute_intersection(&find_boundary_after(store, &retired), step.stable);
+        let limit = find_boundary_after(store, &retired).intersection(step.stable);
         let catalog = store.history.catalog.read();
         let has_files = !catalog.files.is_empty() || catalog.unread_files.is_some();
         drop(catalog);
-        if !has_files || self.checked_limit == limit {
+        if !has_files || self.checked_limit.as_ref() == Some(&limit) {
             return Ok(false);
         }
         let _guard = store.history.write_lock.lock();
@@ -60,7 +59,7 @@ impl HistoryMaintainer {
         });
         let has_moved = is_useful && advance_base(step, &find_next_boundary(store, &limit))?;
         if !has_moved {
-            self.checked_limit = limit;
+            self.checked_limit = Some(limit);
         }
         Ok(has_moved)
     }
@@ -68,11 +67,11 @@ impl HistoryMaintainer {
 
 /// Moves the base past `segment`, as far as that is stable. Returns the heights above which outlines
 /// are needed.
-pub(crate) fn advance_horizon(step: &Step, segment: &SegmentSummary) -> Result<Vec<Height>> {
+pub(crate) fn advance_horizon(step: &Step, segment: &SegmentSummary) -> Result<Position> {
     let store = &step.reader.store;
     let _guard = store.history.write_lock.lock();
     let end = segment.progress.to_position(&store.committee);
-    if !is_within(&end, &store.history.catalog.read().horizon) {
+    if !end.is_within(&store.history.catalog.read().horizon) {
         advance_base(step, &find_boundary_after(store, &end))?;
     }
     Ok(store.history.catalog.read().horizon.clone())
@@ -83,7 +82,7 @@ pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()>
     let (reader, store) = (&step.reader.keep_segments_open(), &step.reader.store);
     let _guard = store.history.write_lock.lock();
     let end = segment.progress.to_position(&store.committee);
-    if is_within(&end, &store.history.catalog.read().horizon) {
+    if end.is_within(&store.history.catalog.read().horizon) {
         return Ok(());
     }
     // G3: a retired segment is archived.
@@ -102,22 +101,21 @@ pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()>
 }
 
 /// G5: the earliest position that this node attests, and above which it has deleted nothing.
-pub(crate) fn get_snapshot_floor(step: &Step) -> Vec<Height> {
+pub(crate) fn get_snapshot_floor(step: &Step) -> Position {
     let store = &step.reader.store;
     let retired = store.catalog.read().retired.to_position(&store.committee);
-    compute_union(&store.get_base_position(), &compute_intersection(&retired, step.stable))
+    store.get_base_position().union(&retired.intersection(step.stable))
 }
 
 /// Moves the base to the stable part of `boundary`, and returns whether it moved.
-fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
+fn advance_base(step: &Step, boundary: &Position) -> Result<bool> {
     let (store, committee) = (&step.reader.store, &step.reader.store.committee);
-    let (position, target) =
-        (store.get_base_position(), compute_intersection(boundary, step.stable));
-    if is_within(&target, &position) {
+    let (position, target) = (store.get_base_position(), boundary.intersection(step.stable));
+    if target.is_within(&position) {
         return Ok(false);
     }
     step.save_releases(&target)?;
-    let parents = Vec::from_iter(target.iter().map(|it| Height(it.0.saturating_sub(1))));
+    let parents = Position::from_iter(target.values().map(|it| Height(it.0.saturating_sub(1))));
     let Base { snapshot: base, skips } = store.read_base()?;
     let snapshot = match ignore_lost(base.advance_to(
         &target,
@@ -141,7 +139,7 @@ fn advance_base(step: &Step, boundary: &[Height]) -> Result<bool> {
 }
 
 /// The part within `limit` of the first end of a file or a segment that is above the base.
-fn find_next_boundary(store: &Store, limit: &[Height]) -> Vec<Height> {
+fn find_next_boundary(store: &Store, limit: &Position) -> Position {
     let position = store.get_base_position();
     let mut ends: Vec<_> = (store.history.catalog.read().files.values())
         .map(|it| it.ranges.extend_position(&position))
@@ -149,16 +147,16 @@ fn find_next_boundary(store: &Store, limit: &[Height]) -> Vec<Height> {
     let catalog = store.catalog.read();
     let segments = catalog.sealed.iter().map(|segment| &segment.progress);
     ends.extend(segments.map(|progress| progress.to_position(&store.committee)));
-    let mut boundaries = ends.iter().map(|end| compute_intersection(end, limit));
-    boundaries.find(|boundary| !is_within(boundary, &position)).unwrap_or_else(|| limit.to_vec())
+    let mut boundaries = ends.iter().map(|end| end.intersection(limit));
+    boundaries.find(|boundary| !boundary.is_within(&position)).unwrap_or_else(|| limit.clone())
 }
 
 /// The end of a segment some way after the one that ends at `end`.
-fn find_boundary_after(store: &Store, end: &[Height]) -> Vec<Height> {
+fn find_boundary_after(store: &Store, end: &Position) -> Position {
     let catalog = store.catalog.read();
     let lookahead = (catalog.sealed.len() / LOOKAHEAD_DIVISOR).clamp(1, LOOKAHEAD_DIVISOR);
     let ends = catalog.sealed.iter().map(|segment| segment.progress.to_position(&store.committee));
-    (ends.filter(|later| !is_within(later, end)).nth(lookahead - 1))
+    (ends.filter(|later| !later.is_within(end)).nth(lookahead - 1))
         .unwrap_or_else(|| catalog.progress.to_position(&store.committee))
 }
 
@@ -169,8 +167,7 @@ fn add_delivery(
 ) -> Result<()> {
     let (store, &Delivery { chain, height, .. }) = (&reader.store, &**delivery);
     let catalog = store.history.catalog.read();
-    let (base_height, horizon) =
-        (catalog.headers.get_height(chain), catalog.horizon[chain.index()]);
+    let (base_height, horizon) = (catalog.headers.get_height(chain), catalog.horizon[chain]);
     drop(catalog);
     if height <= horizon || delivery.is_skip() {
         return Ok(());

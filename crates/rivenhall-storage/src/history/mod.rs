@@ -15,7 +15,7 @@ use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, Height, NodeId, OutlineSet, Record, Snapshot,
+    Attestation, ChunkId, Delivery, DurableState, NodeId, OutlineSet, Position, Record, Snapshot,
     SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ pub(crate) struct HistoryStore {
 struct HistoryCatalog {
     /// Both are those of the base.
     headers: SnapshotHeaders,
-    horizon: Vec<Height>,
+    horizon: Position,
     /// By file number.
     files: BTreeMap<u64, FileSummary>,
     chain_spaces: BTreeMap<NodeId, ChainSpace>,
@@ -102,7 +102,7 @@ pub(crate) fn recover_history(
 }
 
 impl Store {
-    fn get_base_position(&self) -> Vec<Height> {
+    fn get_base_position(&self) -> Position {
         self.history.catalog.read().headers.get_position()
     }
 

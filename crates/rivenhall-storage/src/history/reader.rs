@@ -3,7 +3,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, Height, History, NodeId, Outline, ProducerRun, SignedHeader};
+use rivenhall_protocol::{
+    Delivery, Height, History, NodeId, Outline, Position, ProducerRun, SignedHeader,
+};
 
 use super::files::OutlineFile;
 use crate::archive::Archive;
@@ -35,19 +37,20 @@ impl History for HistoryReader<'_> {
     /// Takes every chain's part from a file or an index while it is loaded.
     fn visit_runs(
         &self,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
-        let (chains, mut visited) = (self.reader.store.committee.node_ids(), after.to_vec());
-        while let Some(chain) = chains.clone().find(|it| visited[it.index()] < until[it.index()]) {
-            let height = visited[chain.index()].next();
+        let (chains, mut visited) = (self.reader.store.committee.node_ids(), after.clone());
+        while let Some(chain) = chains.clone().find(|&it| visited[it] < until[it]) {
+            let height = visited[chain].next();
             if let Some(file) = self.find_in_files(chain, height, |file| Some(Arc::clone(file)))? {
-                for (chain, visited) in chains.clone().zip(&mut visited) {
+                for chain in chains.clone() {
+                    let visited = &mut visited[chain];
                     let Some(end) = file.set.ranges.find_end(chain, visited.next()) else {
                         continue;
                     };
-                    let last = end.min(until[chain.index()]);
+                    let last = end.min(until[chain]);
                     let outlines = file.list_outlines(chain, visited.next());
                     for outline in outlines.take_while(|outline| outline.height <= last) {
                         if visit(chain, outline.height, &outline.runs)?.is_break() {
@@ -59,7 +62,7 @@ impl History for HistoryReader<'_> {
                 continue;
             }
             for delivery in self.list_deliveries_from(chain, height, until)? {
-                let visited = &mut visited[delivery.chain.index()];
+                let visited = &mut visited[delivery.chain];
                 if delivery.height == visited.next() && !delivery.is_skip() {
                     *visited = delivery.height;
                     if visit(delivery.chain, delivery.height, &delivery.producers)?.is_break() {
@@ -67,7 +70,7 @@ impl History for HistoryReader<'_> {
                     }
                 }
             }
-            if visited[chain.index()] < height {
+            if visited[chain] < height {
                 return Err(StorageError::Deleted);
             }
         }
@@ -141,14 +144,14 @@ impl HistoryReader<'_> {
         &self,
         chain: NodeId,
         height: Height,
-        until: &[Height],
+        until: &Position,
     ) -> Result<Vec<Arc<Delivery>>> {
         let is_reached = |progress: ChainProgress| progress.height >= height;
         let list_deliveries = |index: &SegmentIndex| {
             let first = index.find_delivery(chain, is_reached);
             let entries = first.into_iter().flat_map(|first| index.list_deliveries(first.index));
             let deliveries = entries.map(|entry| &entry.delivery);
-            deliveries.filter(|it| it.height <= until[it.chain.index()]).cloned().collect()
+            deliveries.filter(|it| it.height <= until[it.chain]).cloned().collect()
         };
         let result = self.reader.query_index(|it| is_reached(it.get_chain(chain)), list_deliveries);
         match (result, self.archive) {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Delivery, DiskUsage, Height, NodeId, RangeId, covers_heights};
+use rivenhall_protocol::{Delivery, DiskUsage, Height, NodeId, Position, RangeId};
 
 use super::certificates::CertificateCache;
 use super::encoding::EncodingRound;
@@ -62,11 +62,11 @@ impl Maintainer {
         segment: &SegmentSummary,
     ) -> Result<Progress> {
         let chains = self.store.committee.node_ids();
-        let closed_heights: Vec<_> =
+        let closed_heights: Position =
             chains.clone().map(|it| segment.progress.get_chain(it).closed_height).collect();
-        let compactable: Vec<_> = chains.map(|it| get_compactable_height(step, it)).collect();
+        let compactable: Position = chains.map(|it| get_compactable_height(step, it)).collect();
         if !step.is_under_pressure
-            || !covers_heights(&compactable, &closed_heights)
+            || !closed_heights.is_within(&compactable)
             || !self.is_worth_compacting(step, segment)?
         {
             return Ok(Progress::Blocked);
@@ -82,7 +82,7 @@ impl Maintainer {
         let ids = deliveries.map(|it| RangeId { chain: it.chain, number: it.range.number });
         let mut range_ends = Vec::new();
         for id in BTreeSet::from_iter(ids).into_iter().filter(|&id| self.find_entry(id).is_none()) {
-            let heights = step.dispensable[id.chain.index()].next()..=compactable[id.chain.index()];
+            let heights = step.dispensable[id.chain].next()..=compactable[id.chain];
             let last = step.reader.find_range_end(id)?;
             range_ends.extend(last.filter(|last| heights.contains(&last.height)));
         }
@@ -125,7 +125,7 @@ impl Maintainer {
         }
         let index = step.reader.load_index(segment)?;
         let deliveries = index.list_deliveries(segment.first_index).iter().map(|it| &it.delivery);
-        let held = deliveries.filter(|it| it.height > step.dispensable[it.chain.index()]);
+        let held = deliveries.filter(|it| it.height > step.dispensable[it.chain]);
         let batches = held.map(|it| it.batch).filter(|&batch| batch >= segment.first_index);
         let batch_bytes: u64 = batches.map(|batch| index.get_record_bytes(batch)).sum();
         Ok(2 * batch_bytes <= segment.segment_bytes)
@@ -243,7 +243,7 @@ impl Maintainer {
             let floor = std::cmp::max_by_key(self.get_floor(chain), skipped, |it| it.height);
             missing.extend(self.list_missing_below(step, chain, floor)?);
             let id = RangeId { chain, number: floor.closed_range_count };
-            if step.dispensable[chain.index()] < floor.height
+            if step.dispensable[chain] < floor.height
                 && self.find_entry(id).is_none()
                 && step.reader.find_range_end(id)?.is_some()
                 && has_unstable_gap(step, id)?
@@ -259,7 +259,7 @@ impl Maintainer {
     pub(super) fn check_missing_shards(&mut self, step: &Step, missing: &[RangeId]) -> bool {
         let has_skipped = self.store.committee.node_ids().any(|chain| {
             let skipped = self.store.catalog.read().progress.get_skipped(chain);
-            skipped.height > skipped.closed_height.max(step.dispensable[chain.index()])
+            skipped.height > skipped.closed_height.max(step.dispensable[chain])
                 && self.find_entry(RangeId { chain, number: skipped.closed_range_count }).is_none()
         });
         let Compaction { is_missing_shards, unwritten, .. } = &mut self.compaction;
@@ -281,7 +281,7 @@ impl Maintainer {
         for number in (self.compaction.intact_counts[chain.index()]..floor.closed_range_count).rev()
         {
             let id = RangeId { chain, number };
-            if min_last_height <= step.dispensable[chain.index()].0
+            if min_last_height <= step.dispensable[chain].0
                 || missing.len() == MAX_MISSING_PER_CHAIN
             {
                 break;
@@ -304,7 +304,7 @@ impl Maintainer {
     /// read holds only what was delivered before that start.
     pub(super) fn list_stable_shard_files(&self, step: &Step, max_count: usize) -> Vec<u64> {
         let mut numbers = self.store.shards.list_stable_files(step.stable, max_count);
-        if covers_heights(step.stable, &self.initial_position) {
+        if self.initial_position.is_within(step.stable) {
             numbers.extend(self.store.shards.list_unread_files(max_count - numbers.len()));
         }
         numbers
@@ -328,13 +328,14 @@ impl Maintainer {
     ///
     /// A range is encoded whole, so the stable start of an unstable range stays too. If the file
     /// system has no space for that, the start is deleted and the rest stays uncompacted.
-    pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Vec<Height>> {
-        let (committee, mut heights) = (&self.store.committee, step.dispensable.to_vec());
+    pub(super) fn get_discardable_heights(&self, step: &Step) -> Result<Position> {
+        let (committee, mut heights) = (&self.store.committee, step.dispensable.clone());
         let min_budget_bytes = committee.limits().get_min_range_budget_bytes(committee.size());
         if self.measure_disk()?.budget_bytes < min_budget_bytes {
             return Ok(heights);
         }
-        for (chain, height) in committee.node_ids().zip(&mut heights) {
+        for chain in committee.node_ids() {
+            let height = &mut heights[chain];
             let floor = self.get_floor(chain);
             let id = RangeId { chain, number: floor.closed_range_count };
             if ignore_lost(step.reader.find_range_end(id))?
@@ -356,8 +357,7 @@ fn get_surplus_bytes(disk: DiskUsage) -> u64 {
 /// Whether the log lacks an unstable batch of the closed range `id`.
 fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
     let Some(last) = step.reader.find_range_end(id)? else { return Ok(true) };
-    let first =
-        last.range.get_first_height(last.height).max(step.dispensable[id.chain.index()].next());
+    let first = last.range.get_first_height(last.height).max(step.dispensable[id.chain].next());
     for height in first.0..last.height.0 {
         if step.reader.find_height(id.chain, Height(height))?.is_none() {
             return Ok(true);
@@ -368,7 +368,5 @@ fn has_unstable_gap(step: &Step, id: RangeId) -> Result<bool> {
 
 /// G2: what a quorum has delivered and this node has released, or else what is stable.
 fn get_compactable_height(step: &Step, chain: NodeId) -> Height {
-    let get_height = |heights: &[Height]| heights.get(chain.index()).copied().unwrap_or_default();
-    let delivered = get_height(&step.request.quorum_delivered);
-    delivered.min(get_height(step.released)).max(get_height(step.dispensable))
+    step.request.quorum_delivered[chain].min(step.released[chain]).max(step.dispensable[chain])
 }

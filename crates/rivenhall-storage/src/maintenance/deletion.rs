@@ -5,15 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::position::compute_intersection;
-use rivenhall_protocol::{Delivery, DiskUsage, Height, LogIndex, NodeId, RangeId, covers_heights};
+use rivenhall_protocol::{Delivery, DiskUsage, LogIndex, NodeId, Position, RangeId};
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
 use crate::error::{Result, ignore_lost};
 use crate::identity::Identity;
 use crate::manifest::{CarriedRecord, Manifest};
-use crate::segment::{Extent, Position, Segment};
+use crate::segment::{self, Extent, Segment};
 use crate::summary::SegmentSummary;
 
 /// S1: a record that no index locates is carried as this many zeros, so that a read has it repaired.
@@ -54,7 +53,7 @@ impl Maintainer {
             deliveries.retain(|delivery| delivery.height <= deleted.get_chain(chain).height);
         }
         let retired = store.catalog.read().retired.clone();
-        let (generation, stable) = (old.generation + 1, step.stable.to_vec());
+        let (generation, stable) = (old.generation + 1, step.stable.clone());
         let mut manifest = Manifest {
             generation,
             deleted,
@@ -122,7 +121,7 @@ impl Maintainer {
         let mut kept = DeliveriesByChain::new();
         let mut keep_delivery = |delivery: &Arc<Delivery>| {
             let id = RangeId { chain: delivery.chain, number: delivery.range.number };
-            if delivery.height > discardable[delivery.chain.index()]
+            if delivery.height > discardable[delivery.chain]
                 && !delivery.is_skip()
                 && self.store.shards.get_entry(id).is_none()
             {
@@ -131,7 +130,7 @@ impl Maintainer {
         };
         manifest.kept.values().flatten().for_each(&mut keep_delivery);
         for segment in retired {
-            if !covers_heights(&discardable, &segment.progress.to_heights())
+            if !segment.progress.to_heights().is_within(&discardable)
                 && let Some(index) = ignore_lost(step.reader.load_index(&segment))?
             {
                 for entry in index.list_deliveries(segment.first_index) {
@@ -232,7 +231,7 @@ impl Maintainer {
         for (&index, &size_bytes) in records {
             match ignore_lost(reader.read_stored(index, Extent::Whole))? {
                 Some((_, record)) => {
-                    drop(carry.write_records(Position { index, offset }, &[record])?)
+                    drop(carry.write_records(segment::Position { index, offset }, &[record])?)
                 }
                 // A damaged record stays damaged, with space for its repair.
                 None => carry.file.write_at([&vec![0; size_bytes as usize][..]], offset)?,
@@ -277,20 +276,21 @@ impl Step<'_> {
     /// Whether a peer has released a sealed segment since the last save.
     fn has_unsaved_release(&self) -> bool {
         let catalog = self.reader.store.catalog.read();
-        let get_last_index = |heights: &[Height]| catalog.find_progress_within(heights).last_index;
+        let get_last_index = |heights: &Position| catalog.find_progress_within(heights).last_index;
         self.peer_releases.iter().enumerate().any(|(index, release)| {
-            let saved = catalog.manifest.peer_releases.get(index).map_or(&[][..], |it| &it.heights);
+            let saved =
+                catalog.manifest.peer_releases.get(index).map_or(Position::ZERO, |it| &it.heights);
             get_last_index(&release.heights) > get_last_index(saved)
         })
     }
 
     /// G5: makes the peers' releases durable, unless the saved ones justify the snapshot `floor`.
     /// A peer with an empty disk skips only as far as it is told that it has released.
-    pub(crate) fn save_releases(&self, floor: &[Height]) -> Result<()> {
+    pub(crate) fn save_releases(&self, floor: &Position) -> Result<()> {
         let store = &self.reader.store;
         let old = store.catalog.read().manifest.clone();
-        if covers_heights(&old.stable, &compute_intersection(floor, self.stable))
-            && covers_heights(self.stable, &old.stable)
+        if floor.intersection(self.stable).is_within(&old.stable)
+            && old.stable.is_within(self.stable)
         {
             return Ok(());
         }
@@ -300,7 +300,7 @@ impl Step<'_> {
     fn write_releases(&self) -> Result<()> {
         let store = &self.reader.store;
         let old = store.catalog.read().manifest.clone();
-        let (stable, peer_releases) = (self.stable.to_vec(), self.peer_releases.to_vec());
+        let (stable, peer_releases) = (self.stable.clone(), self.peer_releases.to_vec());
         let new = Manifest { stable, peer_releases, ..(*old).clone() };
         new.write_file(&store.directory, &store.identity.salt)?;
         store.catalog.write().manifest = Arc::new(new);

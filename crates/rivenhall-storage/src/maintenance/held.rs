@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::position::{compute_intersection, raise_heights};
-use rivenhall_protocol::{Height, HeldSpace, LogIndex, covers_heights};
+use rivenhall_protocol::{Height, HeldSpace, LogIndex, NodeId, Position};
 
 use super::Step;
 use crate::index::SegmentIndex;
@@ -80,8 +79,8 @@ impl SegmentUsage {
         }
     }
 
-    fn is_within(&self, heights: &[Height]) -> bool {
-        covers_heights(heights, &Vec::from_iter(self.chains.iter().map(|it| it.last_height)))
+    fn is_within(&self, heights: &Position) -> bool {
+        Position::from_iter(self.chains.iter().map(|it| it.last_height)).is_within(heights)
     }
 
     fn sum_chains(&self, get_bytes: impl Fn(&ChainUsage) -> u64) -> u64 {
@@ -96,12 +95,12 @@ pub(super) struct HeldSpaceMeter(BTreeMap<LogIndex, SegmentUsage>);
 impl HeldSpaceMeter {
     pub(super) fn measure_space(&mut self, step: &Step) -> HeldSpace {
         let store = &step.reader.store;
-        let mut released = vec![Height(0); store.committee.size()];
-        raise_heights(&mut released, step.released);
+        let mut released = Position::zeroed(store.committee.size());
+        released.raise_to(step.released);
         if let Some(archived) = &step.request.archived {
-            released = compute_intersection(&released, archived);
+            released = released.intersection(archived);
         }
-        let deletable = compute_intersection(step.dispensable, &released);
+        let deletable = step.dispensable.intersection(&released);
         let log_bytes = self.update_segments(step.reader, &deletable);
         let mut held =
             self.sum_segments(&released, &deletable, store.committee.shard_threshold() as u64);
@@ -109,7 +108,7 @@ impl HeldSpaceMeter {
         let mut outline_bytes = store.measure_digest_bytes(step.stable);
         // G5: the outlines of a snapshot that is not installed yet are held by nobody.
         for (chain, size_bytes) in store.committee.node_ids().zip(&mut outline_bytes) {
-            if store.catalog.read().retired.get_chain(chain).height <= step.stable[chain.index()] {
+            if store.catalog.read().retired.get_chain(chain).height <= step.stable[chain] {
                 *size_bytes = 0;
             }
         }
@@ -121,12 +120,12 @@ impl HeldSpaceMeter {
     }
 
     /// Returns the size of all segments.
-    fn update_segments(&mut self, reader: &StoreReader, deletable: &[Height]) -> u64 {
+    fn update_segments(&mut self, reader: &StoreReader, deletable: &Position) -> u64 {
         let catalog = reader.store.catalog.read();
         let (sealed, active_end) = (&catalog.sealed, catalog.active.get_end());
         let log_bytes = sealed.iter().map(|it| it.segment_bytes).sum::<u64>() + active_end.offset;
         let deletable_count =
-            sealed.partition_point(|it| covers_heights(deletable, &it.progress.to_heights()));
+            sealed.partition_point(|it| it.progress.to_heights().is_within(deletable));
         let held = sealed[deletable_count.max(catalog.count_retired())..].iter();
         let mut extents = Vec::from_iter(held.map(|it| it.first_index..it.progress.next_index()));
         extents.push(catalog.active.first_index()..active_end.index);
@@ -139,7 +138,7 @@ impl HeldSpaceMeter {
             let usage = self.0.entry(extent.start).or_insert_with(|| SegmentUsage {
                 next_index: extent.start,
                 size_bytes: 0,
-                chains: vec![ChainUsage::default(); deletable.len()],
+                chains: vec![ChainUsage::default(); deletable.chain_count()],
             });
             if usage.next_index < extent.end && scan_count < MAX_SCANS_PER_STEP {
                 usage.scan_records(extent.start, reader);
@@ -151,24 +150,32 @@ impl HeldSpaceMeter {
 
     fn sum_segments(
         &self,
-        released: &[Height],
-        deletable: &[Height],
+        released: &Position,
+        deletable: &Position,
         shard_threshold: u64,
     ) -> HeldSpace {
-        let mut held = HeldSpace { chain_bytes: vec![0; deletable.len()], ..HeldSpace::default() };
+        let mut held =
+            HeldSpace { chain_bytes: vec![0; deletable.chain_count()], ..HeldSpace::default() };
         // Segments are deleted in order, so those behind a whole one stay whole too. That includes
         // their stable batches: a liar may release its own chain and hold another.
         let mut is_behind_whole_segment = false;
         for segment in self.0.values() {
-            let parts =
-                segment.chains.iter().zip(deletable).map(|(it, &height)| it.get_part_above(height));
+            let parts = segment
+                .chains
+                .iter()
+                .zip(deletable.padded_values())
+                .map(|(it, height)| it.get_part_above(height));
             let batch_bytes: u64 = parts.map(|it| it.batch_bytes).sum();
             let is_compactable = !is_behind_whole_segment
                 && segment.is_within(released)
                 && (shard_threshold > 1 || 2 * batch_bytes <= segment.size_bytes);
             let mut attributed_bytes = 0;
             for (chain, usage) in segment.chains.iter().enumerate() {
-                let floor = if is_behind_whole_segment { Height(0) } else { deletable[chain] };
+                let floor = if is_behind_whole_segment {
+                    Height(0)
+                } else {
+                    deletable[NodeId(chain as u16)]
+                };
                 let divisor = if is_compactable { shard_threshold } else { 1 };
                 let part = usage.get_part_above(floor);
                 let outline_bytes = if is_compactable { part.fingerprint_bytes } else { 0 };

@@ -1,8 +1,7 @@
 //! G4: a holder whose abandonment has ended holds everything that it lacks and the log still has,
 //! although this node has released that or called it stable meanwhile.
 
-use rivenhall_protocol::position::{compute_intersection, compute_union};
-use rivenhall_protocol::{Height, MaintenanceRequest};
+use rivenhall_protocol::{Height, MaintenanceRequest, Position};
 
 use super::{Maintainer, Step};
 use crate::history::get_snapshot_floor;
@@ -16,9 +15,8 @@ impl Maintainer {
             return;
         }
         let releases = request.holding_peers.iter().map(|it| &self.peer_releases[it.index()]);
-        let unlimited = vec![Height(u64::MAX); self.stable.len()];
-        self.released_by_peers =
-            releases.fold(unlimited, |all, it| compute_intersection(&all, &it.heights));
+        let unlimited = Position::from(vec![Height(u64::MAX); self.stable.chain_count()]);
+        self.released_by_peers = releases.fold(unlimited, |all, it| all.intersection(&it.heights));
         let floor = get_snapshot_floor(&Step {
             request,
             reader: &StoreReader::new(self.store.clone()),
@@ -28,22 +26,20 @@ impl Maintainer {
             dispensable: &self.stable,
             is_under_pressure: false,
         });
-        self.stable =
-            compute_intersection(&self.stable, &compute_union(&self.released_by_peers, &floor));
+        self.stable = self.stable.intersection(&self.released_by_peers.union(&floor));
     }
 
     /// What may leave the log: the part of `request.released` that no holder needs whole.
-    pub(super) fn compute_unheld_heights(&self, request: &MaintenanceRequest) -> Vec<Height> {
+    pub(super) fn compute_unheld_heights(&self, request: &MaintenanceRequest) -> Position {
         let mut heights = request.released.clone();
         // G3: the archive serves peers and consumers.
         if request.archived.is_some() {
             return heights;
         }
         // What is stable gets no shard.
-        let limits = self.released_by_peers.iter().zip(&self.stable);
-        for (height, (released, stable)) in heights.iter_mut().zip(limits) {
-            if released < stable {
-                *height = *released.min(height);
+        for (chain, released) in self.released_by_peers.entries() {
+            if released < self.stable[chain] {
+                heights[chain] = released.min(heights[chain]);
             }
         }
         let Some(cursor) = &request.lagging_cursor else { return heights };
@@ -52,16 +48,16 @@ impl Maintainer {
             catalog.sealed.partition_point(|it| cursor.includes(&it.progress.to_cursor()));
         let consumed = catalog.sealed[..consumed_count].last();
         let consumed = consumed.map_or(&catalog.retired, |it| &it.progress);
-        compute_intersection(&heights, &consumed.to_position(&self.store.committee))
+        heights.intersection(&consumed.to_position(&self.store.committee))
     }
 
     /// The batches that this node has skipped, or deleted without keeping a shard, and that its
     /// archive lacks too.
-    pub(super) fn compute_deleted_heights(&self, request: &MaintenanceRequest) -> Vec<Height> {
+    pub(super) fn compute_deleted_heights(&self, request: &MaintenanceRequest) -> Position {
         let (catalog, committee) = (self.store.catalog.read(), &self.store.committee);
         let skipped = committee.node_ids().map(|chain| catalog.progress.get_skipped(chain).height);
-        let deleted = compute_intersection(&catalog.retired.to_position(committee), &self.stable);
-        let deleted = compute_union(&deleted, &Vec::from_iter(skipped));
+        let deleted = catalog.retired.to_position(committee).intersection(&self.stable);
+        let deleted = deleted.union(&skipped.collect());
         drop(catalog);
         match self.store.archive.get().filter(|_| request.archived.is_some()) {
             Some(archive) => archive.extend_floor_heights(deleted),

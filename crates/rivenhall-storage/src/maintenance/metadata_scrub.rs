@@ -54,7 +54,7 @@ fn repair_files(store: &Store, cursors: &CursorFile) -> Result<usize> {
     }
     let current = store.catalog.read().manifest.clone();
     // The default manifest has no file.
-    if !has_intact_copy(&manifest::FILE)? && !current.stable.is_empty() {
+    if !has_intact_copy(&manifest::FILE)? && current.stable.chain_count() > 0 {
         tracing::warn!("rewriting both copies of the manifest");
         current.write_file(directory, salt)?;
     }

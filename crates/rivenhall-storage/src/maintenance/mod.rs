@@ -28,10 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rivenhall_protocol::position::{is_within, raise_heights};
-use rivenhall_protocol::{
-    DiskUsage, Height, MaintenanceReport, MaintenanceRequest, PeerRelease, covers_heights,
-};
+use rivenhall_protocol::{DiskUsage, MaintenanceReport, MaintenanceRequest, PeerRelease, Position};
 
 use self::budget::Overdraft;
 pub(crate) use self::budget::derive_segment_bytes;
@@ -61,26 +58,26 @@ pub(crate) struct Step<'a> {
     pub(crate) request: &'a MaintenanceRequest,
     pub(crate) reader: &'a StoreReader,
     /// G4: `request.released`, less what is held again after an abandonment.
-    pub(crate) released: &'a [Height],
+    pub(crate) released: &'a Position,
     /// G1. Unlike `request.stable`, these heights decrease only when an abandonment ends.
-    pub(crate) stable: &'a [Height],
+    pub(crate) stable: &'a Position,
     /// G5: by node, the releases that `stable` follows from.
     pub(crate) peer_releases: &'a [PeerRelease],
     /// G3: what needs no shard, because it is stable or in an archive that this node owns.
-    pub(crate) dispensable: &'a [Height],
+    pub(crate) dispensable: &'a Position,
     pub(crate) is_under_pressure: bool,
 }
 
 /// Runs a store's maintenance in steps of bounded size. A store has at most one.
 pub struct Maintainer {
     store: Arc<Store>,
-    stable: Vec<Height>,
+    stable: Position,
     /// The delivered heights at the start.
-    initial_position: Vec<Height>,
+    initial_position: Position,
     /// Shared with steps and reports, because it has n² heights.
     peer_releases: Arc<Vec<PeerRelease>>,
     /// The minimum of `peer_releases` over the peers that are not abandoned.
-    released_by_peers: Vec<Height>,
+    released_by_peers: Position,
     spares: SparePool,
     discarded: DiscardedFiles,
     checkpoints: Checkpoints,
@@ -91,7 +88,7 @@ pub struct Maintainer {
     scrubber: Scrubber,
     held_space: HeldSpaceMeter,
     /// The heights that all steps since that time have been blocked on.
-    blocked_since: Option<(Duration, Vec<Height>)>,
+    blocked_since: Option<(Duration, Position)>,
     next_budget_warning_at: Duration,
     next_release_save_at: Duration,
     overdraft: Option<Overdraft>,
@@ -104,17 +101,17 @@ pub struct Maintainer {
 impl Maintainer {
     pub fn new(reader: &StoreReader) -> Result<Self> {
         let store = reader.store.clone();
-        let mut stable = store.catalog.read().manifest.stable.clone();
-        stable.resize(store.committee.size(), Height(0));
+        let stable =
+            Position::zeroed(store.committee.size()).union(&store.catalog.read().manifest.stable);
         let mut peer_releases = store.catalog.read().manifest.peer_releases.clone();
-        let heights = vec![Height(0); stable.len()];
-        peer_releases.resize(stable.len(), PeerRelease { heights, proof: None });
+        let heights = Position::zeroed(stable.chain_count());
+        peer_releases.resize(stable.chain_count(), PeerRelease { heights, proof: None });
         let initial_position = store.catalog.read().progress.to_position(&store.committee);
         Ok(Self {
             stable,
             initial_position,
             peer_releases: peer_releases.into(),
-            released_by_peers: Vec::new(),
+            released_by_peers: Position::default(),
             spares: SparePool::default(),
             discarded: DiscardedFiles::new(&store)?,
             checkpoints: Checkpoints::default(),
@@ -149,15 +146,15 @@ impl Maintainer {
         _unix_ms: u64,
     ) -> Result<MaintenanceReport> {
         self.store.write_failure.lock().take().map_or(Ok(()), Err)?;
-        raise_heights(&mut self.stable, &request.stable);
+        self.stable.raise_to(&request.stable);
         for (index, proof) in request.peer_releases.iter().enumerate() {
             let known = &mut Arc::make_mut(&mut self.peer_releases)[index];
-            raise_heights(&mut known.heights, &request.released_by_all);
+            known.heights.raise_to(&request.released_by_all);
             if let Some(proof) = proof
                 && (known.proof.as_ref())
-                    .is_none_or(|it| !is_within(&proof.progress.released, &it.progress.released))
+                    .is_none_or(|it| !proof.progress.released.is_within(&it.progress.released))
             {
-                raise_heights(&mut known.heights, &proof.progress.released);
+                known.heights.raise_to(&proof.progress.released);
                 known.proof = Some(proof.clone());
             }
         }
@@ -182,8 +179,8 @@ impl Maintainer {
         };
         report.has_more_work |= is_reclaiming && !self.compaction.pace.is_waiting();
         // G5: a snapshot is stable here only once the consumers have passed it, but no peer needs it.
-        let mut unneeded = step.dispensable.to_vec();
-        raise_heights(&mut unneeded, &request.released_by_all);
+        let mut unneeded = step.dispensable.clone();
+        unneeded.raise_to(&request.released_by_all);
         let search = Step { dispensable: &unneeded, ..step };
         report.missing_ranges = ignore_lost(self.list_missing_ranges(&search))?.unwrap_or_default();
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
@@ -206,7 +203,7 @@ impl Maintainer {
         report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
         let is_awaiting_release =
-            report.awaited.as_ref().is_some_and(|it| !covers_heights(step.released, it));
+            report.awaited.as_ref().is_some_and(|it| !it.is_within(step.released));
         self.store.is_awaiting_release.store(is_awaiting_release, Ordering::Relaxed);
         Ok(report)
     }
@@ -260,7 +257,7 @@ impl Maintainer {
         })
     }
 
-    fn compute_dispensable_heights(&self) -> Vec<Height> {
+    fn compute_dispensable_heights(&self) -> Position {
         let mut heights = self.stable.clone();
         if let Some(archive) = self.store.archive.get() {
             archive.raise_to_owned(&mut heights);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, covers_heights};
+use rivenhall_protocol::Position;
 
 use super::compaction::Progress;
 use super::{Maintainer, Step};
@@ -26,9 +26,8 @@ impl Maintainer {
         let is_expired = next
             .as_ref()
             .is_some_and(|it| self.expiry.is_expired(it.progress.last_index, &self.store));
-        let is_next_dispensable = next
-            .as_ref()
-            .is_some_and(|it| covers_heights(step.dispensable, &it.progress.to_heights()));
+        let is_next_dispensable =
+            next.as_ref().is_some_and(|it| it.progress.to_heights().is_within(step.dispensable));
         // A compaction takes space until its segment is deleted, so it runs one segment ahead at most.
         let may_retire_ahead = retired.len() == 1 || is_next_dispensable;
         drop(catalog);
@@ -61,7 +60,7 @@ impl Maintainer {
         let sealed = self.store.catalog.read().sealed.clone();
         let unheld_count = sealed.partition_point(|segment| {
             let heights = segment.progress.to_heights();
-            covers_heights(step.dispensable, &heights) && self.is_released(step, &heights)
+            heights.is_within(step.dispensable) && self.is_released(step, &heights)
         });
         // The batches from the last unheld delivery on may be held, and would only be copied.
         let last_heights = sealed[..unheld_count].last().map(|it| it.progress.to_heights());
@@ -72,10 +71,10 @@ impl Maintainer {
     }
 
     /// Whether this node's consumers and archive have passed `heights`.
-    fn is_released(&self, step: &Step, heights: &[Height]) -> bool {
-        covers_heights(step.released, heights)
+    fn is_released(&self, step: &Step, heights: &Position) -> bool {
+        heights.is_within(step.released)
             && self.store.archive.get().is_none_or(|archive| archive.allows_deletion(heights))
-            && step.request.archived.as_ref().is_none_or(|it| covers_heights(it, heights))
+            && step.request.archived.as_ref().is_none_or(|it| heights.is_within(it))
     }
 
     /// Moves the floor to the end of `segment`, or works towards that. Returns false if blocked.
@@ -87,7 +86,7 @@ impl Maintainer {
         {
             return Ok(false);
         }
-        if !covers_heights(step.dispensable, &heights) {
+        if !heights.is_within(step.dispensable) {
             match ignore_lost(self.compact_segment(step, segment))?.unwrap_or(Progress::Blocked) {
                 Progress::Done => {}
                 Progress::Incomplete => return Ok(true),
@@ -111,7 +110,7 @@ impl Maintainer {
 
     /// Returns the awaited heights once they have blocked every step for `stall_timeout`. Until
     /// then, publishes and catch-up wait for space.
-    pub(super) fn detect_stall(&mut self, is_blocked: bool, now: Duration) -> Option<Vec<Height>> {
+    pub(super) fn detect_stall(&mut self, is_blocked: bool, now: Duration) -> Option<Position> {
         let awaited = is_blocked.then(|| self.get_awaited_heights());
         self.blocked_since.take_if(|(_, heights)| Some(&*heights) != awaited.as_ref());
         let (blocked_at, heights) = self.blocked_since.get_or_insert((now, awaited?));
@@ -119,7 +118,7 @@ impl Maintainer {
     }
 
     /// What has to be stable before the oldest data can go.
-    fn get_awaited_heights(&self) -> Vec<Height> {
+    fn get_awaited_heights(&self) -> Position {
         let catalog = self.store.catalog.read();
         let next = catalog.sealed.get(catalog.count_retired());
         next.map_or(&catalog.retired, |segment| &segment.progress).to_heights()

@@ -152,7 +152,7 @@ impl Scrubber {
         let queues = || list_queues(store);
         let max_range_length = store.committee.limits().window_batches;
         let may_be_unstable =
-            |id: BatchId| id.height + (max_range_length - 1) > step.stable[id.chain.index()];
+            |id: BatchId| id.height + (max_range_length - 1) > step.stable[id.chain];
         report
             .missing_ranges
             .extend(queues().flat_map(|it| it.list_sharded_ranges(may_be_unstable)));

@@ -203,7 +203,7 @@ impl Subscription {
         let mut past = Cursor::default();
         for chain in reader.store.committee.node_ids().filter(|&it| it != header.sender) {
             let shown = self.cursor.get(chain).min(end.get(chain));
-            let height = header.dependencies[chain.index()];
+            let height = header.dependencies[chain];
             let next = reader.locate_delivery(chain, |it| it.sequence > shown)?;
             if next.is_none_or(|next| next.height > height) {
                 continue;
@@ -273,7 +273,7 @@ impl Subscription {
                 let delivery = delivery?;
                 let other = delivery.load_stored_batch()?;
                 // From here on, every node has delivered the chain after `batch`.
-                if other.header().dependencies[header.sender.index()] >= header.height {
+                if other.header().dependencies[header.sender] >= header.height {
                     break;
                 }
                 if has_required(&other, &self.compute_visible(&delivery)) {

@@ -140,7 +140,7 @@ impl StoreReader {
             if chain == header.sender || earliest.get(chain) == Sequence(0) {
                 continue;
             }
-            let dependency = header.dependencies[chain.index()];
+            let dependency = header.dependencies[chain];
             let first_concurrent = self.find_delivery(chain, |it| it.height > dependency);
             let Some(first_concurrent) = ignore_deleted(first_concurrent)? else {
                 return Ok(false);

@@ -69,7 +69,7 @@ impl Subscription {
         producer: ProducerKey,
         number: u64,
     ) -> Result<Vec<MessageId>> {
-        let hash = ProducerHash::new(&self.reader.store.committee.digest().0, producer);
+        let hash = ProducerHash::new(&self.reader.store.committee.genesis_digest().0, producer);
         let (mut chunk, mut ids) = (chunk.clone(), Vec::new());
         loop {
             let runs = chunk.index.find_runs(hash, &(number..=number));

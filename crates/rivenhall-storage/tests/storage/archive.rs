@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    ArchiveStatus, Comparison, Cursor, Height, MaintenanceRequest, NodeId, Record, RefusalReason,
+    ArchiveStatus, Comparison, Cursor, Height, MaintenanceRequest, NodeId, Position, Record,
+    RefusalReason,
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveOptions, Archiver, FileSystem, Maintainer, MemoryArchive,
@@ -242,8 +243,8 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
         SEGMENT_HEADER_BYTES + records.iter().map(|(_, it)| get_record_bytes(it)).sum::<u64>();
     let options = StoreOptions { segment_bytes, ..OPTIONS };
     let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, options).unwrap();
-    let mut heights = vec![Height(0); 4];
-    heights[expected.sender.index()] = Height(1);
+    let mut heights = Position::zeroed(4);
+    heights[expected.sender] = Height(1);
     let request = MaintenanceRequest {
         last_index: later_records[0].0,
         released: heights.clone(),

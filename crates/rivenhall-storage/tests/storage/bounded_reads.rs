@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, Height, MaintenanceRequest, NodeId, Record};
+use rivenhall_protocol::{Cursor, MaintenanceRequest, NodeId, Position, Record};
 use rivenhall_storage::{
     ArchiveOptions, Archiver, DeliveredBatch, Maintainer, MemoryArchive, MemoryFileSystem,
     StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
@@ -52,10 +52,10 @@ fn store_history(history: &RandomHistory, node: NodeId) -> StoreReader {
     for seconds in 0..20 {
         archiver.run_step(Duration::from_secs(seconds)).unwrap();
     }
-    let mut stable = vec![Height(0); COMMITTEE.size()];
+    let mut stable = Position::zeroed(COMMITTEE.size());
     for (_, record) in groups.iter().take(4 * node.index()).flatten() {
         if let Record::Delivery(delivery) = record {
-            stable[delivery.chain.index()] = delivery.height;
+            stable[delivery.chain] = delivery.height;
         }
     }
     let request = MaintenanceRequest {
@@ -108,9 +108,11 @@ impl<'a> CheckedRead<'a> {
     /// Returns false if `instruction` is not to be shown, or depends on one that still is.
     fn try_show(&mut self, batch: &SentBatch, instruction: Instruction) -> bool {
         let dependencies = &batch.batch.header().dependencies;
-        let past = self.history.batches.iter().filter(|it| {
-            it.batch.header().height <= dependencies[it.batch.header().sender.index()]
-        });
+        let past = self
+            .history
+            .batches
+            .iter()
+            .filter(|it| it.batch.header().height <= dependencies[it.batch.header().sender]);
         self.unshown.remove(&instruction)
             && past.flat_map(|it| &it.messages).all(|it| !self.unshown.contains(&it.1))
             && (self.history.list_requirements(instruction).into_iter())

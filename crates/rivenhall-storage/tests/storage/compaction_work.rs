@@ -70,14 +70,14 @@ impl CompactingStore {
             open_store(Arc::new(file_system.clone()), DISK.0.clone(), NODE, options).unwrap();
         let mut request = MaintenanceRequest {
             last_index: state.last_index(),
-            quorum_delivered: state.released_heights().to_vec(),
+            quorum_delivered: state.released_heights().clone(),
             pinned: state.list_pinned_indexes().collect(),
             ..Default::default()
         };
         // This fills a spare and runs the scrub, which is not due again until time passes.
         let mut maintainer = Maintainer::new(&reader).unwrap();
         while maintainer.run_step(&request, 0).unwrap().has_more_work {}
-        request.released = state.released_heights().to_vec();
+        request.released = state.released_heights().clone();
         Self { file_system, state, reader, maintainer, request }
     }
 
@@ -150,7 +150,7 @@ fn extra_threads_compute_the_same_shards() {
 #[test]
 fn g2_shard_has_a_path_unless_its_whole_range_is_correctable() {
     let mut store = CompactingStore::open(75, 0);
-    store.request.correctable = vec![Height(0), Height(0), Height(12)];
+    store.request.correctable = [Height(0), Height(0), Height(12)].into();
     while store.run_step().0.disk.is_maintenance_urgent() {}
     let has_path = |number| {
         let request =
@@ -186,7 +186,7 @@ fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
     let delivered = std::mem::take(&mut store.request.released);
     for (round, now_ms) in [(1, 1900), (2, 3800)] {
         assert!(!store.is_stalled_at(now_ms));
-        store.request.released = delivered.iter().map(|&it| it.min(Height(10 * round))).collect();
+        store.request.released = delivered.values().map(|it| it.min(Height(10 * round))).collect();
         while store.run_step().0.has_more_work {}
     }
     assert!(!store.is_stalled_at(5700));

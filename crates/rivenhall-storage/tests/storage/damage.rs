@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    BatchBuilder, Cursor, HeaderFields, Height, LogIndex, Message, NodeId, Record,
+    BatchBuilder, Cursor, HeaderFields, LogIndex, Message, NodeId, Position, Record,
 };
 use rivenhall_storage::{Damage, FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -100,7 +100,8 @@ fn create_batch_record(payload: &[u8]) -> Record {
     };
     let mut builder = BatchBuilder::default();
     builder.push(COMMITTEE.firm_name(NODE), &message);
-    let fields = HeaderFields::new_child(&COMMITTEE, NODE, None, vec![Height(0); COMMITTEE.size()]);
+    let fields =
+        HeaderFields::new_child(&COMMITTEE, NODE, None, Position::zeroed(COMMITTEE.size()));
     Record::Batch(Arc::new(
         builder.sign(fields, &COMMITTEE, &create_key(NODE)).verify(&COMMITTEE).unwrap(),
     ))

@@ -7,7 +7,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
     Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, Query, ReleaseProof, Tip,
-    covers_heights,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -34,19 +33,19 @@ impl HistoryStore {
     pub(crate) fn create_stable_request(&self) -> MaintenanceRequest {
         let (last_index, heights) = (self.state.last_index(), self.state.released_heights());
         let later_records = HISTORY.iter().flatten().skip(last_index.0 as usize);
-        let progress = Progress { delivered: heights.to_vec(), released: heights.to_vec() };
-        let (tips, key) = (vec![Tip::default(); heights.len()], create_key(NODE));
+        let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+        let (tips, key) = (vec![Tip::default(); heights.chain_count()], create_key(NODE));
         let ack = Ack::sign(NODE, 1, Knowledge::default(), tips, progress, &COMMITTEE, &key);
         MaintenanceRequest {
             last_index,
-            released: heights.to_vec(),
-            stable: heights.to_vec(),
+            released: heights.clone(),
+            stable: heights.clone(),
             peer_releases: vec![
                 Some(ReleaseProof {
                     statement: ack.statement,
                     progress: ack.progress
                 });
-                heights.len()
+                heights.chain_count()
             ],
             pinned: later_records.flat_map(|(_, record)| record.list_references()).collect(),
             ..Default::default()
@@ -286,7 +285,7 @@ fn peer_releases_cover_the_snapshot_floor_after_a_kill_at_any_file_operation() {
         let mut store = open_store(file_system, OPTIONS).unwrap();
         let report = store.maintainer.run_step(&MaintenanceRequest::default(), 1).unwrap();
         let (floor, released) = (report.snapshot_floor.unwrap(), &report.peer_releases[1].heights);
-        assert!(covers_heights(released, &floor), "floor {floor:?} is above {released:?}");
+        assert!(floor.is_within(released), "floor {floor:?} is above {released:?}");
     }
 }
 

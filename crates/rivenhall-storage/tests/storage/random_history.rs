@@ -10,8 +10,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{
     Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
-    History, Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, ProducerRun,
-    Progress, Record, Requirement, SignedHeader, Snapshot, Tip, VerifiedBatch, VerifiedCertificate,
+    History, Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, Position,
+    ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip, VerifiedBatch,
+    VerifiedCertificate,
 };
 
 use crate::cluster::{SUBJECT, create_key};
@@ -106,7 +107,7 @@ impl RandomHistory {
         let (earlier, later): (Vec<usize>, Vec<_>) =
             self.orders[node.index()].iter().partition(|&&index| {
                 let header = self.batches[index].batch.header();
-                header.height <= position[header.sender.index()]
+                header.height <= position[header.sender]
             });
         let mut delivered =
             Vec::from_iter(earlier.iter().flat_map(|&it| self.batches[it].messages.clone()));
@@ -159,7 +160,7 @@ impl RandomHistory {
     }
 
     /// G5: continues `log` with the skips to the snapshot at `position`. Empty if it needs none.
-    pub(crate) fn create_skip_group(&self, log: &[Group], position: &[Height]) -> Group {
+    pub(crate) fn create_skip_group(&self, log: &[Group], position: &Position) -> Group {
         let Ok(snapshot) = Snapshot::new(&COMMITTEE).advance_to(position, &COMMITTEE, self);
         let (horizon, delivered) = (compute_position(&[]), compute_position(log));
         let Ok(skips) = snapshot.plan_skips(&horizon, &delivered, &COMMITTEE, self);
@@ -172,10 +173,10 @@ impl RandomHistory {
         batches.find(|it| (it.header().sender, it.header().height) == (chain, height)).unwrap()
     }
 
-    fn get_position(&self, node: NodeId) -> Vec<Height> {
-        let mut position = vec![Height(0); COMMITTEE.size()];
+    fn get_position(&self, node: NodeId) -> Position {
+        let mut position = Position::zeroed(COMMITTEE.size());
         for header in self.orders[node.index()].iter().map(|&it| self.batches[it].batch.header()) {
-            position[header.sender.index()] = header.height;
+            position[header.sender] = header.height;
         }
         position
     }
@@ -186,8 +187,8 @@ impl RandomHistory {
         let is_deliverable = |&index: &usize| {
             let SentBatch { batch, messages, .. } = &self.batches[index];
             let header = batch.header();
-            header.height == position[header.sender.index()].next()
-                && header.dependencies.iter().zip(&position).all(|(needed, own)| needed <= own)
+            header.height == position[header.sender].next()
+                && header.dependencies.is_within(&position)
                 && (messages.iter().flat_map(|it| self.list_requirements(it.1)))
                     .all(|required| delivered.iter().chain(messages).any(|it| it.1 == required))
         };
@@ -202,7 +203,7 @@ impl RandomHistory {
         known.extend(own_batches.clone().flat_map(|it| &it.messages));
         let parent = own_batches.next_back().map(|it| it.batch.header());
         let dependencies =
-            if is_liar { vec![Height(0); COMMITTEE.size()] } else { self.get_position(node) };
+            if is_liar { Position::zeroed(COMMITTEE.size()) } else { self.get_position(node) };
         let fields = HeaderFields::new_child(&COMMITTEE, node, parent, dependencies);
         let (mut builder, mut messages) = (BatchBuilder::default(), Vec::new());
         for _ in 0..random.random_range(1..=4) {
@@ -252,14 +253,14 @@ impl History for RandomHistory {
 
     fn visit_runs(
         &self,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>, Infallible>,
     ) -> Result<(), Infallible> {
         for SentBatch { batch, .. } in &self.batches {
             let (chain, height) = (batch.header().sender, batch.header().height);
-            if after[chain.index()] < height
-                && height <= until[chain.index()]
+            if after[chain] < height
+                && height <= until[chain]
                 && visit(chain, height, &Outline::from_batch(batch).runs)?.is_break()
             {
                 break;
@@ -282,15 +283,15 @@ impl History for RandomHistory {
 }
 
 /// Each chain's last delivered or skipped height in `log`.
-pub(crate) fn compute_position(log: &[Group]) -> Vec<Height> {
-    let mut position = vec![Height(0); COMMITTEE.size()];
+pub(crate) fn compute_position(log: &[Group]) -> Position {
+    let mut position = Position::zeroed(COMMITTEE.size());
     for (_, record) in log.iter().flatten() {
         let delivery = match record {
             Record::Delivery(delivery) => delivery,
             Record::Skip(skip) => &skip.delivery,
             _ => continue,
         };
-        position[delivery.chain.index()] = delivery.height;
+        position[delivery.chain] = delivery.height;
     }
     position
 }
@@ -304,7 +305,7 @@ fn certify_batch(batch: &VerifiedBatch) -> Arc<VerifiedCertificate> {
     let mut tips = vec![Tip::default(); COMMITTEE.size()];
     tips[header.sender.index()] = header.tip();
     let sign_proof = |signer| {
-        let heights = vec![Height(0); COMMITTEE.size()];
+        let heights = Position::zeroed(COMMITTEE.size());
         let progress = Progress { released: heights.clone(), delivered: heights };
         let key = create_key(signer);
         Ack::sign(signer, 1, Knowledge::default(), tips.clone(), progress, &COMMITTEE, &key)

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, Cursor, Hashed, Height, Holder, Member, NodeId, Progress, Settings,
-    SnapshotOffer, Warning,
+    CommitId, Committee, Cursor, Hashed, Height, Holder, Member, NodeId, Position, Progress,
+    Settings, SnapshotOffer, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -185,7 +185,7 @@ fn g5_floor_that_is_false_on_one_chain_does_not_shorten_the_replay_history() {
     cluster.falsify_offer = |sender, offer| {
         if sender == LIAR {
             offer.floor.fill(Height(0));
-            offer.floor[0] = offer.released[0];
+            offer.floor[NodeId(0)] = offer.released[NodeId(0)];
         }
     };
     publish_across_expiry(&mut cluster);
@@ -202,7 +202,7 @@ fn g5_node_recovers_although_no_two_peers_agree_on_what_is_stable() {
     let mut cluster = Cluster::new(REPLAY_OPTIONS);
     publish_across_expiry(&mut cluster);
     cluster.falsify_offer = |sender, offer| {
-        offer.floor[sender.index()] = offer.released[sender.index()];
+        offer.floor[sender] = offer.released[sender];
         offer.stable.clone_from(&offer.floor);
     };
     replace_disk(&mut cluster, RECOVERING);
@@ -239,7 +239,7 @@ fn restart_with_rejoin(cluster: &mut Cluster, node: NodeId) {
 fn leave_two_offers(cluster: &mut Cluster, node: NodeId) {
     cluster.blocked_link = Some((LIAR, node));
     cluster.falsify_offer = |sender, offer| {
-        offer.floor[0] = Height(if sender == NodeId(0) { 30 } else { 29 });
+        offer.floor[NodeId(0)] = Height(if sender == NodeId(0) { 30 } else { 29 });
         offer.stable.clone_from(&offer.floor);
     };
 }
@@ -468,7 +468,7 @@ fn g5_one_restarted_peer_proves_what_the_node_has_released() {
 fn g5_release_proof_with_altered_heights_allows_no_skip() {
     assert!(!recover_from_restarted_peers(|_, offer| {
         offer.released.fill(Height(0));
-        let heights = vec![Height(1000); offer.released.len()];
+        let heights = offer.released.values().map(|_| Height(1000)).collect::<Position>();
         let progress = Progress { delivered: heights.clone(), released: heights };
         offer.release_proof.as_mut().unwrap().progress = Hashed::new(progress);
     }));

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Answer, ChunkId, CommitId, Cursor, Height, Holder, MessageId, NodeId, Query, Record, Settings,
-    SnapshotPart, Warning,
+    Answer, ChunkId, CommitId, Cursor, Height, Holder, MessageId, NodeId, Position, Query, Record,
+    Settings, SnapshotPart, Warning,
 };
 use rivenhall_storage::{
     Archiver, FileSystem, MemoryArchive, MemoryFileSystem, StorageError, StoreOptions,
@@ -206,7 +206,7 @@ fn skip_past_unconfirmed_release(settings: Settings) -> bool {
     }
     cluster.falsify_offer = |_, offer| {
         offer.released.clone_from(&offer.floor);
-        offer.released[SIBLING.index()] = Height(0);
+        offer.released[SIBLING] = Height(0);
         offer.release_proof = None;
     };
     cluster.reconnect_node();
@@ -241,23 +241,23 @@ fn g5_snapshot_is_causally_closed_even_if_a_floor_is_not() {
     run_for(&mut cluster, 4);
     cluster.falsify_offer = |sender, offer| {
         if sender == SIBLING {
-            offer.floor[0] = Height(26);
+            offer.floor[NodeId(0)] = Height(26);
         }
     };
     cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
     cluster.run_until_delivered();
     let records = cluster.nodes[BROKER.index()].groups.iter().flatten();
-    let skipped_heights = Vec::from_iter(records.filter_map(|(_, record)| match record {
+    let skipped_heights = Position::from_iter(records.filter_map(|(_, record)| match record {
         Record::Skip(skip) => Some(skip.delivery.height),
         _ => None,
     }));
-    assert_eq!((skipped_heights.len(), skipped_heights[0]), (4, Height(26)));
+    assert_eq!((skipped_heights.chain_count(), skipped_heights[NodeId(0)]), (4, Height(26)));
     for (_, record) in cluster.nodes[0].groups.iter().flatten() {
         if let Record::Batch(batch) = record
-            && batch.header().height <= skipped_heights[batch.header().sender.index()]
+            && batch.header().height <= skipped_heights[batch.header().sender]
         {
             let dependencies = &batch.header().dependencies;
-            let is_closed = dependencies.iter().zip(&skipped_heights).all(|(it, end)| it <= end);
+            let is_closed = dependencies.is_within(&skipped_heights);
             assert!(is_closed, "{skipped_heights:?} does not include {dependencies:?}");
         }
     }
@@ -417,7 +417,8 @@ fn g5_disk_is_lost_while_every_peer_restarts() {
 fn g5_outlines_beyond_the_disk_budget_are_not_stored() {
     let cluster = create_cluster_with_late_copy();
     let position = cluster.nodes[0].replica.durable_state().get_position();
-    let after = [&[Height(0)], &position[1..]].concat();
+    let mut after = position.clone();
+    after[NodeId(0)] = Height(0);
     let query = Query::Attest(ChunkId { position, part: SnapshotPart::Outlines { after } });
     let Answer::Attest(Some(attestation)) = cluster.nodes[0].reader.answer_query(query) else {
         panic!("node 0 lacks needed outlines");
@@ -447,7 +448,7 @@ fn g5_snapshot_releases_no_later_message_that_a_consumer_has_not_committed() {
     let node = &cluster.nodes[SIBLING.index()];
     let earliest = node.reader.get_earliest_cursor();
     assert!(earliest.covers(create_id(0, 20)) && !earliest.covers(create_id(2, 1)));
-    assert_eq!(node.replica.durable_state().released_heights()[SIBLING.index()], Height(0));
+    assert_eq!(node.replica.durable_state().released_heights()[SIBLING], Height(0));
 }
 
 #[test]
@@ -466,7 +467,7 @@ fn g5_snapshot_that_a_consumer_has_already_passed_is_released_in_an_idle_cluster
         .commit_cursor(CommitId(0), "ledger".parse().unwrap(), cluster.published.clone())
         .unwrap();
     run_for(&mut cluster, 15);
-    assert_eq!(cluster.nodes[BROKER.index()].replica.durable_state().released_heights(), position);
+    assert_eq!(cluster.nodes[BROKER.index()].replica.durable_state().released_heights(), &position);
 }
 
 #[test]

@@ -147,7 +147,8 @@ fn shards_and_their_deletion_are_durable_when_reported() {
 
     let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
     // This creates the spares, whose syncs would otherwise cover the deletion.
-    let request = MaintenanceRequest { stable: Vec::new(), ..store.create_stable_request() };
+    let request =
+        MaintenanceRequest { stable: Default::default(), ..store.create_stable_request() };
     run_synced_steps(&file_system, &mut store, request);
     let request = store.create_stable_request();
     run_synced_steps(&file_system, &mut store, request);

@@ -60,9 +60,9 @@ impl Acker {
             state.acked_tips().eq(ack.tips.iter().copied())
                 && ack.statement.knowledge == state.get_knowledge()
         });
-        let report = newest
-            .filter(|ack| state.delivered_heights().eq(ack.progress.delivered.iter().copied()));
-        let current = report.filter(|ack| ack.progress.released == state.released_heights());
+        let report =
+            newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
+        let current = report.filter(|ack| ack.progress.released == *state.released_heights());
         self.timeout = match (newest, report, current) {
             (None, _, _) => *self.extended_at.insert(now),
             // B9: clients wait for the report. It does not make the next vote wait.
@@ -87,7 +87,7 @@ fn sign_ack(
     let tips = state.acked_tips().collect();
     let (counter, knowledge) = (state.ack_counter() + 1, state.get_knowledge());
     let delivered = state.delivered_heights().collect();
-    let progress = Progress { delivered, released: state.released_heights().to_vec() };
+    let progress = Progress { delivered, released: state.released_heights().clone() };
     let ack = Ack::sign(state.node(), counter, knowledge, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));

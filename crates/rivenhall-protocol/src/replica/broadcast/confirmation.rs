@@ -189,7 +189,7 @@ pub(in crate::replica) fn send_report(
     outbox: &mut Outbox,
 ) {
     let acks = signers.iter().filter_map(|&signer| tally.get_newest_ack(signer));
-    for ack in acks.filter(|ack| ack.progress.delivered[chain.index()] >= height) {
+    for ack in acks.filter(|ack| ack.progress.delivered[chain] >= height) {
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }
 }
@@ -246,7 +246,7 @@ impl ReportFetcher {
         wait.request_at = now + elapsed.min(MAX_REQUEST_INTERVAL);
         let lacks_report = |signer: NodeId| {
             tally.get_newest_ack(signer).is_none_or(|ack| {
-                ack.progress.delivered[chain.index()] < height || !state.is_current(&ack.statement)
+                ack.progress.delivered[chain] < height || !state.is_current(&ack.statement)
             })
         };
         let mut request_reports = |peer, signers| {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use super::intake::Intake;
 use super::postponement::Postponement;
 use super::tally::Tally;
+use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::replica::publish::batcher::Batcher;
 use crate::state::DurableState;
 use crate::state::record::Record;
-use crate::types::committee::Committee;
 use crate::types::ids::NodeId;
 
 /// The chains that have changed since their last visit, or hold a batch that is blocked.

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::lineage::Lineage;
+use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::record::Record;
 use crate::state::{Chain, DurableState, RecoveryRecord};
 use crate::types::batch::VerifiedBatch;
 use crate::types::certificate::VerifiedCertificate;
-use crate::types::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::header::{Evidence, Header, Tip};
 use crate::types::ids::{Height, NodeId};

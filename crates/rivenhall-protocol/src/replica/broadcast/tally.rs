@@ -7,12 +7,13 @@ use std::sync::Arc;
 use super::claims::{Claims, HeightMatrix};
 use super::own_report::OwnReport;
 use super::voters::Voters;
+use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::state::logged_ack::AckStream;
 use crate::state::record::{Quorum, Record};
 use crate::state::{Chain, DurableState};
 use crate::types::ack::VerifiedAck;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::header::Header;
 use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
 
@@ -277,8 +278,8 @@ impl Tally {
     }
 
     /// Notes heights that `node` reports as delivered or depends on (R2).
-    pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &[Height]) {
-        for (claim, &height) in self.delivered_heights.iter_column(node).zip(heights) {
+    pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &Position) {
+        for (claim, height) in self.delivered_heights.iter_column(node).zip(heights.values()) {
             *claim = height.max(*claim);
         }
     }
@@ -350,7 +351,7 @@ impl Tally {
                 let stale_count = stale_counts.counts[signer.index()];
                 if let Some(QueuedAck { ack, .. }) =
                     stale_count.and_then(|it| self.queues[signer.index()].iter().nth_back(it))
-                    && ack.progress.delivered[chain.index()] >= height
+                    && ack.progress.delivered[chain] >= height
                 {
                     peer_count += 1;
                     compatible_count += usize::from(own_report.is_compatible(ack, state.node()));

@@ -3,7 +3,7 @@
 //! At 1,000 nodes, one for every chain would take the node and its peers a minute of CPU time. The
 //! next round of acks certifies the same batches, unless a liar withholds some.
 
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::ids::NodeId;
 
 /// Divided by the square of the period factor: 8 at 256 nodes, which is a quarter of a core.

@@ -10,9 +10,9 @@ use std::time::Duration;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::MAX_INPUT_DELAY;
 use crate::replica::view::View;
+use crate::types::chain_vector::Position;
 use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
-use crate::types::position::{compute_intersection, is_within};
 
 /// At 100 MB/s, relays start to drop batches for a subscriber with this lag.
 const START_LAG: Duration = Duration::from_millis(1500);
@@ -43,7 +43,7 @@ const MIN_STEP_COUNT: usize = 18;
 #[derive(Clone, Debug)]
 struct Sample {
     time: Duration,
-    position: Vec<Height>,
+    position: Position,
 }
 
 /// What a follower fetches of one chain next.
@@ -72,7 +72,7 @@ enum Mode {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Follower {
     /// R3: one of the `f + 1` peers that have delivered this is honest.
-    known_position: Vec<Height>,
+    known_position: Position,
     /// Those that this node has not delivered, oldest first.
     samples: VecDeque<Sample>,
     /// The batches of the oldest sample that are not complete, and when that last changed.
@@ -86,7 +86,7 @@ pub(super) struct Follower {
 
 impl Follower {
     pub(super) fn new(node_count: usize) -> Self {
-        Self { known_position: vec![Height(0); node_count], ..Self::default() }
+        Self { known_position: Position::zeroed(node_count), ..Self::default() }
     }
 
     pub(super) fn is_following(&self) -> bool {
@@ -95,7 +95,8 @@ impl Follower {
 
     /// Whether responses queue at this node because it lacks so much.
     pub(super) fn has_backlog(&self) -> bool {
-        self.is_following() || self.missing_count >= MIN_BACKLOG_COUNT * self.known_position.len()
+        self.is_following()
+            || self.missing_count >= MIN_BACKLOG_COUNT * self.known_position.chain_count()
     }
 
     pub(super) fn is_current(&self, now: Duration) -> bool {
@@ -115,14 +116,15 @@ impl Follower {
     }
 
     pub(super) fn get_known_height(&self, chain: NodeId) -> Height {
-        self.known_position[chain.index()]
+        self.known_position[chain]
     }
 
     pub(super) fn advance(&mut self, is_fetching: bool, view: View, outbox: &mut Outbox) {
         let now = view.now;
         self.update_samples(view);
-        let was_away = self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.len().min(100);
-        let chains = self.known_position.iter().zip(view.state.chains());
+        let was_away =
+            self.missing_count >= MIN_ABSENCE_COUNT * self.known_position.chain_count().min(100);
+        let chains = self.known_position.values().zip(view.state.chains());
         let distance = chains.map(|(it, chain)| it.count_above(chain.stored_height())).max();
         // The intake drops pushed batches that are this far ahead.
         let is_beyond_buffer = distance > Some(view.state.committee().max_pending_batches());
@@ -158,7 +160,9 @@ impl Follower {
             // A chain that cannot be fetched must not stop the others.
             Mode::Following if now < self.progressed_at + start_lag => self.plan_steps(view),
             Mode::Following | Mode::Live => Vec::new(),
-            Mode::Draining | Mode::Rejoining => vec![Step::default(); self.known_position.len()],
+            Mode::Draining | Mode::Rejoining => {
+                vec![Step::default(); self.known_position.chain_count()]
+            }
         };
     }
 
@@ -180,14 +184,14 @@ impl Follower {
         } else {
             MIN_STEP_COUNT * state.committee().period_factor().isqrt() as usize
         };
-        let create_step = |(index, height): (usize, Height)| {
+        let create_step = |(chain, height): (NodeId, Height)| {
             let [blocking_height, due_height, last_height, range_height] =
-                positions.map(|it| it.map_or(Height(0), |it| it[index]));
+                positions.map(|it| it.map_or(Height(0), |it| it[chain]));
             let due_height = due_height.min(height + max_count);
             let last_height = last_height.min(height + 2 * max_count);
             Step { blocking_height, due_height, last_height, range_height }
         };
-        state.delivered_heights().enumerate().map(create_step).collect()
+        state.delivered_position().entries().map(create_step).collect()
     }
 
     fn update_samples(&mut self, View { now, state, tally, .. }: View) {
@@ -199,12 +203,12 @@ impl Follower {
         }
         // A claim ends with its node's disk.
         let is_delivered = |sample: &mut Sample| {
-            let position = compute_intersection(&sample.position, &self.known_position);
-            is_within(&position, &state.get_position())
+            let position = sample.position.intersection(&self.known_position);
+            position.is_within(&state.get_position())
         };
         let sample_count = self.samples.len();
         while self.samples.pop_front_if(is_delivered).is_some() {}
-        let oldest = self.samples.front().into_iter().flat_map(|sample| &sample.position);
+        let oldest = self.samples.front().into_iter().flat_map(|sample| sample.position.values());
         let counts =
             oldest.zip(state.chains()).map(|(it, chain)| it.count_above(chain.complete_height()));
         let old_count = std::mem::replace(&mut self.missing_count, counts.sum());

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::follower::Follower;
 use super::scheduler::{REQUEST_TIMEOUT, Scheduler, Subject};
+
 use crate::replica::broadcast::tally::select_height;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;

@@ -25,7 +25,7 @@ use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
 use super::peers::MIN_STALL_TIMEOUT;
 use super::view::View;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;

@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::certificate_budget::CertificateBudget;
+use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
-use crate::types::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 use crate::types::range::RangeId;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{MAX_ROUND_TRIP, Peers};
 use crate::replica::broadcast::tally::Tally;
 use crate::types::ack::VerifiedAck;
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 
 /// A peer relays again once it has kept up for this long.
 const RETRY_BACKOFF: Duration = Duration::from_secs(1);
@@ -127,11 +127,12 @@ impl OwnAcks {
     fn is_lagging(&self, ack: &VerifiedAck, time: Duration) -> bool {
         let Some(own_ack) = self.find_ack(time) else { return false };
         let (delivered, oldest) = (&own_ack.progress.delivered, &self.acks[0].1);
-        let is_active = |&index: &usize| oldest.progress.delivered[index] < delivered[index];
-        let is_behind = |&index: &usize| ack.tips[index].height < delivered[index];
-        let mut active_chains = (0..delivered.len()).filter(is_active).peekable();
-        (active_chains.peek().is_some() && active_chains.all(|index| is_behind(&index)))
-            || (0..delivered.len()).filter(is_behind).count() > self.max_faulty
+        let is_active =
+            |&(chain, height): &(NodeId, Height)| oldest.progress.delivered[chain] < height;
+        let is_behind = |(chain, height): (NodeId, Height)| ack.tips[chain.index()].height < height;
+        let mut active_chains = delivered.entries().filter(is_active).peekable();
+        (active_chains.peek().is_some() && active_chains.all(is_behind))
+            || delivered.entries().filter(|&it| is_behind(it)).count() > self.max_faulty
     }
 
     fn find_ack(&self, time: Duration) -> Option<&VerifiedAck> {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::MIN_STALL_TIMEOUT;
-use crate::types::committee::Limits;
+use crate::membership::limits::Limits;
 use crate::types::ids::NodeId;
 
 /// What the socket buffers and the relays' queues hold at 100 MB/s. It also bounds the delay from

@@ -20,7 +20,7 @@ use self::remoteness::Remoteness;
 pub(super) use self::topology::Topology;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::ids::NodeId;
 use crate::wire::feed::Lane;
 

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use super::republisher::list_known_slots;
 use super::reservations::Reservations;
+use crate::membership::committee::Committee;
 use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
-use crate::types::committee::Committee;
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::clearance::{get_lease_duration, get_reservation_duration};
+use crate::membership::committee::Committee;
 use crate::state::DurableState;
-use crate::types::committee::Committee;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::names::ProducerKey;
 use crate::wire::number_check::CheckKind;

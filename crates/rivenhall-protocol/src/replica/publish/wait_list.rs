@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::header::Header;
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;

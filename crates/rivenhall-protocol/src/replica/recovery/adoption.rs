@@ -197,7 +197,7 @@ fn send_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
 /// cover. The statement has the counter before the first ack and no tip, so it is no vote or report.
 fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
     let progress =
-        Progress { delivered: state.get_position(), released: state.released_heights().to_vec() };
+        Progress { delivered: state.get_position(), released: state.released_heights().clone() };
     let (progress, committee) = (Hashed::new(progress), state.committee());
     let statement = AckStatement {
         epoch: committee.epoch(),

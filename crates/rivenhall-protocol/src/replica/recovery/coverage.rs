@@ -68,7 +68,7 @@ impl Report {
     /// B9: whatever a client has seen, an honest reporter has delivered. This holds also for a forked
     /// or superseded chain, whose tip may never be delivered.
     fn is_chain_delivered(&self, chain: NodeId, state: &DurableState) -> bool {
-        state.get_chain(chain).delivered_height() >= self.ack.progress.delivered[chain.index()]
+        state.get_chain(chain).delivered_height() >= self.ack.progress.delivered[chain]
     }
 
     fn is_chain_covered(&self, sender: NodeId, state: &DurableState) -> bool {

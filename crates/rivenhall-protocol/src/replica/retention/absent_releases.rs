@@ -9,7 +9,6 @@ use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
-use crate::types::position::is_within;
 use crate::wire::PeerMessage;
 use crate::wire::snapshot_message::SnapshotMessage;
 
@@ -47,7 +46,7 @@ impl ReleaseFetcher {
         let released = releases.state.released_heights();
         if releases
             .find_peer_release(member)
-            .is_none_or(|(_, it)| !is_within(released, &it.released))
+            .is_none_or(|(_, it)| !released.is_within(&it.released))
         {
             self.request = Some((source, member));
             let request = SnapshotMessage::ReleaseRequest(member);
@@ -69,6 +68,6 @@ impl ReleaseFetcher {
         self.request.take_if(|it| *it == (peer, member)).is_some()
             && proof.verify(state.committee()).is_ok()
             && proof.statement.version().0 == state.get_incarnation(member)
-            && saved.is_none_or(|it| !is_within(&proof.progress.released, &it.progress.released))
+            && saved.is_none_or(|it| !proof.progress.released.is_within(&it.progress.released))
     }
 }

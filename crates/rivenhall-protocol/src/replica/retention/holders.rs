@@ -6,11 +6,12 @@ use super::Retention;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::state::record::{HoldChange, Record};
+use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerState};
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
-use crate::types::ids::{Height, NodeId};
-use crate::types::maintenance::{Holder, covers_heights};
+use crate::types::ids::NodeId;
+use crate::types::maintenance::Holder;
 use crate::types::output::Output;
 
 impl Retention {
@@ -69,18 +70,17 @@ fn abandon_consumer(
     Ok(())
 }
 
-pub(crate) fn record_archived(heights: &[Height], state: &mut DurableState, outbox: &mut Outbox) {
+pub(crate) fn record_archived(heights: &Position, state: &mut DurableState, outbox: &mut Outbox) {
     let Some(archived) = state.archived_heights() else { return };
-    let mut merged = archived.to_vec();
-    merged.iter_mut().zip(heights).for_each(|(old, &new)| *old = new.max(*old));
-    if merged != archived {
+    let merged = archived.union(heights);
+    if merged != *archived {
         outbox.append_record(state, Record::Hold(HoldChange::Archived(Some(merged))));
     }
 }
 
 pub(crate) fn declare_archive(has_archive: bool, state: &mut DurableState, outbox: &mut Outbox) {
     if state.archived_heights().is_some() != has_archive {
-        let heights = has_archive.then(|| vec![Height(0); state.committee().size()]);
+        let heights = has_archive.then(|| Position::zeroed(state.committee().size()));
         outbox.append_record(state, Record::Hold(HoldChange::Archived(heights)));
     }
 }
@@ -120,7 +120,7 @@ impl Retention {
     /// Whether this node has deleted batches that the member `peer` is not known to have released.
     pub(crate) fn has_deleted_unreleased(&self, peer: NodeId) -> bool {
         let release = self.report.peer_releases.get(peer.index());
-        release.is_some_and(|it| !covers_heights(&it.heights, &self.report.deleted))
+        release.is_some_and(|it| !self.report.deleted.is_within(&it.heights))
     }
 }
 

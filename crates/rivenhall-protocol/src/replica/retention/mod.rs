@@ -26,13 +26,10 @@ use super::peers::Peers;
 use super::recovery::Recovery;
 use super::snapshots::Snapshots;
 use crate::state::DurableState;
+use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
-use crate::types::ids::Height;
-use crate::types::maintenance::{
-    Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus, covers_heights,
-};
+use crate::types::maintenance::{Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus};
 use crate::types::output::Output;
-use crate::types::position::{compute_intersection, raise_heights};
 use crate::types::warning::{LimitKind, LimitUsage};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,7 +60,7 @@ pub(super) struct Retention {
     pub(super) release_fetcher: ReleaseFetcher,
     pub(super) producer_quota: ProducerQuota,
     /// The delivered heights at the last two samples, the older first.
-    delivery_samples: [Vec<Height>; 2],
+    delivery_samples: [Position; 2],
     next_sample_at: Duration,
     /// Those that have committed since the start. An empty cursor leaves no record.
     connected_consumers: BTreeSet<ConsumerName>,
@@ -82,12 +79,9 @@ impl Retention {
 
     /// G3: what the present archive is known to hold, or `None` without one. The logged heights may
     /// be those of an earlier archive.
-    fn get_verified_heights(&self, state: &DurableState) -> Option<Vec<Height>> {
-        let mut heights = vec![Height(0); state.archived_heights()?.len()];
-        self.report
-            .archive
-            .iter()
-            .for_each(|archive| raise_heights(&mut heights, &archive.heights));
+    fn get_verified_heights(&self, state: &DurableState) -> Option<Position> {
+        let mut heights = Position::zeroed(state.archived_heights()?.chain_count());
+        self.report.archive.iter().for_each(|archive| heights.raise_to(&archive.heights));
         Some(heights)
     }
 
@@ -166,7 +160,7 @@ impl Retention {
             now,
             last_index: state.last_index(),
             is_recovering: state.is_recovering(),
-            released: state.released_heights().to_vec(),
+            released: state.released_heights().clone(),
             archived: self.get_verified_heights(state),
             stable: self.peer_progress.stable.clone(),
             holding_peers: self.peer_progress.holding_peers.clone(),
@@ -200,11 +194,7 @@ impl Retention {
     /// Whether the last step of maintenance has waited for a holder, and not for the file system.
     pub(super) fn has_awaited_holder(&self) -> bool {
         self.had_holder_in_report
-            || self
-                .report
-                .awaited
-                .as_ref()
-                .is_some_and(|it| !covers_heights(&self.report.stable, it))
+            || self.report.awaited.as_ref().is_some_and(|it| !it.is_within(&self.report.stable))
     }
 
     /// Whether space is low, and maintenance is still freeing some.
@@ -233,14 +223,14 @@ impl Retention {
         let Self { report, delivery_samples: [overdue, _], .. } = self;
         let awaited = match &report.awaited {
             Some(awaited) => awaited,
-            None if covers_heights(&report.stable, overdue) => return Vec::new(),
+            None if overdue.is_within(&report.stable) => return Vec::new(),
             None => overdue,
         };
         let releases = Releases { report, recovery, tally, state };
         let peers = (releases.list_peer_releases())
-            .filter(|(_, released)| !covers_heights(released, awaited))
+            .filter(|(_, released)| !awaited.is_within(released))
             .map(|(peer, _)| Holder::Node(peer));
-        let is_released = covers_heights(state.released_heights(), awaited);
+        let is_released = awaited.is_within(state.released_heights());
         let lagging = (state.list_lagging_consumers())
             .filter(|_| is_released && report.awaited.is_some() && report.archive.is_none())
             .map(|(name, _)| ReleaseBlocker::Consumer(name.clone()));
@@ -251,8 +241,8 @@ impl Retention {
             ReleaseBlocker::Archive => Holder::Archive,
         }));
         // A new archive also holds what was released before it.
-        let released = compute_intersection(awaited, state.released_heights());
-        if self.get_verified_heights(state).is_some_and(|it| !covers_heights(&it, &released))
+        let released = awaited.intersection(state.released_heights());
+        if self.get_verified_heights(state).is_some_and(|it| !released.is_within(&it))
             && !holders.contains(&Holder::Archive)
         {
             holders.push(Holder::Archive);

@@ -7,21 +7,21 @@ use crate::replica::broadcast::tally::{Tally, select_height};
 use crate::replica::recovery::Recovery;
 use crate::state::DurableState;
 use crate::types::ack::{AckStatement, Progress, ReleaseProof};
-use crate::types::ids::{Height, NodeId};
+use crate::types::chain_vector::Position;
+use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
-use crate::types::position::{compute_intersection, is_within, raise_heights};
 use crate::types::range::compute_correction_quorum;
 
 /// What maintenance needs of the peers' progress. Its steps can be far more frequent than the scans
 /// of a large committee.
 #[derive(Clone, Debug, Default)]
 pub(super) struct PeerProgress {
-    pub(super) stable: Vec<Height>,
-    pub(super) quorum_delivered: Vec<Height>,
-    pub(super) correctable: Vec<Height>,
+    pub(super) stable: Position,
+    pub(super) quorum_delivered: Position,
+    pub(super) correctable: Position,
     pub(super) holding_peers: Vec<NodeId>,
     /// G5: the store raises the peers' releases to this only together with their proofs.
-    released_by_all: Vec<Height>,
+    released_by_all: Position,
     next_scan_at: Duration,
 }
 
@@ -31,11 +31,11 @@ impl PeerProgress {
         &mut self,
         now: Duration,
         releases: Releases,
-        released_by_all: &[Height],
+        released_by_all: &Position,
     ) -> Vec<Option<ReleaseProof>> {
         let holding_peers = Vec::from_iter(releases.state.list_holding_peers());
         if now < self.next_scan_at
-            && released_by_all == self.released_by_all
+            && *released_by_all == self.released_by_all
             && holding_peers == self.holding_peers
         {
             return Vec::new();
@@ -67,15 +67,13 @@ pub(in crate::replica) struct Releases<'a> {
 
 impl Releases<'_> {
     /// A peer that claims too much gives up only its own hold, since this is a minimum (R3).
-    fn compute_stable_heights(&self, released_by_all: &[Height]) -> Vec<Height> {
-        let mut stable = self.state.released_heights().to_vec();
+    fn compute_stable_heights(&self, released_by_all: &Position) -> Position {
+        let mut stable = self.state.released_heights().clone();
         for (_, released) in self.list_peer_releases() {
-            for (chain, height) in stable.iter_mut().enumerate() {
-                *height = released.get(chain).copied().unwrap_or_default().min(*height);
-            }
+            stable.lower_to(released);
         }
-        let attested = compute_intersection(released_by_all, self.state.released_heights());
-        raise_heights(&mut stable, &attested);
+        let attested = released_by_all.intersection(self.state.released_heights());
+        stable.raise_to(&attested);
         stable
     }
 
@@ -86,26 +84,26 @@ impl Releases<'_> {
         peer: NodeId,
     ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
         let MaintenanceReport { stable, peer_releases, .. } = self.report;
-        let known = peer_releases.get(peer.index()).map_or(&[][..], |it| &it.heights);
-        let required = compute_intersection(known, stable);
+        let known = peer_releases.get(peer.index()).map_or(Position::ZERO, |it| &it.heights);
+        let required = known.intersection(stable);
         // G1: a peer that has been down since this node's start has no newer statement.
         let saved = peer_releases.get(peer.index()).and_then(|it| it.proof.as_ref());
         (self.recovery.get_newest_release(peer, self.tally))
             .or(saved.map(|it| (&it.statement, &it.progress)))
-            .filter(|(_, progress)| is_within(&required, &progress.released))
+            .filter(|(_, progress)| required.is_within(&progress.released))
     }
 
     /// The peers that hold retention. The heights are empty while no release of a peer counts.
-    pub(super) fn list_peer_releases(&self) -> impl Iterator<Item = (NodeId, &[Height])> {
+    pub(super) fn list_peer_releases(&self) -> impl Iterator<Item = (NodeId, &Position)> {
         self.state.list_holding_peers().map(|peer| {
             let release = self.find_peer_release(peer);
-            (peer, release.map_or(&[][..], |(_, progress)| &progress.released))
+            (peer, release.map_or(Position::ZERO, |(_, progress)| &progress.released))
         })
     }
 }
 
 /// G2: what `node_count` nodes report as delivered.
-fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Vec<Height> {
+fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Position {
     let compute_height =
         |chain| select_height(tally.list_delivered_heights(chain, state), node_count);
     state.committee().node_ids().map(compute_height).collect()

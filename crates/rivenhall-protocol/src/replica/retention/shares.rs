@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::membership::committee::Committee;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
-use crate::types::committee::Committee;
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{MaintenanceReport, ShareUsage};

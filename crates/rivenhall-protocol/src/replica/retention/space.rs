@@ -14,10 +14,11 @@ use std::collections::BTreeMap;
 
 use super::overdraft::ProducerOverdraft;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
+use crate::membership::committee::Committee;
+use crate::membership::limits::Limits;
 use crate::replica::snapshots::delivery_order::{DeliveryLimit, UnsentBatchOrder};
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
-use crate::types::committee::{Committee, Limits};
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{DiskUsage, MaintenanceReport};
 use crate::wire::tip_dictionary::count_logged_slots;
@@ -311,8 +312,7 @@ impl DiskSpace {
 
     pub(crate) fn can_store_batch(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
         let header = batch.header();
-        let is_early =
-            header.dependencies.iter().zip(state.delivered_heights()).any(|it| *it.0 > it.1);
+        let is_early = !header.dependencies.is_within(state.delivered_position());
         if is_early && !self.can_store_early(batch, state) {
             return false;
         }

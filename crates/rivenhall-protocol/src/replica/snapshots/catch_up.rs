@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use crate::types::ids::Height;
-use crate::types::position::{compute_intersection, is_within};
+use crate::types::chain_vector::Position;
 
 /// The progress towards a fixed target, which a liar cannot feign by extending its chain.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CatchUp {
-    target: Vec<Height>,
-    reached: Vec<Height>,
+    target: Position,
+    reached: Position,
     /// A sum of ticks, so that a pause, a partition or a full disk is not blamed on the peers' data.
     pub(super) stall_duration: Duration,
 }
@@ -19,15 +18,15 @@ impl CatchUp {
     pub(super) fn update_progress(
         &mut self,
         elapsed: Duration,
-        delivered: &[Height],
-        target: &[Height],
+        delivered: &Position,
+        target: &Position,
     ) {
-        let is_complete = is_within(&self.target, delivered);
+        let is_complete = self.target.is_within(delivered);
         if is_complete {
-            self.target = target.to_vec();
+            self.target = target.clone();
         }
         self.stall_duration += elapsed;
-        let reached = compute_intersection(delivered, &self.target);
+        let reached = delivered.intersection(&self.target);
         if is_complete || reached != self.reached {
             (self.reached, self.stall_duration) = (reached, Duration::ZERO);
         }

@@ -10,15 +10,15 @@ use super::catch_up::CatchUp;
 use super::selection::CATCH_UP_TIMEOUT;
 use crate::replica::broadcast::tally::Tally;
 use crate::state::DurableState;
-use crate::types::ids::{Height, NodeId};
-use crate::types::position::{compute_intersection, is_within};
+use crate::types::chain_vector::Position;
+use crate::types::ids::NodeId;
 
 #[derive(Clone, Debug)]
 pub(crate) enum DeliveryLimit {
     /// Fewer than `q - 1` peers have said what this node had released.
     Unknown,
     /// A union of this node's signed releases, which is causally closed.
-    FormerRelease(Vec<Height>),
+    FormerRelease(Position),
     Unlimited,
 }
 
@@ -29,14 +29,14 @@ impl DeliveryLimit {
 
     /// An honest peer has delivered `target`. A batch beyond it may have no certificate left.
     pub(super) fn from_release(
-        released: &[Height],
-        target: &[Height],
+        released: &Position,
+        target: &Position,
         state: &DurableState,
     ) -> Self {
-        if is_within(&compute_intersection(released, target), &state.get_position()) {
+        if released.intersection(target).is_within(&state.get_position()) {
             Self::Unlimited
         } else {
-            Self::FormerRelease(released.to_vec())
+            Self::FormerRelease(released.clone())
         }
     }
 
@@ -48,7 +48,7 @@ impl DeliveryLimit {
         match self {
             Self::Unknown => false,
             Self::FormerRelease(heights) => {
-                state.get_chain(sender).delivered_height() < heights[sender.index()]
+                state.get_chain(sender).delivered_height() < heights[sender]
             }
             Self::Unlimited => true,
         }
@@ -65,7 +65,7 @@ pub(crate) enum UnsentBatchOrder {
     /// Fewer than `q - 1` peers have sent an ack since the start.
     Unknown,
     /// What `f + 1` peers had delivered by then.
-    AfterBacklog(Vec<Height>, CatchUp),
+    AfterBacklog(Position, CatchUp),
     Unordered,
 }
 
@@ -82,11 +82,12 @@ impl UnsentBatchOrder {
         if !matches!(self, Self::Unknown) || signers.count() + 1 < committee.quorum() {
             return;
         }
-        let backlog = Vec::from_iter(committee.node_ids().map(|it| tally.compute_known_height(it)));
-        let counts = backlog.iter().zip(state.delivered_heights());
+        let backlog =
+            Position::from_iter(committee.node_ids().map(|it| tally.compute_known_height(it)));
+        let counts = backlog.values().zip(state.delivered_heights());
         let batch_count: usize = counts.map(|(it, delivered)| it.count_above(delivered)).sum();
         let max_bytes = batch_count.saturating_mul(committee.limits().max_batch_bytes) as u64;
-        let is_needed = state.own_chain().stored_height() > backlog[node.index()]
+        let is_needed = state.own_chain().stored_height() > backlog[node]
             && committee.get_firm_of(node).len() > 1
             && !state.consumers().is_empty()
             && capacity_bytes.is_some_and(|it| max_bytes > it / SMALL_BACKLOG_DIVISOR);
@@ -103,16 +104,16 @@ impl UnsentBatchOrder {
     pub(super) fn handle_tick(
         &mut self,
         elapsed: Duration,
-        target: &[Height],
+        target: &Position,
         state: &DurableState,
     ) {
         let Self::AfterBacklog(backlog, catch_up) = self else { return };
         let delivered = state.get_position();
-        *backlog = compute_intersection(backlog, target);
+        *backlog = backlog.intersection(target);
         catch_up.update_progress(elapsed, &delivered, backlog);
         if catch_up.stall_duration >= CATCH_UP_TIMEOUT
             || state.is_recovering()
-            || is_within(backlog, &delivered)
+            || backlog.is_within(&delivered)
         {
             *self = Self::Unordered;
         }
@@ -122,7 +123,7 @@ impl UnsentBatchOrder {
     pub(crate) fn admits_delivery(&self, sender: NodeId, state: &DurableState) -> bool {
         let Self::AfterBacklog(backlog, _) = self else { return true };
         sender != state.node()
-            || state.own_chain().delivered_height() < backlog[sender.index()]
-            || is_within(backlog, &state.get_position())
+            || state.own_chain().delivered_height() < backlog[sender]
+            || backlog.is_within(&state.get_position())
     }
 }

@@ -22,14 +22,14 @@ use self::transfer::Transfer;
 use super::outbox::Outbox;
 use super::recovery::{Recovery, is_lost_header};
 use super::view::View;
+use crate::membership::committee::Committee;
 use crate::state::DurableState;
 use crate::state::copies::CopySearch;
 use crate::types::ack::Ack;
-use crate::types::committee::Committee;
-use crate::types::ids::{Height, NodeId};
+use crate::types::chain_vector::Position;
+use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::output::{Outgoing, Output};
-use crate::types::position::{compute_intersection, compute_union, is_within, raise_heights};
 use crate::types::query::Query;
 use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
@@ -48,13 +48,13 @@ pub(super) struct Snapshots {
     pub(super) is_installing: bool,
     /// G1: what peers have shown every node to have released. An absent node cannot state that
     /// again after this node's disk loss.
-    pub(super) released_by_all: Vec<Height>,
+    pub(super) released_by_all: Position,
     /// Whether a recovery has happened since `2f + 1` peers last stated that.
     is_release_lost: bool,
     /// The `released_by_all` of this node's offers, which reads n² heights, and when it was computed.
-    offered_release: Option<(Duration, Vec<Height>)>,
+    offered_release: Option<(Duration, Position)>,
     /// What an honest peer had delivered at the last tick.
-    target: Vec<Height>,
+    target: Position,
     /// Every peer answers a poll with an ack, which must not keep a lagging node behind.
     tick_interval: Duration,
     tick_at: Option<Duration>,
@@ -84,11 +84,11 @@ impl Snapshots {
 
     fn adopt_released_by_all(
         &mut self,
-        snapshot_position: Option<&[Height]>,
+        snapshot_position: Option<&Position>,
         state: &DurableState,
     ) {
         let mut heights = self.selection.find_released_by_all(snapshot_position, state);
-        raise_heights(&mut heights, &self.released_by_all);
+        heights.raise_to(&self.released_by_all);
         self.released_by_all = heights;
     }
 
@@ -130,7 +130,7 @@ impl Snapshots {
                 self.selection.handle_release_proof(proof, state.committee());
             }
             &SnapshotMessage::Request { ref chunk, is_body_needed } => {
-                if is_within(&chunk.position, &state.get_position()) {
+                if chunk.position.is_within(&state.get_position()) {
                     let request = Request { peer, chunk: chunk.clone(), is_body_needed };
                     self.attester.handle_request(request);
                 }
@@ -158,10 +158,10 @@ impl Snapshots {
         self.offered_release.take_if(|(time, _)| now >= *time + committee.scan_interval());
         let (_, released_by_all) = self.offered_release.get_or_insert_with(|| {
             // This node needs nothing below its floor, even before its consumers have committed.
-            let unneeded = compute_union(&report.stable, &floor);
+            let unneeded = report.stable.union(&floor);
             let releases = committee.node_ids().zip(report.peer_releases.iter());
             let releases = releases.filter(|&(member, _)| member != state.node());
-            (now, releases.fold(unneeded, |all, (_, it)| compute_intersection(&all, &it.heights)))
+            (now, releases.fold(unneeded, |all, (_, it)| all.intersection(&it.heights)))
         });
         Some(SnapshotOffer {
             floor,
@@ -169,7 +169,7 @@ impl Snapshots {
             is_missing_shards: report.is_missing_shards,
             released: release.heights,
             release_proof: release.proof.map(Box::new),
-            stable: compute_union(&report.stable, released_by_all),
+            stable: report.stable.union(released_by_all),
             released_by_all: released_by_all.clone(),
         })
     }
@@ -240,7 +240,7 @@ impl Snapshots {
     fn run_tick(&mut self, report: &MaintenanceReport, view: View, outbox: &mut Outbox) {
         let View { now, state, tally, .. } = view;
         let (committee, delivered) = (state.committee(), state.get_position());
-        let is_lagging = !is_within(&self.target, &delivered);
+        let is_lagging = !self.target.is_within(&delivered);
         self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
         let is_polling = is_lagging || self.is_release_lost || report.is_missing_shards;
         // After an outage, a disk loss or a skip, only offers can show what an absent node has released.
@@ -271,7 +271,7 @@ impl Snapshots {
             transfer.handle_tick();
             transfer.send_requests(committee, view.peers, outbox);
         }
-        if self.transfer.is_some() || !is_within(&self.target, &delivered) {
+        if self.transfer.is_some() || !self.target.is_within(&delivered) {
             self.activate(now);
         }
     }
@@ -279,8 +279,8 @@ impl Snapshots {
     fn update_transfer(
         &mut self,
         now: Duration,
-        position: Option<Vec<Height>>,
-        delivered: &[Height],
+        position: Option<Position>,
+        delivered: &Position,
         state: &DurableState,
     ) {
         self.failed_searches.retain(|search| state.is_awaiting(search));
@@ -291,8 +291,8 @@ impl Snapshots {
             None if self.is_installing => return,
             None => self.stall_timeout = MIN_STALL_TIMEOUT,
             Some(transfer) => {
-                let is_superseded = is_within(transfer.position(), delivered)
-                    || position.as_ref().is_some_and(|it| !is_within(it, transfer.position()));
+                let is_superseded = transfer.position().is_within(delivered)
+                    || position.as_ref().is_some_and(|it| !it.is_within(transfer.position()));
                 let is_stalled = now >= self.progressed_at + self.stall_timeout;
                 if transfer.is_storing || !(is_superseded && is_stalled) {
                     return;
@@ -308,7 +308,7 @@ impl Snapshots {
             )
         };
         self.is_rejoin_transfer = (position.as_ref())
-            .is_some_and(|it| !is_within(it, &self.selection.find_proven_release(state)));
+            .is_some_and(|it| !it.is_within(&self.selection.find_proven_release(state)));
         self.transfer = (position.map(|position| Transfer::new(position, SnapshotPart::Headers)))
             .or_else(|| self.failed_searches.first().map(create_repair));
         self.progressed_at = now;

@@ -17,18 +17,19 @@
 //!   earliest floors belong to peers that attest the position.
 //! - Otherwise the status asks for `--rejoin`, or names the member that has not released a floor.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catch_up::CatchUp;
 use super::delivery_order::DeliveryLimit;
 use super::stability::MemberReleases;
+use crate::membership::committee::Committee;
 use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, NodeId};
-use crate::types::position::{compute_intersection, compute_union, is_within, raise_heights};
 use crate::types::warning::Warning;
 use crate::wire::snapshot_message::SnapshotOffer;
 
@@ -51,7 +52,7 @@ pub(super) struct Selection {
     /// By peer, the members that are not known to have released its floor.
     floor_holders: BTreeMap<NodeId, Vec<NodeId>>,
     /// The most that this node has released in the acks that peers have returned to it.
-    signed_release: Vec<Height>,
+    signed_release: Position,
     member_releases: MemberReleases,
     request_round: usize,
     offers: BTreeMap<NodeId, SnapshotOffer>,
@@ -69,9 +70,8 @@ impl Selection {
         Self { is_rejoining, ..Self::default() }
     }
 
-    pub(super) fn raise_signed_release(&mut self, released: &[Height]) {
-        self.signed_release.resize(released.len(), Height(0));
-        raise_heights(&mut self.signed_release, released);
+    pub(super) fn raise_signed_release(&mut self, released: &Position) {
+        self.signed_release.raise_to(released);
     }
 
     pub(super) fn handle_offer(
@@ -81,7 +81,7 @@ impl Selection {
         state: &DurableState,
     ) {
         if let Some(proof) = &offer.release_proof
-            && !is_within(&proof.progress.released, state.released_heights())
+            && !proof.progress.released.is_within(state.released_heights())
             && proof.statement.signer == state.node()
             && proof.verify(state.committee()).is_ok()
         {
@@ -123,7 +123,7 @@ impl Selection {
         &mut self,
         tick_interval: Duration,
         is_disk_full: bool,
-        target: &[Height],
+        target: &Position,
         state: &DurableState,
     ) {
         let (delivered, mut elapsed) = (state.get_position(), Duration::ZERO);
@@ -136,24 +136,24 @@ impl Selection {
     }
 
     /// Whether a peer claims to have every batch above `delivered`, in its log or its archive.
-    fn has_source(&self, delivered: &[Height]) -> bool {
-        self.offers.values().any(|offer| is_within(&offer.deleted, delivered))
+    fn has_source(&self, delivered: &Position) -> bool {
+        self.offers.values().any(|offer| offer.deleted.is_within(delivered))
     }
 
     /// For how long catch-up has counted as failed. A false source only delays that.
-    fn get_failure_duration(&self, delivered: &[Height]) -> Option<Duration> {
+    fn get_failure_duration(&self, delivered: &Position) -> Option<Duration> {
         let timeout = if self.has_source(delivered) { CATCH_UP_TIMEOUT } else { OFFER_TIMEOUT };
         self.catch_up.stall_duration.checked_sub(timeout)
     }
 
-    pub(super) fn may_skip_unreleased(&self, delivered: &[Height]) -> bool {
+    pub(super) fn may_skip_unreleased(&self, delivered: &Position) -> bool {
         self.is_rejoining && self.get_failure_duration(delivered).is_some()
     }
 
     /// G7. A `--rejoin` may skip whatever is not delivered in time, so it has no limit.
     pub(super) fn select_delivery_limit(
         &mut self,
-        target: &[Height],
+        target: &Position,
         state: &DurableState,
     ) -> DeliveryLimit {
         self.is_release_known |= self.offers.len() + 1 >= state.committee().quorum();
@@ -175,9 +175,9 @@ impl Selection {
     /// honest peer has delivered `target`.
     pub(super) fn select_position(
         &mut self,
-        target: &[Height],
+        target: &Position,
         View { now, state, tally, .. }: View,
-    ) -> Option<Vec<Height>> {
+    ) -> Option<Position> {
         let (committee, delivered) = (state.committee(), state.get_position());
         self.warnings.clear();
         self.floor_holders.clear();
@@ -188,23 +188,23 @@ impl Selection {
         let blocked_duration = now - *self.blocked_since.get_or_insert(now);
         let failure_duration = self.get_failure_duration(&delivered);
         let released = self.find_proven_release(state);
-        let mut limit = target.to_vec();
+        let mut limit = target.clone();
         let mut floor_count = 2 * committee.max_faulty() + 1;
         if !self.may_skip_unreleased(&delivered) {
-            limit = compute_intersection(&limit, &released);
+            limit = limit.intersection(&released);
         } else if failure_duration < Some(EARLIEST_POSITION_TIMEOUT) {
             floor_count = committee.max_faulty() + 1;
         }
         self.member_releases.insert_acks(tally, committee);
-        let stable = compute_union(&self.find_proven_stable(target, state), &delivered);
+        let stable = self.find_proven_stable(target, state).union(&delivered);
         for (&peer, SnapshotOffer { floor, .. }) in &self.offers {
-            if is_within(floor, &limit) && !is_within(floor, &stable) {
+            if floor.is_within(&limit) && !floor.is_within(&stable) {
                 self.floor_holders.insert(peer, self.member_releases.list_holders(floor, state));
             }
         }
-        let floors = self.list_floors_within(&compute_intersection(&limit, &stable));
+        let floors = self.list_floors_within(&limit.intersection(&stable));
         let position = unite_earliest_floors(floors, floor_count, committee)
-            .filter(|position| !is_within(position, &delivered));
+            .filter(|position| !position.is_within(&delivered));
 
         let is_unattested = blocked_duration >= ATTESTATION_TIMEOUT;
         if failure_duration.is_some() && (position.is_none() || is_unattested) {
@@ -228,54 +228,51 @@ impl Selection {
     /// the members' signatures.
     pub(super) fn find_released_by_all(
         &self,
-        snapshot_position: Option<&[Height]>,
+        snapshot_position: Option<&Position>,
         state: &DurableState,
-    ) -> Vec<Height> {
+    ) -> Position {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.released_by_all));
         let mut heights = find_proven_position(&claims, state.committee());
         if let Some(position) = snapshot_position {
             let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
-            raise_heights(
-                &mut heights,
-                &self.member_releases.compute_released_part(position, peers),
-            );
+            heights.raise_to(&self.member_releases.compute_released_part(position, peers));
         }
         heights
     }
 
     /// Whether an honest peer has deleted what this node lacks, or may have lost it.
-    fn is_snapshot_needed(&self, delivered: &[Height], committee: &Committee) -> bool {
+    fn is_snapshot_needed(&self, delivered: &Position, committee: &Committee) -> bool {
         let is_stalled = self.catch_up.stall_duration >= CATCH_UP_TIMEOUT;
         let lacks_data = |offer: &&SnapshotOffer| {
-            !is_within(&offer.floor, delivered) || (offer.is_missing_shards && is_stalled)
+            !offer.floor.is_within(delivered) || (offer.is_missing_shards && is_stalled)
         };
         self.offers.values().filter(lacks_data).count() > committee.max_faulty()
     }
 
-    fn list_floors_within(&self, limit: &[Height]) -> Vec<&[Height]> {
-        self.offers.values().map(|it| &*it.floor).filter(|it| is_within(it, limit)).collect()
+    fn list_floors_within(&self, limit: &Position) -> Vec<&Position> {
+        self.offers.values().map(|it| &it.floor).filter(|it| it.is_within(limit)).collect()
     }
 
-    fn has_honest_floor_beyond(&self, position: &[Height], committee: &Committee) -> bool {
+    fn has_honest_floor_beyond(&self, position: &Position, committee: &Committee) -> bool {
         self.offers.len() - self.list_floors_within(position).len() > committee.max_faulty()
     }
 
     /// What this node has surely released, so that none of its named consumers needs it.
-    pub(super) fn find_proven_release(&self, state: &DurableState) -> Vec<Height> {
+    pub(super) fn find_proven_release(&self, state: &DurableState) -> Position {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.released));
         let mut released = find_proven_position(&claims, state.committee());
-        raise_heights(&mut released, &self.signed_release);
+        released.raise_to(&self.signed_release);
         // A recovering node signs no ack, so no peer knows what it has released since.
-        raise_heights(&mut released, state.released_heights());
+        released.raise_to(state.released_heights());
         released
     }
 
     /// What no other node needs this node's copy of: it is stable at an honest peer, or within
     /// `target` and released by every member that this node retains data for.
-    fn find_proven_stable(&self, target: &[Height], state: &DurableState) -> Vec<Height> {
+    fn find_proven_stable(&self, target: &Position, state: &DurableState) -> Position {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.stable));
         let signed = self.member_releases.compute_released_part(target, state.list_holding_peers());
-        compute_union(&find_proven_position(&claims, state.committee()), &signed)
+        find_proven_position(&claims, state.committee()).union(&signed)
     }
 }
 
@@ -290,24 +287,24 @@ pub(super) fn find_proven_height(
 }
 
 /// For each chain, the proven height among `positions`, which are one per peer.
-fn find_proven_position(positions: &[impl AsRef<[Height]>], committee: &Committee) -> Vec<Height> {
-    let list_heights = |index: usize| positions.iter().map(move |it| it.as_ref()[index]);
-    (0..committee.size()).map(|index| find_proven_height(list_heights(index), committee)).collect()
+fn find_proven_position(positions: &[impl Borrow<Position>], committee: &Committee) -> Position {
+    let list_heights = |chain: NodeId| positions.iter().map(move |it| it.borrow()[chain]);
+    committee.node_ids().map(|chain| find_proven_height(list_heights(chain), committee)).collect()
 }
 
 /// The union of the `floor_count` earliest `floors`, or of all if there are fewer. With `2f + 1`, it
 /// covers those of `f + 1` peers that attest, if there are as many and at most `f` others.
 fn unite_earliest_floors(
-    mut floors: Vec<&[Height]>,
+    mut floors: Vec<&Position>,
     floor_count: usize,
     committee: &Committee,
-) -> Option<Vec<Height>> {
+) -> Option<Position> {
     // Only the excess counts, so that a liar cannot offset one late chain with early ones.
     let proven = find_proven_position(&floors, committee);
     floors.sort_by_cached_key(|floor| {
-        floor.iter().zip(&proven).map(|(it, proven)| it.0.saturating_sub(proven.0)).sum::<u64>()
+        floor.entries().map(|(chain, it)| it.0.saturating_sub(proven[chain].0)).sum::<u64>()
     });
     floors.truncate(floor_count);
-    let start = floors.get(committee.max_faulty())?.to_vec();
-    Some(floors.into_iter().fold(start, |position, floor| compute_union(&position, floor)))
+    let start = (*floors.get(committee.max_faulty())?).clone();
+    Some(floors.into_iter().fold(start, |position, floor| position.union(floor)))
 }

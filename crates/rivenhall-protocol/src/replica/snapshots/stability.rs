@@ -5,24 +5,23 @@
 
 use std::collections::BTreeMap;
 
+use crate::membership::committee::Committee;
 use crate::replica::broadcast::tally::Tally;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
-use crate::types::committee::Committee;
-use crate::types::ids::{Height, NodeId};
-use crate::types::maintenance::covers_heights;
-use crate::types::position::{compute_intersection, raise_heights};
+use crate::types::chain_vector::Position;
+use crate::types::ids::NodeId;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct MemberReleases(BTreeMap<NodeId, Vec<Height>>);
+pub(super) struct MemberReleases(BTreeMap<NodeId, Position>);
 
 impl MemberReleases {
-    fn get_heights(&self, member: NodeId) -> &[Height] {
-        self.0.get(&member).map_or(&[], Vec::as_slice)
+    fn get_heights(&self, member: NodeId) -> &Position {
+        self.0.get(&member).unwrap_or(Position::ZERO)
     }
 
-    fn raise_release(&mut self, member: NodeId, released: &[Height]) {
-        raise_heights(self.0.entry(member).or_insert_with(|| released.to_vec()), released);
+    fn raise_release(&mut self, member: NodeId, released: &Position) {
+        self.0.entry(member).or_insert_with(|| released.clone()).raise_to(released);
     }
 
     pub(super) fn insert_acks(&mut self, tally: &Tally, committee: &Committee) {
@@ -33,7 +32,7 @@ impl MemberReleases {
 
     pub(super) fn insert_proof(&mut self, proof: &ReleaseProof, committee: &Committee) {
         let (member, released) = (proof.statement.signer, &proof.progress.released);
-        if !covers_heights(self.get_heights(member), released) && proof.verify(committee).is_ok() {
+        if !released.is_within(self.get_heights(member)) && proof.verify(committee).is_ok() {
             self.raise_release(member, released);
         }
     }
@@ -41,18 +40,18 @@ impl MemberReleases {
     /// The part of `limit` that each of `members` has released.
     pub(super) fn compute_released_part(
         &self,
-        limit: &[Height],
+        limit: &Position,
         members: impl Iterator<Item = NodeId>,
-    ) -> Vec<Height> {
-        members.fold(limit.to_vec(), |heights, member| match self.0.get(&member) {
-            Some(released) => compute_intersection(&heights, released),
-            None => vec![Height(0); heights.len()],
+    ) -> Position {
+        members.fold(limit.clone(), |heights, member| match self.0.get(&member) {
+            Some(released) => heights.intersection(released),
+            None => Position::zeroed(heights.chain_count()),
         })
     }
 
     /// The members that may need a batch within `position`.
-    pub(super) fn list_holders(&self, position: &[Height], state: &DurableState) -> Vec<NodeId> {
+    pub(super) fn list_holders(&self, position: &Position, state: &DurableState) -> Vec<NodeId> {
         let peers = state.list_holding_peers();
-        peers.filter(|&peer| !covers_heights(self.get_heights(peer), position)).collect()
+        peers.filter(|&peer| !position.is_within(self.get_heights(peer))).collect()
     }
 }

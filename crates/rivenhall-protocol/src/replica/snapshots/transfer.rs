@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 
 use super::send_message;
 use crate::crypto::Digest;
+use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
-use crate::types::committee::Committee;
+use crate::types::chain_vector::Position;
 use crate::types::error::PeerFault;
-use crate::types::ids::{Height, NodeId};
+use crate::types::ids::NodeId;
 use crate::types::outline::OutlineSet;
 use crate::types::output::Output;
-use crate::types::position::{compute_union, is_within};
 use crate::types::query::Query;
 use crate::types::snapshot::Snapshot;
 use crate::wire::codec;
@@ -45,7 +45,7 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub(super) fn new(position: Vec<Height>, part: SnapshotPart) -> Self {
+    pub(super) fn new(position: Position, part: SnapshotPart) -> Self {
         Self {
             chunk: ChunkId { position, part },
             digests: BTreeMap::new(),
@@ -60,13 +60,13 @@ impl Transfer {
         }
     }
 
-    pub(super) fn position(&self) -> &[Height] {
+    pub(super) fn position(&self) -> &Position {
         &self.chunk.position
     }
 
     pub(super) fn is_complete(&self) -> bool {
         let SnapshotPart::Outlines { after } = &self.chunk.part else { return false };
-        !self.is_storing && is_within(&self.chunk.position, after)
+        !self.is_storing && self.chunk.position.is_within(after)
     }
 
     pub(super) fn into_snapshot(self) -> Option<Snapshot> {
@@ -170,7 +170,7 @@ impl Transfer {
                 // A floor need not be causally closed, but `released` must be. Whatever was
                 // released or stable with a batch includes its dependencies.
                 let position = headers.iter().fold(self.chunk.position.clone(), |union, header| {
-                    compute_union(&union, &header.dependencies)
+                    union.union(&header.dependencies)
                 });
                 if position != self.chunk.position {
                     self.chunk.position = position;
@@ -186,18 +186,14 @@ impl Transfer {
                     && let Some(snapshot) = &mut self.snapshot
                 {
                     snapshot.producers = codec::decode(&std::mem::take(&mut self.producer_bytes))?;
-                    let after = compute_union(
-                        &snapshot.headers.get_horizon(committee),
-                        &state.get_position(),
-                    );
+                    let after =
+                        snapshot.headers.get_horizon(committee).union(&state.get_position());
                     self.chunk.part = SnapshotPart::Outlines { after };
                 }
             }
             SnapshotPart::Outlines { after } => {
                 let set: OutlineSet = codec::decode(body)?;
-                set.ranges
-                    .iter()
-                    .for_each(|(chain, heights)| after[chain.index()] = *heights.end());
+                set.ranges.iter().for_each(|(chain, heights)| after[chain] = *heights.end());
                 outbox.push_output(Output::Query(Query::StoreOutlines(set)));
                 self.is_storing = true;
             }

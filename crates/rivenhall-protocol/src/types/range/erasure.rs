@@ -12,7 +12,7 @@ use super::Shard;
 use super::list_decoding::{Point, divide};
 use crate::crypto::simd_hash::ParallelHasher;
 use crate::crypto::{Digest, Domain};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::ids::NodeId;
 
 /// Of each shard. 64 stripes fit in the L2 cache. The hasher needs whole KiB, and an odd number

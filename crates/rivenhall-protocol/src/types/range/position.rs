@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::committee::Limits;
+use crate::membership::limits::Limits;
 use crate::types::header::{Header, HeaderFields};
 use crate::types::ids::{Height, NodeId};
 

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use super::erasure::{decode_shards, encode_shard, find_inconsistent_column};
 use super::list_decoding::{ListDecoder, count_constraints};
 use super::{RangeId, Shard, VerifiedProof, VerifiedRange};
-use crate::types::committee::Committee;
+use crate::membership::committee::Committee;
 use crate::types::error::PeerFault;
 use crate::types::ids::NodeId;
 

@@ -9,8 +9,8 @@ use super::erasure::{encode_shard, get_shard_bytes, hash_codeword};
 use super::{Range, RangeId, RangeProof, RangeResponse, check, encode_batches};
 use crate::crypto::merkle;
 use crate::crypto::{Digest, Domain};
+use crate::membership::committee::Committee;
 use crate::types::batch::Batch;
-use crate::types::committee::Committee;
 use crate::types::error::PeerFault;
 use crate::types::ids::NodeId;
 

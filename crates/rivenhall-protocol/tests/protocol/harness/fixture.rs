@@ -61,7 +61,7 @@ impl Fixture {
 
     /// An empty batch at height 1, without dependencies.
     pub(crate) fn draft_first(&self, sender: u16) -> BatchDraft<'_> {
-        let dependencies = vec![Height(0); self.committee.size()];
+        let dependencies = Position::zeroed(self.committee.size());
         self.draft_batch(HeaderFields::new_child(
             &self.committee,
             NodeId(sender),
@@ -112,7 +112,7 @@ impl Fixture {
             }
             tips
         };
-        let delivered: Vec<_> = list_tips(delivered).iter().map(|tip| tip.height).collect();
+        let delivered: Position = list_tips(delivered).iter().map(|tip| tip.height).collect();
         let progress = Progress { released: delivered.clone(), delivered };
         Ack::sign(
             NodeId(signer),
@@ -205,8 +205,8 @@ impl BatchDraft<'_> {
         self
     }
 
-    pub(crate) fn set_dependency(self, chain: usize, height: u64) -> Self {
-        self.edit_header(|fields| fields.dependencies[chain] = Height(height))
+    pub(crate) fn set_dependency(self, chain: u16, height: u64) -> Self {
+        self.edit_header(|fields| fields.dependencies[NodeId(chain)] = Height(height))
     }
 
     pub(crate) fn edit_header(mut self, edit: impl FnOnce(&mut HeaderFields)) -> Self {

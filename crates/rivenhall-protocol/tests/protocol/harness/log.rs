@@ -165,12 +165,12 @@ impl History for Log {
 
     fn visit_runs(
         &self,
-        after: &[Height],
-        until: &[Height],
+        after: &Position,
+        until: &Position,
         mut visit: impl FnMut(NodeId, Height, &[ProducerRun]) -> Result<ControlFlow<()>, Infallible>,
     ) -> Result<(), Infallible> {
         for &Delivery { chain, height, ref producers, .. } in self.list_deliveries() {
-            let is_in_range = after[chain.index()] < height && height <= until[chain.index()];
+            let is_in_range = after[chain] < height && height <= until[chain];
             if is_in_range && visit(chain, height, producers)?.is_break() {
                 break;
             }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::Probe;
+use rivenhall_protocol::{Position, Probe};
 
 use super::log::Log;
 use super::*;
@@ -125,7 +125,7 @@ impl Node {
                     peer,
                     Outgoing::Message(PeerMessage::Probe(Probe::Request(round))),
                 ) if self.has_scripted_checks => {
-                    let delivered = vec![Height(0); self.fixture.committee.size()];
+                    let delivered = Position::zeroed(self.fixture.committee.size());
                     let response = Probe::Response { round, delivered, unix_ms: None };
                     self.replica.handle_message(self.now, peer, PeerMessage::Probe(response));
                     continue;
@@ -277,8 +277,8 @@ impl Node {
     ) {
         let header = &batch.header;
         let mut delivered = self.replica.durable_state().get_position();
-        delivered[header.sender.index()] = header.height;
-        let progress = Progress { released: vec![Height(0); delivered.len()], delivered };
+        delivered[header.sender] = header.height;
+        let progress = Progress { released: Position::zeroed(delivered.chain_count()), delivered };
         for signer in signers {
             let (counter, knowledge) = (header.height.0, Knowledge::default());
             let tips = self.fixture.sign_ack(signer, counter, &[batch], &[]).tips;

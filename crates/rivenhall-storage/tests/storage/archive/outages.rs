@@ -661,7 +661,7 @@ fn check_remounted_copy(remount: Remount) {
 
         if let Remount::AfterError = remount {
             archive.start_fault(Fault::Unmounted);
-            cluster.run_until(|it| it.get_archive_status(0).heights.is_empty());
+            cluster.run_until(|it| it.get_archive_status(0).heights.chain_count() == 0);
             older_keys.iter().for_each(|key| archive.objects.remove_object(key));
             archive.clear_fault();
         } else {
@@ -703,7 +703,7 @@ fn unreadable_part_stops_no_upload_after_an_outage() {
     cluster.publish_rounds(4);
     cluster.run_until_archived();
     archive.start_fault(Fault::Unmounted);
-    cluster.run_until(|it| it.get_archive_status(0).heights.is_empty());
+    cluster.run_until(|it| it.get_archive_status(0).heights.chain_count() == 0);
     let key = list_keys(&archive.objects, "/parts/").remove(0);
     archive.objects.put_objects(&[(key, Bytes::new())]).unwrap();
     archive.start_fault(Fault::UnreadableObject);

@@ -70,7 +70,7 @@ fn new_archive_is_the_holder_of_what_was_released_before_it() {
     let mut cluster = Cluster::with_traffic(SMALL_OPTIONS, 2);
     cluster.reopen_node(NODE, Some(&MemoryArchive::default()));
     let replica = &mut cluster.nodes[0].replica;
-    let awaited = Some(replica.durable_state().released_heights().to_vec());
+    let awaited = Some(replica.durable_state().released_heights().clone());
     let report =
         MaintenanceReport { awaited, archive: Some(Default::default()), ..Default::default() };
     replica.handle_maintenance(cluster.now, report);

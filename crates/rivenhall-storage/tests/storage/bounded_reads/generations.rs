@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::position::compute_union;
 use rivenhall_protocol::{Cursor, NodeId};
 use rivenhall_storage::{
     ArchiveBackend, ArchiveOptions, Archiver, MemoryArchive, StorageError, StoreReader,
@@ -59,7 +58,7 @@ fn store_generations(
         log.truncate(random.random_range(min_count..=log.len()));
         archive_log(archive, &log);
         let prefix = &log[..random.random_range(0..=log.len())];
-        released = compute_union(&released, &compute_position(prefix));
+        released = released.union(&compute_position(prefix));
         // Otherwise the peers still retain the released batches.
         if random.random_bool(0.6) {
             snapshot.clone_from(&released);

@@ -37,7 +37,7 @@ pub(super) struct Stream {
 
 /// A batch's rank is at least that of every batch in its causal past, if their senders are honest.
 fn compute_rank(header: &Header) -> u64 {
-    header.dependencies.iter().fold(0, |sum, height| height.0.saturating_add(sum))
+    header.dependencies.values().fold(0, |sum, height| height.0.saturating_add(sum))
 }
 
 impl Stream {

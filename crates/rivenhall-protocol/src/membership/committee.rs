@@ -1,17 +1,17 @@
-//! The members, their keys and the limits that all of them enforce.
+//! The members of one epoch, with their keys and limits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::crypto::signed::get_max_statement_bytes;
 use crate::crypto::verifier::Verifier;
 use crate::crypto::{Digest, Domain, PublicKey};
+use crate::membership::limits::Limits;
 use crate::types::error::{InvalidInput, PeerFault};
 use crate::types::ids::NodeId;
-use crate::types::message::MAX_METADATA_BYTES;
 use crate::types::names::validate_name;
 use crate::types::outline::Outline;
 use crate::wire::codec;
@@ -25,64 +25,6 @@ pub struct Member {
 impl Member {
     pub fn validate_firm_name(name: &str) -> Result<(), InvalidInput> {
         validate_name("firm name", name)
-    }
-}
-
-/// Limits that decide whether a batch is well formed, so the committee digest covers them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    pub max_payload_bytes: usize,
-    pub max_batch_bytes: usize,
-    pub max_batch_messages: usize,
-    /// D4: how many messages of a chain another chain of its firm may not yet depend on.
-    pub max_needed_digests: u64,
-    /// D4: the named and unexpired producers of all chains. Each chain has an equal share.
-    pub max_producers: usize,
-    /// B2: how many undelivered batches a chain may have.
-    pub window_batches: usize,
-    /// B2: how many undelivered bytes a chain may have.
-    pub window_bytes: usize,
-    /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
-    pub range_bytes: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        // The windows let one sender keep 100 MB/s, or a batch every 2 ms, in flight for a
-        // 300 ms round trip.
-        Self {
-            max_payload_bytes: 1 << 20,
-            max_batch_bytes: 2 << 20,
-            max_batch_messages: 2048,
-            max_needed_digests: 100_000_000,
-            // Liars can fill a third of this, which takes about 110 MB of memory.
-            max_producers: 1 << 22,
-            window_batches: 256,
-            window_bytes: 32 << 20,
-            // At 64 nodes, a shard is then six times as large as the certificate beside it.
-            range_bytes: 2 << 20,
-        }
-    }
-}
-
-impl Limits {
-    fn validate(&self) -> Result<(), InvalidInput> {
-        let check_range = |parameter, value: usize, minimum: usize, maximum: usize| {
-            if (minimum..=maximum).contains(&value) {
-                return Ok(());
-            }
-            Err(InvalidInput::new(parameter, value, format!("expected {minimum} to {maximum}")))
-        };
-        check_range("max_payload_bytes", self.max_payload_bytes, 1, 8 << 20)?;
-        let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
-        check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
-        check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
-        check_range("max_needed_digests", self.max_needed_digests as usize, 1, 1 << 40)?;
-        check_range("max_producers", self.max_producers, 1, 1 << 26)?;
-        check_range("window_batches", self.window_batches, 1, 1 << 12)?;
-        check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
-        check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
     }
 }
 
@@ -106,7 +48,9 @@ pub struct Committee {
     /// The entry of `firms` for each node.
     firms_by_node: Vec<Vec<NodeId>>,
     limits: Limits,
+    epoch: u64,
     digest: Digest,
+    genesis_digest: Digest,
 }
 
 impl Committee {
@@ -115,7 +59,7 @@ impl Committee {
     /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
     pub(crate) const MAX_OPENING_COUNT: usize = 8;
 
-    /// A member's index is its [`NodeId`].
+    /// Creates the committee of epoch 0. A member's index is its [`NodeId`].
     pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
         if !(Self::MIN_SIZE..=Self::MAX_SIZE).contains(&members.len()) {
             return Err(CommitteeError::Size(members.len()));
@@ -138,7 +82,16 @@ impl Committee {
         }
         let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
         let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
-        Ok(Self { members, verifiers: verifiers.into(), firms, firms_by_node, limits, digest })
+        Ok(Self {
+            members,
+            verifiers: verifiers.into(),
+            firms,
+            firms_by_node,
+            limits,
+            epoch: 0,
+            digest,
+            genesis_digest: digest,
+        })
     }
 
     pub fn size(&self) -> usize {
@@ -183,11 +136,16 @@ impl Committee {
         Duration::from_secs((self.scan_interval() * SCAN_COUNT).as_secs())
     }
 
-    /// Membership is fixed, so there is one epoch.
     pub fn epoch(&self) -> u64 {
-        0
+        self.epoch
     }
 
+    /// M1: the digest of the committee of epoch 0, which identifies the cluster in every epoch.
+    pub fn genesis_digest(&self) -> Digest {
+        self.genesis_digest
+    }
+
+    /// Identifies this epoch's members and limits. Signatures cover it (B6).
     pub fn digest(&self) -> Digest {
         self.digest
     }

@@ -1,0 +1,65 @@
+//! The limits that all members enforce.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Digest;
+use crate::types::error::InvalidInput;
+use crate::types::message::MAX_METADATA_BYTES;
+
+/// Limits that decide whether a batch is well formed, so the committee digest covers them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_payload_bytes: usize,
+    pub max_batch_bytes: usize,
+    pub max_batch_messages: usize,
+    /// D4: how many messages of a chain another chain of its firm may not yet depend on.
+    pub max_needed_digests: u64,
+    /// D4: the named and unexpired producers of all chains. Each chain has an equal share.
+    pub max_producers: usize,
+    /// B2: how many undelivered batches a chain may have.
+    pub window_batches: usize,
+    /// B2: how many undelivered bytes a chain may have.
+    pub window_bytes: usize,
+    /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
+    pub range_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        // The windows let one sender keep 100 MB/s, or a batch every 2 ms, in flight for a
+        // 300 ms round trip.
+        Self {
+            max_payload_bytes: 1 << 20,
+            max_batch_bytes: 2 << 20,
+            max_batch_messages: 2048,
+            max_needed_digests: 100_000_000,
+            // Liars can fill a third of this, which takes about 110 MB of memory.
+            max_producers: 1 << 22,
+            window_batches: 256,
+            window_bytes: 32 << 20,
+            // At 64 nodes, a shard is then six times as large as the certificate beside it.
+            range_bytes: 2 << 20,
+        }
+    }
+}
+
+impl Limits {
+    pub(super) fn validate(&self) -> Result<(), InvalidInput> {
+        let check_range = |parameter, value: usize, minimum: usize, maximum: usize| {
+            if (minimum..=maximum).contains(&value) {
+                return Ok(());
+            }
+            Err(InvalidInput::new(parameter, value, format!("expected {minimum} to {maximum}")))
+        };
+        check_range("max_payload_bytes", self.max_payload_bytes, 1, 8 << 20)?;
+        let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
+        check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
+        check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
+        check_range("max_needed_digests", self.max_needed_digests as usize, 1, 1 << 40)?;
+        check_range("max_producers", self.max_producers, 1, 1 << 26)?;
+        check_range("window_batches", self.window_batches, 1, 1 << 12)?;
+        check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
+        check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)
+    }
+}
