@@ -27,6 +27,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
 | [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
+| [ack-encoding](ack-encoding.md) | What an ack signs where; a tree with four tips per leaf |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [number-checks](number-checks.md) | A quorum check per stream, then a lease, and a delayed receipt at a handover |

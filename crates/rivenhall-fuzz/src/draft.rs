@@ -14,7 +14,7 @@ pub(crate) enum Draft {
     /// A frame that has no signature or digest.
     Raw(Bytes),
     Batch(BatchDraft),
-    Ack(AckStatement, Vec<Tip>, Progress),
+    Ack(AckStatement, Vec<TipEntry>, Progress),
     Certificate(Vec<HeaderFields>, Vec<AckProof>),
     Range(Vec<BatchDraft>, Vec<AckProof>),
     Evidence([HeaderFields; 2]),
@@ -38,9 +38,11 @@ impl Draft {
     pub(crate) fn from_frame(frame: &Bytes) -> Self {
         match PeerMessage::decode(frame.clone(), &COMMITTEE).unwrap() {
             PeerMessage::Batch(batch) => Self::Batch(BatchDraft::new(&batch)),
-            PeerMessage::Ack(ack) => {
-                Self::Ack(get_value(&ack.statement), ack.tips.clone(), (*ack.progress).clone())
-            }
+            PeerMessage::Ack(ack) => Self::Ack(
+                get_value(&ack.statement),
+                ack.tips.iter().collect(),
+                (*ack.progress).clone(),
+            ),
             PeerMessage::Certificate(certificate) => {
                 let headers = certificate.headers.iter().map(|it| HeaderFields::clone(it));
                 Self::Certificate(headers.collect(), certificate.acks.clone())
@@ -171,7 +173,8 @@ impl Signer {
         let key = self.find_key(fields.sender)?;
         if let Some(mut opening) = opening {
             opening.announcement = self.sign_announcement(get_value(&opening.announcement))?;
-            opening.acks.iter_mut().for_each(|proof| self.sign_proof(proof, fields.sender));
+            let status = TipStatus::new_superseded(opening.announcement.incarnation);
+            opening.acks.iter_mut().for_each(|proof| self.sign_proof(proof, fields.sender, status));
             return Some(opening.sign(fields, &COMMITTEE, key));
         }
         let mut builder = BatchBuilder::default();
@@ -183,10 +186,15 @@ impl Signer {
         Some(builder.sign(fields, &COMMITTEE, key))
     }
 
-    fn sign_ack(self, statement: AckStatement, tips: Vec<Tip>, progress: Progress) -> Option<Ack> {
-        let AckStatement { signer, counter, knowledge, .. } = statement;
+    fn sign_ack(
+        self,
+        statement: AckStatement,
+        tips: Vec<TipEntry>,
+        progress: Progress,
+    ) -> Option<Ack> {
+        let AckStatement { signer, counter, incarnations, .. } = statement;
         let key = self.find_key(signer)?;
-        Some(Ack::sign(signer, counter, knowledge, tips, progress, &COMMITTEE, key))
+        Some(Ack::sign(signer, counter, incarnations, tips, progress, &COMMITTEE, key))
     }
 
     fn sign_certificate(
@@ -198,15 +206,15 @@ impl Signer {
         for proof in &mut acks {
             let header = headers.iter().find(|header| header.height == proof.tip.height);
             proof.tip = header.map_or(proof.tip, Header::tip);
-            self.sign_proof(proof, chain);
+            self.sign_proof(proof, chain, TipStatus::VOTE);
         }
         Some(Certificate { headers, acks })
     }
 
     /// Without the key, `proof` stays as it is.
-    fn sign_proof(self, proof: &mut AckProof, chain: NodeId) {
-        let tips = vec![proof.tip; COMMITTEE.size()];
-        let progress = Progress { delivered: Default::default(), released: Default::default() };
+    fn sign_proof(self, proof: &mut AckProof, chain: NodeId, status: TipStatus) {
+        let tips = vec![TipEntry { tip: proof.tip, status }; COMMITTEE.size()];
+        let progress = Progress::default();
         if let Some(ack) = self.sign_ack(get_value(&proof.statement), tips, progress) {
             *proof = ack.prove_tip(chain);
         }

@@ -21,7 +21,7 @@ fn create_key(node: NodeId) -> SigningKey {
 fn create_ack(committee: &Committee, signer: NodeId, counter: u64) -> Bytes {
     let tips = vec![Tip { height: HEIGHT, digest: Digest([1; 32]), ..Tip::default() }; NODE_COUNT];
     let heights = Position::from([HEIGHT; NODE_COUNT]);
-    let progress = Progress { delivered: heights.clone(), released: heights };
+    let progress = Progress::new(heights.clone(), heights);
     let key = create_key(signer);
     encode_ack(&Ack::sign(signer, counter, Default::default(), tips, progress, committee, &key))
         .metadata

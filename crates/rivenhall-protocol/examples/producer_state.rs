@@ -69,11 +69,11 @@ impl Observer {
             self.headers.iter().map(|it| it.as_ref().map(Header::tip).unwrap_or_default()),
         );
         for signer in (2..).take(committee.quorum()) {
-            let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+            let progress = Progress::new(heights.clone(), heights.clone());
             let ack = Ack::sign(
                 NodeId(signer),
                 tips[0].height.0,
-                Knowledge::default(),
+                IncarnationView::default(),
                 tips.clone(),
                 progress,
                 committee,

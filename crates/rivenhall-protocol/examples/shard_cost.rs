@@ -39,7 +39,7 @@ fn create_range(committee: &Committee, messages_per_batch: u64) -> Range {
     let mut tips = vec![Tip::default(); committee.size()];
     tips[SENDER.index()] = last.tip();
     let sign_ack = |signer| {
-        let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+        let progress = Progress::new(heights.clone(), heights.clone());
         Ack::sign(
             signer,
             1,

@@ -29,7 +29,8 @@ pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use state::redelivery::Redelivery;
 pub use state::{ConfirmedCursor, DurableState, RecoveryRecord};
-pub use types::ack::{Ack, AckProof, AckStatement, Progress, ReleaseProof, VerifiedAck};
+pub use types::ack::{Ack, AckProof, AckStatement, ReleaseProof, VerifiedAck};
+pub use types::ack_tips::{AckTips, TipEntry, TipStatus};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
 pub use types::certificate::{Certificate, VerifiedCertificate};
 pub use types::chain_vector::{ChainValue, ChainVector, Position};
@@ -45,7 +46,7 @@ pub use types::error::{InvalidInput, PeerFault};
 pub use types::expiry_clock::ExpiryClock;
 pub use types::header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
-pub use types::incarnation::{Announcement, Knowledge, SignedAnnouncement};
+pub use types::incarnation::{Announcement, IncarnationView, SignedAnnouncement};
 pub use types::maintenance::{
     ArchiveStatus, DiskUsage, HeldSpace, Holder, MaintenanceReport, MaintenanceRequest,
     PeerRelease, RetentionStatus, ShareUsage,
@@ -61,6 +62,7 @@ pub use types::output::{
     ClientId, Comparison, DisseminationStatus, FetchResponse, MemberStatus, Outgoing, Output,
     Phase, Receipt, Refusal, RefusalReason, SessionEvent, SessionId, Status,
 };
+pub use types::progress::{Progress, SignerStatus};
 pub use types::query::{Answer, Query};
 pub use types::range::{
     Protection, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,

@@ -68,8 +68,8 @@ fn describe_announcement(&Announcement { node, incarnation, .. }: &Announcement)
 
 fn describe_ack(ack: &Ack) -> String {
     let (signer, counter) = (ack.signer(), ack.statement.counter);
-    let incarnation = ack.statement.knowledge.get_incarnation(signer).round();
-    let tips = describe_tips(&ack.tips);
+    let incarnation = ack.statement.incarnations.get_incarnation(signer).round();
+    let tips = describe_tips(&Vec::from_iter(ack.tips.iter_tips()));
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);
     format!(

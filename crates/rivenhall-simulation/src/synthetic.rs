@@ -149,12 +149,9 @@ impl SyntheticLoad {
                 let delivered: Vec<_> = (0..node_count)
                     .map(|it| find_tip(it, delivery_delays_us[node % regions.count()][it]).height)
                     .collect();
-                let progress = Progress {
-                    delivered: delivered.clone().into(),
-                    released: delivered.clone().into(),
-                };
-                let (knowledge, tips) = (Knowledge::default(), tips.collect());
-                let ack = Ack::sign(peer, round + 1, knowledge, tips, progress, committee, key);
+                let progress = Progress::new(delivered.clone().into(), delivered.clone().into());
+                let incarnations = IncarnationView::default();
+                let ack = Ack::sign(peer, round + 1, incarnations, tips, progress, committee, key);
                 let fields = HeaderFields::new_child(
                     committee,
                     peer,

@@ -10,7 +10,7 @@ use crate::directory::NamedFile;
 use crate::error::{Result, StorageError, ignore_lost};
 
 /// Version 2 adds kinds of files and records. Every file of version 1 is valid in it.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 pub(crate) const PREFIX_BYTES: u64 = 24;
 
 /// The envelope of one kind of file. Its layout is the same in every format version, so that a

@@ -111,12 +111,12 @@ fn sign_ack(signer: usize, round: u64, committee: &Committee) -> Ack {
     };
     let tips = Vec::from_iter((0..committee.size()).map(create_tip));
     let heights = vec![Height(round); committee.size()];
-    let progress = Progress { delivered: heights.clone(), released: heights };
+    let progress = Progress::new(heights.clone(), heights);
     let key = SigningKey::from_seed(create_seed(signer));
     Ack::sign(
         NodeId(signer as u16),
         round + 1,
-        Knowledge::default(),
+        IncarnationView::default(),
         tips,
         progress,
         committee,

@@ -37,7 +37,7 @@ impl StageTrace {
                     steps.push(("stored", batch.header().sender.index(), batch.header().height.0));
                 }
                 Record::Ack(ack) if ack.signer() == self.node => {
-                    for (chain, tip) in ack.tips.iter().enumerate() {
+                    for (chain, tip) in ack.tips.iter_tips().enumerate() {
                         let height = tip.height.0 - tip.height.0 % HEIGHT_STRIDE;
                         if std::mem::replace(&mut self.acked_heights[chain], height) < height {
                             steps.push(("acked", chain, height));

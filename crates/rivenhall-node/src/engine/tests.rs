@@ -113,7 +113,7 @@ impl Fixture {
         let tips = vec![Tip::default(), batch.header.tip(), Tip::default(), Tip::default()];
         self.send_peer_message(PeerMessage::Batch(batch.verify(committee).unwrap().into())).await;
         for signer in 1..4 {
-            let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+            let progress = Progress::new(heights.clone(), heights.clone());
             let key = SigningKey::from_seed([signer; 32]);
             let ack = Ack::sign(
                 NodeId(signer.into()),

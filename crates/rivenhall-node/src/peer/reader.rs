@@ -170,7 +170,7 @@ async fn wait_for_engine<T, E>(
 
 #[cfg(test)]
 mod tests {
-    use rivenhall_protocol::{Ack, Committee, Member, NodeId, Progress, SigningKey};
+    use rivenhall_protocol::{Ack, Committee, Member, NodeId, Progress, SigningKey, Tip};
 
     use super::*;
 
@@ -181,9 +181,17 @@ mod tests {
             keys.iter().map(|key| Member { firm: "firm".into(), public_key: key.public_key() });
         let committee = Committee::new(members.collect(), Default::default()).unwrap();
         let create_ack = |(signer, counter)| {
-            let progress = Progress { delivered: Default::default(), released: Default::default() };
-            let (signer, knowledge) = (NodeId(signer), Default::default());
-            Ack::sign(signer, counter, knowledge, Vec::new(), progress, &committee, &keys[0])
+            let progress = Progress::default();
+            let (signer, incarnations) = (NodeId(signer), Default::default());
+            Ack::sign(
+                signer,
+                counter,
+                incarnations,
+                Vec::<Tip>::new(),
+                progress,
+                &committee,
+                &keys[0],
+            )
         };
         let acks = [(0, 1), (1, 1), (0, 2), (2, 5), (2, 4), (0, 3)].map(create_ack);
         let other_frame = UnverifiedMessage::Frame(Default::default());

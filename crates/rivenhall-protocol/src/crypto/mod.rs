@@ -20,7 +20,9 @@ pub struct Domain([u8; 32]);
 
 impl Domain {
     pub(crate) const ACK: Self = Self::new("rivenhall/1/ack");
+    pub(crate) const ACK_GROUP: Self = Self::new("rivenhall/1/ack-group");
     pub(crate) const ACK_LEAF: Self = Self::new("rivenhall/1/ack-leaf");
+    pub(crate) const ACK_REPORT: Self = Self::new("rivenhall/1/ack-report");
     pub(crate) const ANNOUNCEMENT: Self = Self::new("rivenhall/1/announcement");
     const ARCHIVE: Self = Self::new("rivenhall/1/archive");
     pub(crate) const BATCH_SALT: Self = Self::new("rivenhall/1/batch-salt");
@@ -35,6 +37,8 @@ impl Domain {
     pub(crate) const OPENING: Self = Self::new("rivenhall/1/opening");
     pub(crate) const PRODUCER: Self = Self::new("rivenhall/1/producer");
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
+    pub(crate) const PROGRESS_HEIGHTS: Self = Self::new("rivenhall/1/progress-heights");
+    pub(crate) const PROGRESS_STATUS: Self = Self::new("rivenhall/1/progress-status");
     pub(crate) const SHARD_LEAF: Self = Self::new("rivenhall/1/shard-leaf");
 
     const fn new(tag: &str) -> Self {
@@ -64,19 +68,19 @@ impl Domain {
         Digest(hasher.finalize().into())
     }
 
-    /// Equals [`Self::hash`] of each input's block. `encode_input` must write the same range of bytes
-    /// for every input, and the others are zero.
-    pub(crate) fn hash_blocks<T>(
+    /// Equals [`Self::hash`] of each input's whole blocks. `encode_input` must write the same range of
+    /// bytes for every input, and the others are zero.
+    pub(crate) fn hash_blocks<T, const SIZE_BYTES: usize>(
         self,
         inputs: impl Iterator<Item = T>,
-        encode_input: impl Fn(T, &mut [u8; 64]),
+        encode_input: impl Fn(T, &mut [u8; SIZE_BYTES]),
     ) -> Vec<Digest> {
         simd_hash::hash_blocks(&self.0, inputs, encode_input)
     }
 
     /// Equals [`Self::hash_pair`] of each pair.
     pub(crate) fn hash_pairs(self, pairs: impl Iterator<Item = [Digest; 2]>) -> Vec<Digest> {
-        self.hash_blocks(pairs, |[left, right], block| {
+        self.hash_blocks(pairs, |[left, right], block: &mut [u8; 64]| {
             block[..32].copy_from_slice(&left.0);
             block[32..].copy_from_slice(&right.0);
         })

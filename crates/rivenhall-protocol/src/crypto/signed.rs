@@ -87,15 +87,17 @@ impl<T> Serialize for Hashed<T> {
 impl<'de, T: Hashable> Deserialize<'de> for Hashed<T> {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let encoding: Vec<u8> = byte_string::deserialize(deserializer)?;
-        // A one-byte varint decodes to eight bytes, so the limit comes first. The largest
-        // hashed value holds two vector clocks.
-        if encoding.len() > 2 * get_max_statement_bytes(Committee::MAX_SIZE) {
+        if encoding.len() > MAX_HASHED_BYTES {
             return Err(D::Error::invalid_length(encoding.len(), &"a header or an ack statement"));
         }
         let value = codec::decode(&encoding).map_err(D::Error::custom)?;
         Ok(Self::from_parts(value, encoding))
     }
 }
+
+/// A one-byte varint decodes to eight bytes, so a decoder checks this limit first. The largest hashed
+/// value holds two vector clocks.
+pub(crate) const MAX_HASHED_BYTES: usize = 2 * get_max_statement_bytes(Committee::MAX_SIZE);
 
 /// Bounds a signed header or an ack proof: fixed fields, a Merkle path and a few varints per node.
 pub(crate) const fn get_max_statement_bytes(node_count: usize) -> usize {

@@ -37,7 +37,7 @@ struct Lanes {
 }
 
 impl Lanes {
-    /// For `blake3::keyed_hash` of inputs of one block.
+    /// For `blake3::keyed_hash` of inputs of whole blocks within one chunk.
     fn from_key(key: &[u8; 32]) -> Self {
         let key = words_from_le_bytes_32(key);
         Self { key, chunk_index: 0, flags: KEYED_HASH, last_block_flags: CHUNK_END | ROOT }
@@ -93,15 +93,16 @@ pub(crate) fn merge_pairs(key: &[u8; 32], digests: &mut Vec<[u8; 32]>) {
     digests.drain(pair_count..2 * pair_count);
 }
 
-/// `blake3::keyed_hash` of each input's block. The blocks start as zeros, and are reused.
-pub(crate) fn hash_blocks<T>(
+/// `blake3::keyed_hash` of each input's blocks, at most one chunk. They start as zeros, and are reused.
+pub(crate) fn hash_blocks<T, const SIZE_BYTES: usize>(
     key: &[u8; 32],
     mut inputs: impl Iterator<Item = T>,
-    encode_input: impl Fn(T, &mut [u8; BLOCK_LEN]),
+    encode_input: impl Fn(T, &mut [u8; SIZE_BYTES]),
 ) -> Vec<Digest> {
+    const { assert!(SIZE_BYTES.is_multiple_of(BLOCK_LEN) && SIZE_BYTES <= CHUNK_LEN) };
     let lanes = Lanes::from_key(key);
     let mut digests = Vec::with_capacity(inputs.size_hint().0);
-    let mut group = [[0; BLOCK_LEN]; MAX_LANE_COUNT];
+    let mut group = [[0; SIZE_BYTES]; MAX_LANE_COUNT];
     let mut outputs = [ChainingValue::default(); MAX_LANE_COUNT];
     loop {
         let mut count: usize = 0;

@@ -116,7 +116,7 @@ fn list_possible_sources(
         let ack = tally.get_newest_ack(peer).filter(|_| peers[peer].is_connected);
         state.get_evidence(peer).is_some()
             || ack.is_some_and(|ack| {
-                !ack.statement.knowledge.is_vote(sender, ack.tips[sender.index()])
+                !ack.get_entry(sender).is_vote()
                     && ack.statement.version().0 >= state.get_incarnation(peer)
                     && ack.progress.delivered[sender] <= chain.delivered_height()
             })

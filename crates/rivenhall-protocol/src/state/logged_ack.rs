@@ -11,8 +11,8 @@ use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
 use crate::state::record::{Quorum, Record};
 use crate::types::ack::{AckProof, AckStatement, VerifiedAck};
+use crate::types::ack_tips::{AckTips, TipStatuses};
 use crate::types::error::PeerFault;
-use crate::types::header::Tip;
 use crate::types::ids::LogIndex;
 use crate::wire::tip_dictionary::{CompactTips, TipDictionary};
 
@@ -26,6 +26,7 @@ pub struct LoggedAck {
     /// The preceding ack of the group.
     pub previous: Option<LogIndex>,
     pub(crate) tips: CompactTips,
+    pub(crate) statuses: TipStatuses,
 }
 
 /// The writer's or a reader's end of the groups of one log.
@@ -51,7 +52,12 @@ impl AckStream {
         self.0.take_if(|group| group.ack_count == GROUP_ACKS_PER_NODE * committee.size());
         let previous = self.get_last_index();
         let tips = self.extend_group(index, committee).compress_tips(ack);
-        LoggedAck { statement: ack.statement.clone(), previous, tips }
+        LoggedAck {
+            statement: ack.statement.clone(),
+            previous,
+            tips,
+            statuses: ack.tips.statuses.clone(),
+        }
     }
 
     /// The tips of `ack`, the record at `index`. Its predecessor must be the last one passed.
@@ -60,12 +66,15 @@ impl AckStream {
         index: LogIndex,
         ack: &LoggedAck,
         committee: &Committee,
-    ) -> Result<Vec<Tip>, PeerFault> {
+    ) -> Result<AckTips, PeerFault> {
         self.0.take_if(|_| ack.previous.is_none());
         if ack.previous != self.get_last_index() {
             return Err(PeerFault::Ack("its predecessor is not the previous ack in the log"));
         }
-        self.extend_group(index, committee).expand_tips(ack.statement.signer, &ack.tips)
+        let tips =
+            self.extend_group(index, committee).expand_tips(ack.statement.signer, &ack.tips)?;
+        let tips = AckTips { tips, statuses: ack.statuses.clone() };
+        tips.validate(committee).map(|()| tips)
     }
 
     /// Ensures that no later ack depends on a record up to `last_index`.

@@ -179,7 +179,7 @@ impl DurableState {
             }
             Record::Ack(ack) => {
                 self.ack_counter = ack.statement.counter;
-                self.ack_tips(&ack.tips);
+                self.ack_tips(ack.tips.iter_tips());
             }
             Record::PeerAck(ack) => self.recovery.insert_peer_ack(&ack.statement),
             Record::Quorum(quorum) => {
@@ -216,7 +216,7 @@ impl DurableState {
         }
     }
 
-    fn ack_tips(&mut self, tips: &[Tip]) {
+    fn ack_tips(&mut self, tips: impl Iterator<Item = Tip>) {
         for (chain, tip) in self.chains.iter_mut().zip(tips) {
             while chain.acked_tip().height < tip.height {
                 chain.ack_next();

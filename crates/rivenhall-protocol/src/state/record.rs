@@ -9,22 +9,25 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
+use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
 use crate::state::RecoveryRecord;
 use crate::state::logged_ack::LoggedAck;
-use crate::types::ack::{Ack, VerifiedAck};
+use crate::types::ack::{Ack, AckStatement, VerifiedAck};
 use crate::types::batch::{Batch, VerifiedBatch};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
 use crate::types::chain_vector::Position;
 use crate::types::consumer::ConsumerName;
 use crate::types::cursor::Cursor;
 use crate::types::error::PeerFault;
-use crate::types::header::{Evidence, Header, SignedHeader};
+use crate::types::header::{Evidence, Header, SignedHeader, Tip};
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::types::legacy::LegacyAck;
 use crate::types::range::RangePosition;
 use crate::types::snapshot::Skip;
 use crate::types::summary::ProducerRun;
 use crate::wire::codec::{self, Encoded};
+use crate::wire::tip_dictionary::CompactTips;
 
 #[derive(Clone, Debug)]
 pub enum Record {
@@ -165,7 +168,7 @@ pub struct DuplicateRun {
 
 #[derive(Serialize, Deserialize)]
 enum Metadata<'a> {
-    Ack(Cow<'a, Ack>),
+    LegacyAck(LegacyAck),
     Batch(Cow<'a, SignedHeader>),
     Quorum(Cow<'a, Quorum>),
     Certificate(Cow<'a, Certificate>),
@@ -177,9 +180,11 @@ enum Metadata<'a> {
     Hold(Cow<'a, HoldChange>),
     Recovery(Cow<'a, RecoveryRecord>),
     Abandonment(NodeId, bool),
-    PeerAck(Cow<'a, LoggedAck>),
+    LegacyPeerAck(Signed<AckStatement>, Option<LogIndex>, CompactTips),
     BatchWithFingerprints(Cow<'a, SignedHeader>, Cow<'a, [Digest]>),
     Confirmation(Cow<'a, [MessageId]>),
+    Ack(Cow<'a, Ack>),
+    PeerAck(Cow<'a, LoggedAck>),
 }
 
 /// Fingerprints may outlive their batch (D4). They are logged if they add at most 1/32 to it, so
@@ -220,14 +225,16 @@ impl Record {
 
     /// Decodes a record of this node's own log, whose signatures it verified before writing.
     pub fn decode(encoded: Encoded, committee: &Committee) -> Result<Self, PeerFault> {
+        let load_ack =
+            |ack: Ack| ack.validate(committee).map(|()| Self::Ack(VerifiedAck(ack).into()));
+        let load_peer_ack =
+            |ack: LoggedAck| ack.statement.validate(committee).map(|()| Self::PeerAck(ack));
         Ok(match codec::decode(&encoded.metadata)? {
-            Metadata::Ack(ack) => {
-                ack.validate(committee)?;
-                Self::Ack(Arc::new(VerifiedAck(ack.into_owned())))
-            }
-            Metadata::PeerAck(ack) => {
-                ack.statement.validate(committee)?;
-                Self::PeerAck(ack.into_owned())
+            Metadata::Ack(ack) => load_ack(ack.into_owned())?,
+            Metadata::LegacyAck(ack) => load_ack(ack.into())?,
+            Metadata::PeerAck(ack) => load_peer_ack(ack.into_owned())?,
+            Metadata::LegacyPeerAck(statement, previous, tips) => {
+                load_peer_ack(LoggedAck { statement, previous, tips, statuses: Vec::new() })?
             }
             Metadata::Batch(header) | Metadata::BatchWithFingerprints(header, _) => {
                 let batch = Batch { header: header.into_owned(), body: encoded.payload };
@@ -296,7 +303,7 @@ impl Record {
                 Self::Batch(batch) => {
                     batch.weight_bytes() + size_of_val(get_logged_fingerprints(batch))
                 }
-                Self::Ack(ack) => size_of_val(&ack.tips[..]) * 3 / 2,
+                Self::Ack(ack) => ack.tips.chain_count() * size_of::<Tip>() * 3 / 2,
                 Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
                 Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),
                 Self::Confirmation(ids) => size_of_val(&ids[..]),

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::{Chain, DurableState};
 use crate::crypto::signed::Signed;
 use crate::types::ack::AckStatement;
+use crate::types::ack_tips::{TipEntry, TipStatus};
 use crate::types::chain_vector::Position;
 use crate::types::header::{Evidence, Tip};
 use crate::types::ids::{Height, Incarnation, NodeId};
-use crate::types::incarnation::{Knowledge, SignedAnnouncement};
+use crate::types::incarnation::{IncarnationView, SignedAnnouncement};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryRecord {
@@ -115,7 +116,7 @@ impl DurableState {
             RecoveryRecord::Announcement(announcement) => {
                 self.recovery.announcements.insert(announcement.node, announcement.clone());
             }
-            RecoveryRecord::Adoption(tips) => self.ack_tips(tips),
+            RecoveryRecord::Adoption(tips) => self.ack_tips(tips.iter().copied()),
             RecoveryRecord::Truncation { chain, height } => {
                 self.chains[chain.index()].truncate(*height);
             }
@@ -169,27 +170,21 @@ impl DurableState {
         self.recovery.peer_acks.get(&peer)
     }
 
-    pub(crate) fn get_knowledge(&self) -> Knowledge {
-        let is_unforked = |&chain: &NodeId| !self.is_listed_as_forked(chain);
-        Knowledge {
-            unreported_chains: self
-                .unreported_chains()
-                .iter()
-                .copied()
-                .filter(is_unforked)
-                .collect(),
-            incarnations: self.announcements().map(|it| (it.node, it.incarnation)).collect(),
-            forked_chains: self
-                .evidence()
-                .map(Evidence::sender)
-                .filter(|it| !is_unforked(it))
-                .collect(),
-        }
+    pub(crate) fn get_incarnation_view(&self) -> IncarnationView {
+        IncarnationView(self.announcements().map(|it| (it.node, it.incarnation)).collect())
     }
 
-    /// Whether this node holds an announcement for every incarnation that `knowledge` names.
-    pub(crate) fn knows_incarnations(&self, knowledge: &Knowledge) -> bool {
-        knowledge.incarnations.iter().all(|&(node, named)| named <= self.get_incarnation(node))
+    /// What an ack of this node would state about `chain`.
+    pub(crate) fn get_tip_entry(&self, chain: NodeId) -> TipEntry {
+        let tip = self.get_chain(chain).acked_tip();
+        let superseded_by = Some(self.get_incarnation(chain)).filter(|&it| it > tip.incarnation);
+        let is_forked = self.is_listed_as_forked(chain);
+        let is_unreported = self.unreported_chains().contains(&chain);
+        TipEntry { tip, status: TipStatus { superseded_by, is_forked, is_unreported } }
+    }
+
+    pub(crate) fn list_tip_entries(&self) -> impl Iterator<Item = TipEntry> {
+        self.committee.node_ids().map(|chain| self.get_tip_entry(chain))
     }
 
     /// B8: no two acks that pass this test supersede each other, so any q of them are a quorum.
@@ -201,7 +196,7 @@ impl DurableState {
     pub(crate) fn is_current_without(&self, statement: &AckStatement, excluded: &[NodeId]) -> bool {
         !excluded.contains(&statement.signer)
             && statement.version().0 == self.get_incarnation(statement.signer)
-            && (statement.knowledge.incarnations.iter()).all(|(node, named)| {
+            && (statement.incarnations.0.iter()).all(|(node, named)| {
                 *named <= self.get_incarnation(*node) || excluded.contains(node)
             })
     }

@@ -1,29 +1,34 @@
 //! Acks: one signature over the tip of every chain and the signer's progress.
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::merkle;
-use crate::crypto::signed::{Hashable, Hashed, Signable, Signed};
+use crate::crypto::signed::{Hashable, Signable, Signed};
 use crate::crypto::{Digest, Domain, SigningKey};
 use crate::membership::committee::Committee;
-use crate::types::chain_vector::Position;
+use crate::types::ack_tips::{AckTips, TipEntry, TipStatus, fold_path};
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};
-use crate::types::incarnation::Knowledge;
+use crate::types::incarnation::IncarnationView;
+use crate::types::legacy::{self, LegacyChainLists, StatementEncoding};
+use crate::types::progress::Progress;
 
-/// The signed part of an ack. A certificate shows it with one tip and without the progress.
+/// The signed part of an ack. A certificate repeats it for each vote, so whatever concerns one chain
+/// belongs in a [`TipStatus`], and anything else in the [`Progress`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StatementEncoding", into = "StatementEncoding")]
 pub struct AckStatement {
     pub epoch: u64,
     pub signer: NodeId,
     /// Rises with every ack of one incarnation.
     pub counter: u64,
-    pub knowledge: Knowledge,
+    pub incarnations: IncarnationView,
     pub tips_root: Digest,
     pub progress_digest: Digest,
+    pub(super) legacy: Option<Box<LegacyChainLists>>,
 }
 
 impl Hashable for AckStatement {
@@ -43,60 +48,72 @@ impl Signable for AckStatement {
 impl AckStatement {
     /// Orders the acks of one signer.
     pub fn version(&self) -> (Incarnation, u64) {
-        (self.knowledge.get_incarnation(self.signer), self.counter)
+        (self.incarnations.get_incarnation(self.signer), self.counter)
+    }
+
+    /// Whether a release with data format 1 or 2 has signed this.
+    pub fn is_legacy(&self) -> bool {
+        self.legacy.is_some()
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         committee.check_member(self.signer)?;
-        self.knowledge.validate(committee)
+        self.incarnations.validate(committee)
     }
-}
 
-/// Vector clocks with one height per chain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    pub delivered: Position,
-    /// What the signer will never fetch from a peer again.
-    pub released: Position,
-}
-
-impl Hashable for Progress {
-    const DOMAIN: Domain = Domain::PROGRESS;
+    pub(super) fn has_signed_progress(&self, progress: &Progress) -> bool {
+        match self.legacy {
+            Some(_) => legacy::hash_progress(progress) == Some(self.progress_digest),
+            None => progress.compute_digest() == self.progress_digest,
+        }
+    }
 }
 
 /// An ack that has not necessarily been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub statement: Signed<AckStatement>,
-    /// Indexed by chain. The ack covers each tip and its ancestors.
-    pub tips: Vec<Tip>,
-    pub progress: Hashed<Progress>,
+    /// The ack covers each tip and its ancestors.
+    pub tips: AckTips,
+    pub progress: Arc<Progress>,
 }
 
 impl Ack {
+    /// A [`Tip`] among `entries` is a vote.
     pub fn sign(
         signer: NodeId,
         counter: u64,
-        knowledge: Knowledge,
-        tips: Vec<Tip>,
+        incarnations: IncarnationView,
+        entries: impl IntoIterator<Item = impl Into<TipEntry>>,
         progress: Progress,
         committee: &Committee,
         key: &SigningKey,
     ) -> Self {
-        let progress = Hashed::new(progress);
+        let tips = AckTips::from_iter(entries);
         let statement = AckStatement {
             epoch: committee.epoch(),
             signer,
             counter,
-            knowledge,
-            tips_root: merkle::compute_root(hash_leaves(&tips)),
-            progress_digest: progress.digest(),
+            incarnations,
+            tips_root: tips.compute_root(),
+            progress_digest: progress.compute_digest(),
+            legacy: None,
         };
-        Self { statement: Signed::new(statement, committee, key), tips, progress }
+        Self { statement: Signed::new(statement, committee, key), tips, progress: progress.into() }
     }
 
     pub fn signer(&self) -> NodeId {
         self.statement.signer
+    }
+
+    #[inline]
+    pub fn get_tip(&self, chain: NodeId) -> Tip {
+        self.tips.get_tip(chain)
+    }
+
+    #[inline]
+    pub fn get_entry(&self, chain: NodeId) -> TipEntry {
+        self.tips.get_entry(chain)
     }
 
     /// The entry for `chain` alone. Panics if the ack has none.
@@ -107,17 +124,16 @@ impl Ack {
     /// Checks that every vector can be indexed by chain.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
-        let Progress { delivered, released } = &*self.progress;
-        let is_complete = [self.tips.len(), delivered.chain_count(), released.chain_count()]
-            == [committee.size(); 3];
-        ensure(is_complete, PeerFault::Ack("expected one entry per node"))
+        self.tips.validate(committee)?;
+        self.progress.validate(committee)
     }
 
     /// Checks everything but the signature.
     pub(crate) fn verify_content(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.validate(committee)?;
-        let is_signed_content = self.statement.progress_digest == self.progress.digest()
-            && self.statement.tips_root == merkle::compute_root(hash_leaves(&self.tips));
+        ensure(!self.statement.is_legacy(), PeerFault::Ack("it has an earlier release's format"))?;
+        let is_signed_content = self.statement.has_signed_progress(&self.progress)
+            && self.statement.tips_root == self.tips.compute_root();
         ensure(is_signed_content, PeerFault::Ack("tips or progress differ from the signed digest"))
     }
 }
@@ -135,7 +151,7 @@ impl Deref for VerifiedAck {
     }
 }
 
-/// One chain's entry of an ack.
+/// One chain's entry of an ack. It omits the [`TipStatus`], because each use requires a specific one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AckProof {
@@ -149,26 +165,34 @@ impl AckProof {
     /// Returns the function from a chain to its entry. All calls share one Merkle tree.
     pub(crate) fn create_prover(
         statement: &Signed<AckStatement>,
-        tips: &[Tip],
+        tips: &AckTips,
     ) -> impl Fn(NodeId) -> Self {
-        let tree = merkle::Tree::new(hash_leaves(tips));
+        let get_path: Box<dyn Fn(NodeId) -> Vec<Digest>> = match statement.legacy {
+            Some(_) => Box::new(legacy::create_prover(tips)),
+            None => Box::new(tips.create_prover()),
+        };
         move |chain| Self {
             statement: statement.clone(),
-            tip: tips[chain.index()],
-            path: tree.get_path(chain.index()),
+            tip: tips.get_tip(chain),
+            path: get_path(chain),
         }
     }
 
-    /// Checks everything but the signature.
+    /// Checks everything but the signature. `chain` must be a member's.
     pub(crate) fn verify_content(
         &self,
         chain: NodeId,
+        status: TipStatus,
         committee: &Committee,
     ) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
-        let leaf = hash_leaves(&[self.tip])[0];
-        let root = merkle::fold_path(leaf, chain.index(), committee.size(), &self.path);
-        let fault = PeerFault::Certificate("a tip is not part of its ack");
+        let root = match &self.statement.legacy {
+            Some(lists) => lists.fold_proof(self, chain, status, committee.size()),
+            None => {
+                fold_path(TipEntry { tip: self.tip, status }, chain, committee.size(), &self.path)
+            }
+        };
+        let fault = PeerFault::Certificate("a tip is not part of its ack with the required status");
         ensure(root == Some(self.statement.tips_root), fault)
     }
 }
@@ -177,28 +201,15 @@ impl AckProof {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseProof {
     pub statement: Signed<AckStatement>,
-    pub progress: Hashed<Progress>,
+    pub progress: Arc<Progress>,
 }
 
 impl ReleaseProof {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         self.statement.validate(committee)?;
-        let Progress { delivered, released } = &*self.progress;
-        let is_valid = [delivered.chain_count(), released.chain_count()] == [committee.size(); 2]
-            && self.statement.progress_digest == self.progress.digest();
-        ensure(
-            is_valid,
-            PeerFault::Ack("progress is incomplete or differs from the signed digest"),
-        )?;
+        self.progress.validate(committee)?;
+        let fault = PeerFault::Ack("progress differs from the signed digest");
+        ensure(self.statement.has_signed_progress(&self.progress), fault)?;
         self.statement.verify_signature(committee)
     }
-}
-
-/// A leaf is padded with zeros to a block, the unit that SIMD lanes hash.
-fn hash_leaves(tips: &[Tip]) -> Vec<Digest> {
-    Domain::ACK_LEAF.hash_blocks(tips.iter(), |tip, block| {
-        block[..8].copy_from_slice(&tip.incarnation.0.to_le_bytes());
-        block[8..16].copy_from_slice(&tip.height.0.to_le_bytes());
-        block[16..48].copy_from_slice(&tip.digest.0);
-    })
 }

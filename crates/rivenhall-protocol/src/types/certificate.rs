@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::verifier::verify_signatures;
 use crate::membership::committee::Committee;
 use crate::types::ack::{AckProof, VerifiedAck};
+use crate::types::ack_tips::TipStatus;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
@@ -53,10 +54,8 @@ impl Certificate {
             // B8
             let incarnation = self.acks[0].tip.incarnation;
             check(ack.tip.incarnation == incarnation, "the tips have different incarnations")?;
-            let is_vote = ack.statement.knowledge.is_vote(first.sender, ack.tip);
-            check(is_vote, "an ack says that its tip is forked or superseded")?;
         }
-        verify_quorum(&self.acks, first.sender, committee)?;
+        verify_quorum(&self.acks, first.sender, TipStatus::VOTE, committee)?;
         Ok(VerifiedCertificate(self))
     }
 
@@ -71,10 +70,12 @@ impl Certificate {
     }
 }
 
-/// Checks that `acks` are entries for `chain` from q nodes, of which none is superseded (B8).
+/// Checks that `acks` are entries with `status` for `chain` from q nodes, of which none is
+/// superseded (B8).
 pub(crate) fn verify_quorum(
     acks: &[AckProof],
     chain: NodeId,
+    status: TipStatus,
     committee: &Committee,
 ) -> Result<(), PeerFault> {
     check(acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
@@ -83,10 +84,10 @@ pub(crate) fn verify_quorum(
         statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();
     check(signers.len() == acks.len(), "a signer is repeated")?;
     let is_superseded = statements
-        .flat_map(|statement| &statement.knowledge.incarnations)
+        .flat_map(|statement| &statement.incarnations.0)
         .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
     check(!is_superseded, "one ack says that the signer of another is superseded")?;
-    acks.iter().try_for_each(|ack| ack.verify_content(chain, committee))?;
+    acks.iter().try_for_each(|ack| ack.verify_content(chain, status, committee))?;
     verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
 }
 

@@ -6,7 +6,6 @@ use crate::crypto::Domain;
 use crate::crypto::signed::{Hashable, Signable, Signed};
 use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};
 
 const NONCE_BITS: u32 = 40;
@@ -68,53 +67,20 @@ impl Signable for Announcement {
     }
 }
 
-/// What the signer of an ack knows of the members. An honest signer can prove every incarnation and
-/// fork.
+/// B8: the voters' incarnations above 0 that the signer of an ack knows, its own included, sorted by
+/// node. An honest signer can prove each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Knowledge {
-    /// B8: the incarnations above 0, the signer's own included, sorted by node.
-    pub incarnations: Vec<(NodeId, Incarnation)>,
-    /// B7: the senders that have equivocated, sorted.
-    pub forked_chains: Vec<NodeId>,
-    /// S4: the other chains whose tip may omit a vote from a lost disk, sorted.
-    pub unreported_chains: Vec<NodeId>,
-}
+pub struct IncarnationView(pub Vec<(NodeId, Incarnation)>);
 
-impl Knowledge {
+impl IncarnationView {
     pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
-        let index = self.incarnations.binary_search_by_key(&node, |&(node, _)| node);
-        index.map_or(Incarnation(0), |index| self.incarnations[index].1)
-    }
-
-    pub fn is_forked(&self, chain: NodeId) -> bool {
-        self.forked_chains.binary_search(&chain).is_ok()
-    }
-
-    /// Whether the ack's tip of `chain` includes every batch that the signer has helped to certify.
-    pub fn is_reported(&self, chain: NodeId) -> bool {
-        !self.is_forked(chain) && self.unreported_chains.binary_search(&chain).is_err()
-    }
-
-    /// Whether the ack's `tip` of `chain` counts towards a certificate. A forked (B7) or
-    /// superseded (S3) tip is only a report for nodes that recover.
-    pub fn is_vote(&self, chain: NodeId, tip: Tip) -> bool {
-        tip.incarnation >= self.get_incarnation(chain) && !self.is_forked(chain)
+        let index = self.0.binary_search_by_key(&node, |&(node, _)| node);
+        index.map_or(Incarnation(0), |index| self.0[index].1)
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let is_sorted = self.incarnations.is_sorted_by(|earlier, later| earlier.0 < later.0)
-            && [&self.forked_chains, &self.unreported_chains]
-                .iter()
-                .all(|chains| chains.is_sorted_by(|earlier, later| earlier < later));
-        ensure(is_sorted, PeerFault::Ack("incarnations or forked chains are not sorted by node"))?;
-        // Keeps a statement within the size that an opening has space for.
-        let is_disjoint = !self.unreported_chains.iter().any(|&chain| self.is_forked(chain));
-        ensure(is_disjoint, PeerFault::Ack("a chain is both forked and unreported"))?;
-        let last_nodes = [
-            self.incarnations.last().map(|(node, _)| node),
-            self.forked_chains.last(),
-            self.unreported_chains.last(),
-        ];
-        last_nodes.into_iter().flatten().try_for_each(|&node| committee.check_member(node))
+        let is_sorted = self.0.is_sorted_by(|earlier, later| earlier.0 < later.0);
+        ensure(is_sorted, PeerFault::Ack("the incarnations are not sorted by node"))?;
+        self.0.last().map_or(Ok(()), |&(node, _)| committee.check_member(node))
     }
 }

@@ -220,5 +220,6 @@ pub(crate) fn describe_share_remedy(holders: &[Holder], objecting_peers: &[NodeI
 pub struct PeerRelease {
     pub heights: Position,
     /// A signed release that covers the stable part of `heights`.
+    #[serde(deserialize_with = "crate::types::legacy::deserialize_saved_release")]
     pub proof: Option<ReleaseProof>,
 }

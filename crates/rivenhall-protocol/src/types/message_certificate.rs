@@ -13,7 +13,8 @@ use crate::types::message::{Message, hash_payload};
 use crate::types::names::Requirement;
 use crate::wire::codec;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has the same fields, and only legacy acks.
+const FORMAT_VERSION: u32 = 2;
 
 /// Proves that a quorum certified one message. It holds the payload's digest instead of the
 /// payload, and only salted hashes of the other messages of the batch.
@@ -38,7 +39,7 @@ pub struct MessageCertificate {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
-    #[error("the certificate has format_version {0}; this release reads {FORMAT_VERSION}")]
+    #[error("the certificate has format_version {0}; this release reads 1 to {FORMAT_VERSION}")]
     FormatVersion(u32),
     #[error("the certificate is for the committee with digest {actual}; expected {expected}")]
     Committee { actual: Digest, expected: Digest },
@@ -137,7 +138,7 @@ impl<'a> CertificateVerifier<'a> {
 
     pub fn verify_message(&mut self, message: &MessageCertificate) -> Result<(), CertificateError> {
         let version = message.format_version;
-        ensure(version == FORMAT_VERSION, CertificateError::FormatVersion(version))?;
+        ensure((1..=FORMAT_VERSION).contains(&version), CertificateError::FormatVersion(version))?;
         let (actual, expected) = (message.committee_digest, self.committee.digest());
         ensure(actual == expected, CertificateError::Committee { actual, expected })?;
         if self.last_batch.as_deref() != Some(&message.batch) {

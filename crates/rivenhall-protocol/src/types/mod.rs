@@ -2,6 +2,7 @@
 //! state.
 
 pub(crate) mod ack;
+pub(crate) mod ack_tips;
 pub(crate) mod batch;
 pub(crate) mod certificate;
 pub(crate) mod chain_vector;
@@ -15,6 +16,7 @@ pub(crate) mod expiry_clock;
 pub(crate) mod header;
 pub(crate) mod ids;
 pub(crate) mod incarnation;
+pub(crate) mod legacy;
 pub(crate) mod maintenance;
 pub(crate) mod message;
 pub(crate) mod message_certificate;
@@ -22,6 +24,7 @@ pub(crate) mod names;
 pub(crate) mod opening;
 pub(crate) mod outline;
 pub(crate) mod output;
+pub(crate) mod progress;
 pub(crate) mod query;
 pub(crate) mod range;
 pub(crate) mod snapshot;

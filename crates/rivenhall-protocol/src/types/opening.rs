@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{Domain, SigningKey};
 use crate::membership::committee::Committee;
 use crate::types::ack::AckProof;
+use crate::types::ack_tips::TipStatus;
 use crate::types::batch::Batch;
 use crate::types::certificate::verify_quorum;
 use crate::types::error::{PeerFault, ensure};
@@ -54,17 +55,15 @@ impl Opening {
         let opening: Self = codec::decode(&batch.body)?;
         let announced = (opening.announcement.node, opening.announcement.incarnation);
         check(announced == (sender, header.incarnation), "another incarnation is announced")?;
-        for AckProof { statement, tip, .. } in &opening.acks {
-            let incarnation = statement.knowledge.get_incarnation(sender);
-            check(incarnation == header.incarnation, "an ack names another incarnation")?;
-            check(
-                statement.knowledge.is_reported(sender),
-                "an ack lists the chain as forked or unreported",
-            )?;
-            check(tip.slot() <= opening.get_parent_slot(header), "a tip is above the parent")?;
-        }
+        let is_above = |ack: &AckProof| ack.tip.slot() > opening.get_parent_slot(header);
+        check(!opening.acks.iter().any(is_above), "a tip is above the parent")?;
         opening.announcement.verify_signature(committee)?;
-        verify_quorum(&opening.acks, sender, committee)?;
+        verify_quorum(
+            &opening.acks,
+            sender,
+            TipStatus::new_superseded(header.incarnation),
+            committee,
+        )?;
         Ok(opening)
     }
 }

@@ -44,6 +44,28 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, PeerFault> 
     Ok(value)
 }
 
+/// Appends a width of 1, 2, 4 or 8 bytes, and `values` as little-endian integers of that width, the
+/// smallest that fits all. Unlike varints, this vectorizes.
+pub(crate) fn pack_integers(
+    values: impl ExactSizeIterator<Item = u64> + Clone,
+    bytes: &mut Vec<u8>,
+) {
+    fn append<const WIDTH: usize>(values: impl ExactSizeIterator<Item = u64>, bytes: &mut Vec<u8>) {
+        bytes.push(WIDTH as u8);
+        let offset = bytes.len();
+        bytes.resize(offset + WIDTH * values.len(), 0);
+        for (target, value) in bytes[offset..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(values) {
+            target.copy_from_slice(&value.to_le_bytes()[..WIDTH]);
+        }
+    }
+    match values.clone().fold(0, |bits, value| bits | value) {
+        0..0x100 => append::<1>(values, bytes),
+        0x100..0x1_0000 => append::<2>(values, bytes),
+        0x1_0000..0x1_0000_0000 => append::<4>(values, bytes),
+        _ => append::<8>(values, bytes),
+    }
+}
+
 /// Serde adapter: a byte string in postcard, hexadecimal in JSON and TOML.
 pub(crate) mod byte_string {
     use serde::de::Error;

@@ -36,7 +36,7 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::range::{Range, RangeId, RangeProof, RangeRequest, RangeResponse, Shard};
 
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 
 /// How many requests for gaps and ranges a node has outstanding at one peer.
 pub const MAX_REQUESTS_PER_PEER: usize = 16;

@@ -44,8 +44,8 @@ pub struct AncestorQuery {
     pub ack_version: (Incarnation, u64),
 }
 
-/// The newest statements that a node holds from the requester, and the proofs of its
-/// [`Knowledge`](crate::Knowledge).
+/// The newest statements that a node holds from the requester, and the proofs of the
+/// incarnations and forks that its acks name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statements {
     pub ack: Option<Signed<AckStatement>>,

@@ -4,14 +4,18 @@
 //! The encoding is lossless for every valid ack, and depends on nothing but the stream. So a header
 //! that the receiver lacks delays no ack, and a lying signer can only make acks less compact.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::signed::{Hashed, Signed};
+use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
-use crate::types::ack::{Ack, AckStatement, Progress};
+use crate::types::ack::{Ack, AckStatement};
+use crate::types::ack_tips::{AckTips, TipStatuses};
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
 use crate::types::ids::NodeId;
+use crate::types::progress::Progress;
 use crate::wire::codec::{self, Encoded, byte_string};
 
 /// For all chains. A node receives about this many batches in 300 ms, the most by which two signers'
@@ -28,8 +32,9 @@ const NEW_TIP: u8 = u8::MAX;
 #[derive(Serialize, Deserialize)]
 struct CompactAck {
     statement: Signed<AckStatement>,
-    progress: Hashed<Progress>,
+    progress: Arc<Progress>,
     tips: CompactTips,
+    statuses: TipStatuses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,19 +77,21 @@ impl TipDictionary {
     /// `ack` must have one tip per node.
     pub fn encode_ack(&mut self, ack: &Ack) -> Encoded {
         let (statement, progress) = (ack.statement.clone(), ack.progress.clone());
-        let compact = CompactAck { statement, progress, tips: self.compress_tips(ack) };
+        let (tips, statuses) = (self.compress_tips(ack), ack.tips.statuses.clone());
+        let compact = CompactAck { statement, progress, tips, statuses };
         Encoded { metadata: codec::encode(&compact).into(), ..Encoded::default() }
     }
 
     /// The ack is not verified. After an error, the stream cannot be decoded further.
     pub fn decode_ack(&mut self, bytes: &[u8]) -> Result<Ack, PeerFault> {
-        let CompactAck { statement, progress, tips } = codec::decode(bytes)?;
-        Ok(Ack { tips: self.expand_tips(statement.signer, &tips)?, statement, progress })
+        let CompactAck { statement, progress, tips, statuses } = codec::decode(bytes)?;
+        let tips = self.expand_tips(statement.signer, &tips)?;
+        Ok(Ack { statement, tips: AckTips { tips, statuses }, progress })
     }
 
     pub(crate) fn compress_tips(&mut self, ack: &Ack) -> CompactTips {
         let mut new_tips = Vec::new();
-        let chains = self.list_chain_slots(ack.signer()).zip(&ack.tips);
+        let chains = self.list_chain_slots(ack.signer()).zip(&ack.tips.tips);
         let slots = Vec::from_iter(chains.map(|(known_tips, &tip)| {
             let slot = get_slot(tip, known_tips);
             if known_tips[slot] == tip {

@@ -35,7 +35,7 @@ fn b3_ack_leaves_only_once_batch_and_decision_are_durable() {
     else {
         panic!("expected an ack");
     };
-    assert_eq!(ack.tips[1].height, Height(1));
+    assert_eq!(ack.get_tip(NodeId(1)).height, Height(1));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::harness::*;
 fn set_incarnations(fixture: &Fixture, statement: &mut Signed<AckStatement>, known: &[(u16, u64)]) {
     let incarnations =
         known.iter().map(|&(node, count)| (NodeId(node), Incarnation(count))).collect();
-    fixture.edit_knowledge(statement, |knowledge| knowledge.incarnations = incarnations);
+    fixture.edit_incarnations(statement, |it| *it = incarnations);
 }
 
 /// The certificates of a batch of five messages, whose payloads are `secret-1` to `secret-5`.
@@ -329,4 +329,38 @@ fn message_certificate_with_a_consistent_forged_message_is_rejected() {
     certificate.fingerprint = create_message("q", 1, "forged").compute_fingerprint("firm-1");
     let expected = PeerFault::Certificate("the batch does not hold this message under id");
     assert_eq!(certificate.verify(&fixture.committee), Err(expected.into()));
+}
+
+#[test]
+fn b8_only_a_vote_for_its_own_chain_counts_in_a_certificate() {
+    let statuses = [
+        TipStatus::new_superseded(Incarnation(1)),
+        TipStatus { is_forked: true, ..TipStatus::VOTE },
+        TipStatus { is_unreported: true, ..TipStatus::VOTE },
+    ];
+    for node_count in [4, 5, 7, 8, 9, 17] {
+        let fixture = Fixture::with_firms(node_count, 1);
+        let committee = &fixture.committee;
+        for sender in 0..node_count {
+            let (chain, other) = (fixture.create_chain(sender, 1, "a"), (sender + 1) % node_count);
+            let is_valid = |proof: AckProof| {
+                let mut certificate =
+                    fixture.sign_certificate(&chain, 0..committee.quorum() as u16);
+                certificate.acks[0] = proof;
+                certificate.verify(committee).is_ok()
+            };
+            let ack = fixture.sign_ack(0, 1, &[&chain[0]], &[]);
+            for status in statuses {
+                assert!(!is_valid(fixture.sign_report(0, &chain[0], status)), "{status:?}");
+                let status = TipStatus { superseded_by: None, is_forked: true, ..status };
+                let ack = fixture.set_status(ack.clone(), NodeId(other), status);
+                assert!(is_valid(ack.prove_tip(NodeId(sender))), "{status:?}");
+            }
+            let mut tips = vec![Tip::default(); committee.size()];
+            tips[usize::from(other)] = chain[0].header.tip();
+            let (progress, key) = (Progress::clone(&ack.progress), create_key(0));
+            let ack = Ack::sign(NodeId(0), 1, Default::default(), tips, progress, committee, &key);
+            assert!(!is_valid(ack.prove_tip(NodeId(other))));
+        }
+    }
 }

@@ -11,10 +11,10 @@ const NODE_COUNT: u16 = 256;
 fn sign_progress(fixture: &Fixture, signer: u16, height: u64) -> Ack {
     let (committee, key) = (&fixture.committee, create_key(signer));
     let released = Position::zeroed(committee.size());
-    let mut progress = Progress { delivered: released.clone(), released };
+    let mut progress = Progress::new(released.clone(), released);
     progress.delivered[NodeId(1)] = Height(height);
     let tips = vec![Tip::default(); committee.size()];
-    Ack::sign(NodeId(signer), 1, Knowledge::default(), tips, progress, committee, &key)
+    Ack::sign(NodeId(signer), 1, IncarnationView::default(), tips, progress, committee, &key)
 }
 
 fn receive_progress(node: &mut Node, fixture: &Fixture, signer_count: usize) {
@@ -130,8 +130,15 @@ fn log_keeps_four_tips_per_chain_of_1000_and_a_connection_two() {
         let tips = vec![Tip { height: Height(height), ..Tip::default() }; 1000];
         let progress = (*sign_progress(&fixture, signer, 0).progress).clone();
         let key = create_key(signer);
-        let ack =
-            Ack::sign(NodeId(signer), 1, Knowledge::default(), tips, progress, committee, &key);
+        let ack = Ack::sign(
+            NodeId(signer),
+            1,
+            IncarnationView::default(),
+            tips,
+            progress,
+            committee,
+            &key,
+        );
         let Ok(PeerMessage::Ack(ack)) = PeerMessage::decode(encode_ack(&ack).to_frame(), committee)
         else {
             panic!("the ack is invalid")

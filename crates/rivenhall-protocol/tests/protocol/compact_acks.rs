@@ -8,10 +8,17 @@ const NODE_COUNT: u16 = 64;
 fn create_ack(fixture: &Fixture, signer: u16, height: u64, branch: u8) -> VerifiedAck {
     let tip = Tip { height: Height(height), digest: Digest([branch; 32]), ..Tip::default() };
     let (tips, heights) = (vec![tip; NODE_COUNT.into()], vec![tip.height; NODE_COUNT.into()]);
-    let progress = Progress { delivered: heights.clone().into(), released: heights.into() };
+    let progress = Progress::new(heights.clone().into(), heights.into());
     let (committee, key) = (&fixture.committee, &create_key(signer));
-    let ack =
-        Ack::sign(NodeId(signer), height, Knowledge::default(), tips, progress, committee, key);
+    let ack = Ack::sign(
+        NodeId(signer),
+        height,
+        IncarnationView::default(),
+        tips,
+        progress,
+        committee,
+        key,
+    );
     let Ok(PeerMessage::Ack(ack)) = ack.decode_frame(fixture) else { panic!("invalid ack") };
     VerifiedAck::clone(&ack)
 }

@@ -133,14 +133,12 @@ fn signed_ack_needs_one_entry_per_node() {
         for [tip_count, delivered_count, released_count] in
             [[size - 1, size, size], [size, size + 1, size], [size, size, 0]]
         {
-            let progress = Progress {
-                delivered: Position::zeroed(delivered_count),
-                released: Position::zeroed(released_count),
-            };
+            let progress =
+                Progress::new(Position::zeroed(delivered_count), Position::zeroed(released_count));
             let ack = Ack::sign(
                 NodeId(1),
                 1,
-                Knowledge::default(),
+                IncarnationView::default(),
                 vec![Tip::default(); tip_count],
                 progress,
                 &fixture.committee,

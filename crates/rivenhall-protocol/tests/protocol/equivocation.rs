@@ -248,7 +248,7 @@ fn s6_forked_chain_gets_a_vote_only_for_a_closing_batch() {
         let mut node = Node::new(&fixture, 2);
         node.receive_batches(branches.iter().chain([batch]));
         let ack = *node.list_sent_acks().last().unwrap();
-        assert_eq!(ack.statement.knowledge.is_vote(NodeId(0), ack.tips[0]), is_vote_expected);
+        assert_eq!(ack.get_entry(NodeId(0)).is_vote(), is_vote_expected);
     }
 
     // No evidence is needed to reject this child.
@@ -278,8 +278,8 @@ fn s6_node_reports_a_forked_chain_only_if_it_has_not_recovered_since_the_fork() 
         recover_node(&mut cluster, is_recovery_last);
         for mut node in cluster.nodes.remove(2).list_restart_variants() {
             node.receive_frame(0, &fixture.sign_announcement(0, 1));
-            let knowledge = &node.list_sent_acks().last().unwrap().statement.knowledge;
-            assert_eq!(knowledge.is_reported(NodeId(0)), !is_recovery_last);
+            let entry = node.list_sent_acks().last().unwrap().get_entry(NodeId(0));
+            assert_eq!(entry.is_reported(), !is_recovery_last);
         }
     }
 }

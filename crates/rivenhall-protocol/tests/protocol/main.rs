@@ -15,6 +15,7 @@ mod equivocation;
 mod fairness;
 mod freshness;
 mod harness;
+mod legacy_acks;
 mod limits;
 mod obstruction;
 mod openings;

@@ -177,10 +177,13 @@ fn s5_opening_with_an_ack_that_does_not_report_the_chain_is_rejected() {
     let fixture = Fixture::new();
     let parent = fixture.draft_first(1).sign();
     let mut opening = fixture.create_opening(1, &parent, [&parent; 3]);
-    let statement = &mut opening.acks[0].statement;
-    fixture.edit_knowledge(statement, |it| it.unreported_chains = vec![NodeId(1)]);
+    let status = TipStatus { is_unreported: true, ..TipStatus::new_superseded(Incarnation(1)) };
+    opening.acks[0] = fixture.sign_report(0, &parent, status);
     let fault = fixture.sign_opening(&opening, &parent).decode_frame(&fixture).unwrap_err();
-    assert_eq!(fault, PeerFault::Opening("an ack lists the chain as forked or unreported"));
+    assert_eq!(
+        fault,
+        PeerFault::Certificate("a tip is not part of its ack with the required status")
+    );
 }
 
 /// A recovering node that stores the longer branch could never cover a tip at this opening.

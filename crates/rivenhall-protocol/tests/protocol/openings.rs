@@ -15,7 +15,8 @@ fn s3_ack_that_names_a_higher_incarnation_is_no_vote_for_the_old_one() {
 
         let mut certificate = fixture.sign_certificate(&chain, [2, 3]);
         certificate.acks.push(node.list_sent_acks().last().unwrap().prove_tip(NodeId(1)));
-        let expected = PeerFault::Certificate("an ack says that its tip is forked or superseded");
+        let expected =
+            PeerFault::Certificate("a tip is not part of its ack with the required status");
         assert_eq!(certificate.decode_frame(&fixture).unwrap_err(), expected);
     }
 }
@@ -59,10 +60,11 @@ fn s5_opening_needs_a_quorum_that_names_it_and_reports_nothing_higher() {
     let mut stale = valid.clone();
     stale.acks[0] = fixture.sign_proof(0, &chain[0]);
     let mut forked = valid.clone();
-    fixture.edit_knowledge(&mut forked.acks[0].statement, |it| it.forked_chains.push(NodeId(1)));
+    let status = TipStatus { is_forked: true, ..TipStatus::new_superseded(Incarnation(1)) };
+    forked.acks[0] = fixture.sign_report(0, &chain[0], status);
     let mut superseded = valid.clone();
-    fixture.edit_knowledge(&mut superseded.acks[0].statement, |knowledge| {
-        knowledge.incarnations.push((NodeId(2), Incarnation(1)));
+    fixture.edit_incarnations(&mut superseded.acks[0].statement, |incarnations| {
+        incarnations.push((NodeId(2), Incarnation(1)));
     });
     let replayed = Opening { announcement: fixture.sign_announcement(1, 2), ..valid };
     let too_low = fixture.create_opening(1, &chain[0], [&chain[0], &chain[1], &chain[0]]);

@@ -30,9 +30,9 @@ fn send_lying_replies(
 ) {
     for round in 0..Incarnation::ROUNDS_PER_RECOVERY {
         run_cluster(cluster);
-        let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
-        let mut ack = fixture.sign_ack(3, 1000 + round, acked, &[]);
-        fixture.edit_knowledge(&mut ack.statement, |it| it.incarnations = incarnations);
+        let status = TipStatus::new_superseded(cluster.nodes[0].get_member(0).incarnation);
+        let ack =
+            fixture.set_status(fixture.sign_ack(3, 1000 + round, acked, &[]), NodeId(0), status);
         cluster.nodes[0].receive_frame(3, &ack);
     }
 }
@@ -146,7 +146,7 @@ fn s2_running_node_halts_at_the_second_round_of_an_empty_clone() {
     cluster.nodes.push(clone);
     cluster.run_with_network(10 * SECOND, |source, destination, message| {
         let is_second_round = matches!(message, PeerMessage::Recovery(RecoveryMessage::Announcement(it)) if it.incarnation.round() == 2);
-        let is_reply = destination == 4 && matches!(message, PeerMessage::Ack(it) if it.statement.knowledge.get_incarnation(NodeId(0)).round() == 2);
+        let is_reply = destination == 4 && matches!(message, PeerMessage::Ack(it) if it.statement.incarnations.get_incarnation(NodeId(0)).round() == 2);
         Some(if source == 4 && is_second_round || is_reply { SECOND } else { MILLISECOND })
     });
     let phases = [0, 4].map(|index| cluster.nodes[index].replica.phase());
@@ -287,11 +287,13 @@ fn s4_node_waits_for_q_reports_of_every_chain_however_late_they_are() {
     };
     for counter in 1000..1020 {
         run_without(&mut cluster, &[4, 5, 6]);
-        let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
-        let mut ack = fixture.sign_ack(6, counter, &[], &[]);
-        fixture.edit_knowledge(&mut ack.statement, |it| {
-            (it.incarnations, it.unreported_chains) = (incarnations, vec![NodeId(5)]);
-        });
+        let status = TipStatus::new_superseded(cluster.nodes[0].get_member(0).incarnation);
+        let ack = fixture.set_status(fixture.sign_ack(6, counter, &[], &[]), NodeId(0), status);
+        let ack = fixture.set_status(
+            ack,
+            NodeId(5),
+            TipStatus { is_unreported: true, ..TipStatus::VOTE },
+        );
         cluster.nodes[0].receive_frame(6, &ack);
     }
     let phase = Phase::Recovering { covered_count: 6, required_count: 7 };
@@ -335,7 +337,7 @@ fn s4_recovered_node_casts_no_vote_against_a_forgotten_ack() {
     });
     cluster.run_with_network(10 * SECOND, |source, destination, message| {
         if let (0, PeerMessage::Ack(ack)) = (source, message) {
-            assert!(!ack.statement.knowledge.is_vote(NodeId(3), ack.tips[3]));
+            assert!(!ack.get_entry(NodeId(3)).is_vote());
         }
         is_linked(source, destination).then_some(MILLISECOND)
     });

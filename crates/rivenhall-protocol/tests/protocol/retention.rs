@@ -25,14 +25,14 @@ fn report_disk(
 /// `signer` reports `height` of chain 1 as delivered and released.
 fn receive_release(node: &mut Node, fixture: &Fixture, signer: u16, counter: u64, height: u64) {
     let released = Position::from([0, height, 0, 0].map(Height));
-    let progress = Progress { delivered: released.clone(), released };
+    let progress = Progress::new(released.clone(), released);
     let (tips, key) = (vec![Tip::default(); 4], create_key(signer));
     node.receive_frame(
         signer,
         &Ack::sign(
             NodeId(signer),
             counter,
-            Knowledge::default(),
+            IncarnationView::default(),
             tips,
             progress,
             &fixture.committee,
@@ -584,12 +584,12 @@ fn create_release_proof(
     height: u64,
 ) -> ReleaseProof {
     let released = Position::from([0, height, 0, 0].map(Height));
-    let progress = Hashed::new(Progress { delivered: released.clone(), released });
+    let progress = std::sync::Arc::new(Progress::new(released.clone(), released));
     let mut statement = AckStatement::clone(&fixture.sign_ack(3, counter, &[], &[]).statement);
-    statement.progress_digest = progress.digest();
+    statement.progress_digest = progress.compute_digest();
     statement
-        .knowledge
         .incarnations
+        .0
         .extend((incarnation > 0).then_some((NodeId(3), Incarnation(incarnation))));
     ReleaseProof { statement: Signed::new(statement, &fixture.committee, &create_key(3)), progress }
 }

@@ -88,11 +88,11 @@ impl<'a> Script<'a> {
 
     fn sign_ack(&self, signer: NodeId, round: u64, get_height: impl Fn(NodeId) -> u64) -> Ack {
         let get_tip = |chain| self.get_header(chain, get_height(chain)).map(Header::tip);
-        let tips = self.committee.node_ids().map(|it| get_tip(it).unwrap_or_default()).collect();
+        let tips = self.committee.node_ids().map(|it| get_tip(it).unwrap_or_default());
         let delivered = self.list_delivered_heights(round);
-        let progress = Progress { delivered, released: self.list_delivered_heights(0) };
+        let progress = Progress::new(delivered, self.list_delivered_heights(0));
         let key = create_key(signer);
-        Ack::sign(signer, round, Knowledge::default(), tips, progress, &self.committee, &key)
+        Ack::sign(signer, round, IncarnationView::default(), tips, progress, &self.committee, &key)
     }
 
     pub(super) fn create_certificate(

@@ -19,14 +19,13 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
         describe_heights(&log.delivered)
     );
     check_release(history, log, &progress.released);
-    for (chain, &tip) in history.committee.node_ids().zip(&ack.tips) {
-        let previous_tip = previous.map_or(Tip::default(), |it| it.tips[chain.index()]);
+    for (chain, tip) in history.committee.node_ids().zip(ack.tips.iter_tips()) {
+        let previous_tip = previous.map_or(Tip::default(), |it| it.get_tip(chain));
         if history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
             check_branch_change(history, log, ack, chain, previous_tip);
             coverage.count("B4: acked branch left");
         }
-        let knowledge = &ack.statement.knowledge;
-        if knowledge.is_vote(chain, tip) || knowledge.is_reported(chain) {
+        if ack.get_entry(chain).is_reported() {
             check_earlier_votes(history, node, chain, tip);
         }
         cover_branch(history, log, tip.digest, previous_tip.digest);
@@ -39,11 +38,11 @@ fn check_branch_change(history: &History, log: &LogModel, ack: &Ack, chain: Node
     let delivered = history.get_delivered(chain, height).map(|known| known.header().digest());
     assert!(
         history.find_ancestor(previous, height) != delivered.unwrap_or_default()
-            || ack.statement.knowledge.get_incarnation(chain) > previous.incarnation,
+            || ack.get_entry(chain).writer_incarnation() > previous.incarnation,
         "B4: node {} moves its acked tip of chain {chain} from {} to {}, on another branch",
         log.node(),
         describe_tip(&previous),
-        describe_tip(&ack.tips[chain.index()])
+        describe_tip(&ack.get_tip(chain))
     );
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rivenhall_protocol::{
-    AckStatement, Delivery, Height, NodeId, Quorum, Record, Tip, VerifiedCertificate,
+    AckStatement, Delivery, Height, NodeId, Quorum, Record, Tip, TipEntry, VerifiedCertificate,
 };
 
 use super::batches;
@@ -13,11 +13,15 @@ use crate::describe::describe_batch;
 
 pub(super) fn check_quorum(history: &mut History, log: &LogModel, quorum: &Quorum) {
     let get_vote = |&index| match log.get_record(index) {
-        Record::Ack(ack) => (&**ack.statement, ack.tips[quorum.chain.index()]),
-        Record::PeerAck(ack) => (&**ack.statement, log.peer_tips[&index][quorum.chain.index()]),
+        Record::Ack(ack) => (&**ack.statement, ack.get_entry(quorum.chain)),
+        Record::PeerAck(ack) => (&**ack.statement, log.peer_tips[&index].get_entry(quorum.chain)),
         other => panic!("B5: node {} counts {other:?} as an ack", log.node()),
     };
-    let votes = quorum.acks.iter().map(get_vote).collect();
+    let check_status = |(statement, entry): (_, TipEntry)| {
+        assert!(entry.is_vote(), "B8: node {} counts {entry:?} of {statement:?}", log.node());
+        (statement, entry.tip)
+    };
+    let votes = quorum.acks.iter().map(get_vote).map(check_status).collect();
     check_votes(history, log, quorum.chain, quorum.height, votes);
 }
 
@@ -43,12 +47,13 @@ fn check_votes(
     assert!(signers.len() >= history.compute_quorum(), "B5: no quorum: {}", description());
     for (statement, tip) in &votes {
         let (signer, incarnation) =
-            (statement.signer, statement.knowledge.get_incarnation(statement.signer));
+            (statement.signer, statement.incarnations.get_incarnation(statement.signer));
         assert!(
-            votes.iter().all(|(other, _)| other.knowledge.get_incarnation(signer) <= incarnation)
+            votes
+                .iter()
+                .all(|(other, _)| other.incarnations.get_incarnation(signer) <= incarnation)
                 && tip.incarnation == votes[0].1.incarnation
-                && tip.incarnation >= statement.knowledge.get_incarnation(chain)
-                && !statement.knowledge.is_forked(chain),
+                && tip.incarnation >= statement.incarnations.get_incarnation(chain),
             "B8: {}",
             description()
         );

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    AckStream, Digest, DurableState, LogIndex, NodeId, Position, Record, Tip, VerifiedAck,
+    AckStream, AckTips, Digest, DurableState, LogIndex, NodeId, Position, Record, VerifiedAck,
 };
 
 #[derive(Clone)]
@@ -16,7 +16,7 @@ pub(crate) struct LogModel {
     pub(super) digests: BTreeSet<Digest>,
     pub(super) records: Vec<Record>,
     /// The tips of the peers' acks in `records`.
-    pub(super) peer_tips: BTreeMap<LogIndex, Arc<[Tip]>>,
+    pub(super) peer_tips: BTreeMap<LogIndex, Arc<AckTips>>,
     ack_stream: AckStream,
     /// S1: how many records precede the last commit, which proves them synced.
     pub(super) proven_count: usize,

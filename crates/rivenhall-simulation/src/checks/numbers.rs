@@ -177,7 +177,7 @@ fn follows_conflict(
 /// The tip of `chain` in the newest ack of `node`, unless the node has left that branch since (B4).
 fn find_acked_batch(world: &World, node: NodeId, chain: NodeId) -> Option<&KnownBatch> {
     let (history, log) = (&world.history, &world.machines[node.index()].log);
-    let tip = log.newest_own_ack.as_ref()?.tips[chain.index()];
+    let tip = log.newest_own_ack.as_ref()?.get_tip(chain);
     let mut later_records = log.records.iter().rev().take_while(|it| !matches!(it, Record::Ack(_)));
     let is_truncated = later_records.any(|record| {
         matches!(record, Record::Recovery(RecoveryRecord::Truncation { chain: it, .. }) if *it == chain)

@@ -18,7 +18,7 @@ pub(crate) struct ReceivedReports {
 
 impl ReceivedReports {
     pub(crate) fn insert_ack(&mut self, own_node: NodeId, ack: &Ack) {
-        let named = ack.statement.knowledge.get_incarnation(own_node);
+        let named = ack.statement.incarnations.get_incarnation(own_node);
         let is_reply = self.new_incarnations.contains(&named);
         for (chain, height) in ack.progress.delivered.entries() {
             let highest = self.heights.entry((is_reply, ack.signer(), chain)).or_default();

@@ -18,7 +18,7 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
         PeerMessage::Ack(ack) if ack.signer() == node => {
             let statement = &ack.statement;
             (
-                ("B3", node, statement.knowledge.get_incarnation(node), statement.counter),
+                ("B3", node, statement.incarnations.get_incarnation(node), statement.counter),
                 statement.digest(),
             )
         }

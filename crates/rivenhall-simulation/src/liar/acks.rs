@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, Encoded, Height, Incarnation, Knowledge, NodeId, Progress, Tip, VerifiedAck, encode_ack,
+    Ack, Encoded, Height, Incarnation, IncarnationView, NodeId, Progress, Tip, TipEntry, TipStatus,
+    VerifiedAck, encode_ack,
 };
 
 use super::Behavior;
@@ -24,12 +25,15 @@ struct Claims {
 
 impl Claims {
     fn from_ack(ack: &Ack) -> Self {
+        let list_chains = |is_listed: fn(TipStatus) -> bool| {
+            ack.tips.iter_reports().filter(|it| is_listed(it.1)).map(|it| it.0).collect()
+        };
         Self {
-            tips: ack.tips.clone(),
+            tips: Vec::from_iter(ack.tips.iter_tips()),
             progress: Progress::clone(&ack.progress),
-            incarnations: ack.statement.knowledge.incarnations.iter().copied().collect(),
-            forked_chains: ack.statement.knowledge.forked_chains.iter().copied().collect(),
-            unreported_chains: ack.statement.knowledge.unreported_chains.iter().copied().collect(),
+            incarnations: ack.statement.incarnations.0.iter().copied().collect(),
+            forked_chains: list_chains(|status| status.is_forked),
+            unreported_chains: list_chains(|status| status.is_unreported),
         }
     }
 
@@ -91,7 +95,7 @@ impl AckForger {
         chain: &ChainForger,
         context: &mut Context,
     ) {
-        let mut tips = ack.tips.clone();
+        let mut tips = Vec::from_iter(ack.tips.iter_tips());
         if let Some(header) = chain.get_forged_tip(peer, context) {
             tips[context.node.index()] = header.tip();
         }
@@ -104,7 +108,7 @@ impl AckForger {
     /// also supports the forks of other liars and of twins.
     pub(super) fn handle_peer_ack(&mut self, ack: &Ack, context: &mut Context) {
         if context.should_lie(Behavior::AckEverything) {
-            self.send_ack(ack.signer(), ack.tips.clone(), context);
+            self.send_ack(ack.signer(), Vec::from_iter(ack.tips.iter_tips()), context);
         }
     }
 
@@ -135,19 +139,23 @@ pub(super) fn impersonate_ack(ack: &Ack, signer: NodeId, context: &Context) -> A
     sign_ack(signer, u64::MAX, Claims::from_ack(ack), context)
 }
 
-/// The liar's reply to its own announcement: the knowledge of `ack`, and `tip` for every chain.
+/// The liar's reply to its own announcement: the claims of `ack`, and `tip` for every chain.
 pub(super) fn sign_own_reply(ack: &Ack, tip: Tip, context: &Context) -> Ack {
-    let claims = Claims { tips: vec![tip; ack.tips.len()], ..Claims::from_ack(ack) };
+    let claims = Claims { tips: vec![tip; ack.tips.chain_count()], ..Claims::from_ack(ack) };
     sign_ack(context.node, 0, claims, context)
 }
 
 fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
     let Context { committee, key, .. } = context;
-    let incarnations = claims.incarnations.into_iter().collect();
-    let knowledge = Knowledge {
-        incarnations,
-        unreported_chains: Vec::from_iter(&claims.unreported_chains - &claims.forked_chains),
-        forked_chains: Vec::from_iter(claims.forked_chains),
-    };
-    Ack::sign(signer, counter, knowledge, claims.tips, claims.progress, committee, key)
+    let incarnations = IncarnationView(claims.incarnations.into_iter().collect());
+    let entries = Vec::from_iter(committee.node_ids().zip(claims.tips).map(|(chain, tip)| {
+        let status = TipStatus {
+            superseded_by: Some(incarnations.get_incarnation(chain))
+                .filter(|&it| it > tip.incarnation),
+            is_forked: claims.forked_chains.contains(&chain),
+            is_unreported: claims.unreported_chains.contains(&chain),
+        };
+        TipEntry { tip, status }
+    }));
+    Ack::sign(signer, counter, incarnations, entries, claims.progress, committee, key)
 }

@@ -61,7 +61,7 @@ impl RecoveryForger {
             return;
         };
         let (node, peer) = (context.node, ack.signer());
-        if ack.statement.knowledge.get_incarnation(node) != attempt.announcement.incarnation {
+        if ack.statement.incarnations.get_incarnation(node) != attempt.announcement.incarnation {
             // Peers learn of it at different times, while the old incarnation keeps sending.
             if context.rng.random() {
                 send_announcement(peer, &attempt.announcement, context);

@@ -1,5 +1,5 @@
 use rivenhall_protocol::{
-    Ack, Batch, BatchBuilder, Certificate, HeaderFields, Knowledge, Limits, Member, Message,
+    Ack, Batch, BatchBuilder, Certificate, HeaderFields, IncarnationView, Limits, Member, Message,
     Position, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
 };
 
@@ -33,9 +33,17 @@ fn sign_certificate(batch: &Batch, committee: &Committee) -> PeerMessage {
         let mut tips = vec![Tip::default(); NODE_COUNT];
         tips[LIAR.index()] = batch.header.tip();
         let heights = Position::zeroed(NODE_COUNT);
-        let progress = Progress { delivered: heights.clone(), released: heights };
-        Ack::sign(signer, 1, Knowledge::default(), tips, progress, committee, &create_key(signer))
-            .prove_tip(LIAR)
+        let progress = Progress::new(heights.clone(), heights);
+        Ack::sign(
+            signer,
+            1,
+            IncarnationView::default(),
+            tips,
+            progress,
+            committee,
+            &create_key(signer),
+        )
+        .prove_tip(LIAR)
     };
     let acks = committee.node_ids().take(committee.quorum()).map(sign_proof).collect();
     let certificate = Certificate { headers: vec![batch.header.content.clone()], acks };

@@ -101,7 +101,7 @@ impl Liar {
         if self.has_opening {
             // The nodes are symmetric, so the reports of the first two stand for those of any two.
             let is_report =
-                |ack: &Ack| ack.statement.knowledge.get_incarnation(CHAIN) == NEW_INCARNATION;
+                |ack: &Ack| ack.statement.incarnations.get_incarnation(CHAIN) == NEW_INCARNATION;
             let reports = find_acks(&nodes[..2], is_report);
             options.push(self.build_once(
                 Kind::Opening,
@@ -152,10 +152,11 @@ impl Liar {
     /// One entry for each batch that an honest node has acked.
     pub(crate) fn list_proofs(&mut self, nodes: &[Arc<Node>]) -> Vec<Arc<Options>> {
         let build_proofs = |tip| {
-            let votes = find_acks(nodes, |ack| self.includes_tip(ack.tips[CHAIN.index()], tip));
+            let votes = find_acks(nodes, |ack| self.includes_tip(ack.get_tip(CHAIN), tip));
             self.build_once(Kind::Proof, tip, &votes, |liar, options| {
                 // B8: no vote supersedes the liar's.
-                let named = votes.iter().map(|ack| ack.statement.knowledge.get_incarnation(CHAIN));
+                let named =
+                    votes.iter().map(|ack| ack.statement.incarnations.get_incarnation(CHAIN));
                 let lies = sign_acks(nodes.len(), tip, vec![(CHAIN, named.max().unwrap())]);
                 liar.add_proofs(tip, &votes, &lies, options);
             })
@@ -184,8 +185,16 @@ impl Liar {
     fn sign_report(&self) -> Ack {
         let (mut tips, mut delivered) = (vec![Tip::default(); 4], Position::zeroed(4));
         (tips[CHAIN.index()], delivered[CHAIN]) = (self.branches[0].header.tip(), Height(1));
-        let progress = Progress { delivered, released: Position::zeroed(4) };
-        Ack::sign(CHAIN, 2, Knowledge::default(), tips, progress, &COMMITTEE, &create_key(CHAIN))
+        let progress = Progress::new(delivered, Position::zeroed(4));
+        Ack::sign(
+            CHAIN,
+            2,
+            IncarnationView::default(),
+            tips,
+            progress,
+            &COMMITTEE,
+            &create_key(CHAIN),
+        )
     }
 
     fn add_batches(&mut self, options: &mut Options) {
@@ -252,7 +261,7 @@ impl Options {
 }
 
 pub(crate) fn list_acked_tips(nodes: &[Arc<Node>]) -> BTreeSet<Tip> {
-    let tips = nodes.iter().flat_map(|node| &node.acks).map(|ack| ack.tips[CHAIN.index()]);
+    let tips = nodes.iter().flat_map(|node| &node.acks).map(|ack| ack.get_tip(CHAIN));
     tips.filter(|tip| tip.height > Height(0)).collect()
 }
 
@@ -281,12 +290,16 @@ pub(crate) fn sign_acks(
 ) -> Vec<Ack> {
     let counter = tip.height.0 + incarnations.iter().map(|(_, it)| it.round()).sum::<u64>();
     let sign_ack = |liar| {
-        let knowledge = Knowledge { incarnations: incarnations.clone(), ..Knowledge::default() };
-        let mut tips = vec![Tip::default(); COMMITTEE.size()];
-        tips[CHAIN.index()] = tip;
+        let mut tips = vec![TipEntry::default(); COMMITTEE.size()];
+        tips[CHAIN.index()].tip = tip;
+        for &(chain, incarnation) in &incarnations {
+            let TipEntry { tip, status } = &mut tips[chain.index()];
+            status.superseded_by = Some(incarnation).filter(|&it| it > tip.incarnation);
+        }
+        let incarnations = IncarnationView(incarnations.clone());
         let heights = Position::zeroed(COMMITTEE.size());
-        let progress = Progress { delivered: heights.clone(), released: heights };
-        Ack::sign(liar, counter, knowledge, tips, progress, &COMMITTEE, &create_key(liar))
+        let progress = Progress::new(heights.clone(), heights);
+        Ack::sign(liar, counter, incarnations, tips, progress, &COMMITTEE, &create_key(liar))
     };
     COMMITTEE.node_ids().skip(first_index).map(sign_ack).collect()
 }

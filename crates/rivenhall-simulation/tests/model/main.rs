@@ -230,11 +230,11 @@ impl Model for Broadcast {
             properties.push(Property::<Self>::sometimes("a crashed node votes", |model, state| {
                 let node = &model.list_nodes(state)[0];
                 let ack = node.acks.last().unwrap();
-                let tip = ack.tips[CHAIN.index()];
+                let tip = ack.get_tip(CHAIN);
                 state.budget.crash_count == 0
                     && !node.replica.durable_state().is_recovering()
                     && node.unsynced.is_empty()
-                    && ack.statement.knowledge.is_vote(CHAIN, tip)
+                    && ack.get_entry(CHAIN).is_vote()
                     && model.list_certified(state).contains(&tip)
             }));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
-    Ack, Cursor, Knowledge, LogIndex, MaintenanceRequest, Progress, Query, ReleaseProof, Tip,
+    Ack, Cursor, IncarnationView, LogIndex, MaintenanceRequest, Progress, Query, ReleaseProof, Tip,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -33,9 +33,9 @@ impl HistoryStore {
     pub(crate) fn create_stable_request(&self) -> MaintenanceRequest {
         let (last_index, heights) = (self.state.last_index(), self.state.released_heights());
         let later_records = HISTORY.iter().flatten().skip(last_index.0 as usize);
-        let progress = Progress { delivered: heights.clone(), released: heights.clone() };
+        let progress = Progress::new(heights.clone(), heights.clone());
         let (tips, key) = (vec![Tip::default(); heights.chain_count()], create_key(NODE));
-        let ack = Ack::sign(NODE, 1, Knowledge::default(), tips, progress, &COMMITTEE, &key);
+        let ack = Ack::sign(NODE, 1, IncarnationView::default(), tips, progress, &COMMITTEE, &key);
         MaintenanceRequest {
             last_index,
             released: heights.clone(),

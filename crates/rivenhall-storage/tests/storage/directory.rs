@@ -79,7 +79,7 @@ fn set_format_version(file_system: &MemoryFileSystem, name: &str, version: u8) -
 
 /// The releases that read only version 1 then refuse the directory.
 #[test]
-fn directory_of_version_1_opens_and_gets_version_2() {
+fn directory_of_version_1_opens_and_gets_version_3() {
     let file_system = format_node(NODE);
     for name in ["identity", FIRST_SEGMENT] {
         set_format_version(&file_system, name, 1);
@@ -89,16 +89,16 @@ fn directory_of_version_1_opens_and_gets_version_2() {
         .commit_groups(usize::MAX)
         .unwrap();
     file_system.lose_power(|_| false);
-    assert_eq!(read_file(&file_system, "identity")[8], 2);
+    assert_eq!(read_file(&file_system, "identity")[8], 3);
     HistoryStore::open(file_system, SMALL_OPTIONS).unwrap().assert_complete();
 }
 
 #[test]
 fn newer_format_version_is_refused_and_not_overwritten() {
     let file_system = format_node(NODE);
-    let content = set_format_version(&file_system, "identity", 3);
+    let content = set_format_version(&file_system, "identity", 4);
     let result = open_node(&file_system, NODE, SMALL_OPTIONS);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 3, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 4, .. })));
     assert_eq!(read_file(&file_system, "identity"), content);
 }
 

@@ -10,9 +10,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{
     Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
-    History, Knowledge, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline, Position,
-    ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip, VerifiedBatch,
-    VerifiedCertificate,
+    History, IncarnationView, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline,
+    Position, ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip,
+    VerifiedBatch, VerifiedCertificate,
 };
 
 use crate::cluster::{SUBJECT, create_key};
@@ -306,9 +306,9 @@ fn certify_batch(batch: &VerifiedBatch) -> Arc<VerifiedCertificate> {
     tips[header.sender.index()] = header.tip();
     let sign_proof = |signer| {
         let heights = Position::zeroed(COMMITTEE.size());
-        let progress = Progress { released: heights.clone(), delivered: heights };
+        let progress = Progress::new(heights.clone(), heights);
         let key = create_key(signer);
-        Ack::sign(signer, 1, Knowledge::default(), tips.clone(), progress, &COMMITTEE, &key)
+        Ack::sign(signer, 1, IncarnationView::default(), tips.clone(), progress, &COMMITTEE, &key)
             .prove_tip(header.sender)
     };
     let acks = COMMITTEE.node_ids().take(COMMITTEE.quorum()).map(sign_proof).collect();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, Cursor, Hashed, Height, Holder, Member, NodeId, Position, Progress,
-    Settings, SnapshotOffer, Warning,
+    CommitId, Committee, Cursor, Height, Holder, Member, NodeId, Position, Progress, Settings,
+    SnapshotOffer, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
 
@@ -469,8 +469,8 @@ fn g5_release_proof_with_altered_heights_allows_no_skip() {
     assert!(!recover_from_restarted_peers(|_, offer| {
         offer.released.fill(Height(0));
         let heights = offer.released.values().map(|_| Height(1000)).collect::<Position>();
-        let progress = Progress { delivered: heights.clone(), released: heights };
-        offer.release_proof.as_mut().unwrap().progress = Hashed::new(progress);
+        let progress = Progress::new(heights.clone(), heights);
+        offer.release_proof.as_mut().unwrap().progress = progress.into();
     }));
 }
 

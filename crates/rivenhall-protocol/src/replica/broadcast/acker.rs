@@ -9,8 +9,9 @@ use crate::crypto::SigningKey;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::state::record::Record;
-use crate::types::ack::{Ack, Progress, VerifiedAck};
+use crate::types::ack::{Ack, VerifiedAck};
 use crate::types::output::Outgoing;
+use crate::types::progress::Progress;
 use crate::wire::PeerMessage;
 use crate::wire::feed::Lane;
 
@@ -57,8 +58,8 @@ impl Acker {
         );
         let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
         let newest = newest.filter(|ack| {
-            state.acked_tips().eq(ack.tips.iter().copied())
-                && ack.statement.knowledge == state.get_knowledge()
+            state.list_tip_entries().eq(ack.tips.iter())
+                && ack.statement.incarnations == state.get_incarnation_view()
         });
         let report =
             newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
@@ -84,11 +85,12 @@ fn sign_ack(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
-    let tips = state.acked_tips().collect();
-    let (counter, knowledge) = (state.ack_counter() + 1, state.get_knowledge());
+    let tips = state.list_tip_entries();
+    let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
     let delivered = state.delivered_heights().collect();
-    let progress = Progress { delivered, released: state.released_heights().clone() };
-    let ack = Ack::sign(state.node(), counter, knowledge, tips, progress, state.committee(), key);
+    let progress = Progress::new(delivered, state.released_heights().clone());
+    let ack =
+        Ack::sign(state.node(), counter, incarnations, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
     tally.insert_ack(Arc::clone(&ack), Some(index));

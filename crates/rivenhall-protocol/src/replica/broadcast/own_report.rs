@@ -23,7 +23,7 @@ impl OwnReport {
         match self {
             Self::Valid => true,
             Self::ValidBesideReplies(incarnation) => {
-                ack.statement.knowledge.get_incarnation(own_node) == incarnation
+                ack.statement.incarnations.get_incarnation(own_node) == incarnation
             }
             Self::Invalid => false,
         }

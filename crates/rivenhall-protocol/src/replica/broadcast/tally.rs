@@ -173,7 +173,7 @@ impl Tally {
     /// B2: whether the newest acks of `f+1` nodes name the stored batch of `header` or a descendant.
     pub(crate) fn has_honest_ack(&self, chain: &Chain, header: &Header) -> bool {
         let newest = self.queues.iter().filter_map(VecDeque::back);
-        let tips = newest.map(|queued| queued.ack.tips[header.sender.index()]);
+        let tips = newest.map(|queued| queued.ack.get_tip(header.sender));
         tips.filter(|&tip| tip.height >= header.height && chain.is_pending(tip)).count()
             > self.max_faulty
     }
@@ -217,7 +217,7 @@ impl Tally {
         }
         // A loop of its own, so that the cache misses on the claims overlap.
         for ((claim, support), tip) in
-            self.acked_heights.iter_column(signer).zip(&mut self.supports).zip(&ack.tips)
+            self.acked_heights.iter_column(signer).zip(&mut self.supports).zip(ack.tips.iter_tips())
         {
             let old_height = std::mem::replace(claim, tip.height);
             support.signer_count += usize::from(tip.height > support.floor);
@@ -225,9 +225,9 @@ impl Tally {
         }
         let mut unstored_tips = Vec::new();
         let report_counts = &mut self.report_counts[signer.index()];
-        let chains = self.voters.iter_mut().zip(&self.supports).zip(&ack.tips).zip(0..);
-        for (((voters, support), tip), chain) in chains {
-            let is_vote = ack.statement.knowledge.is_vote(NodeId(chain), *tip);
+        let chains = self.voters.iter_mut().zip(&self.supports).zip(ack.tips.iter()).zip(0..);
+        for (((voters, support), entry), chain) in chains {
+            let (tip, is_vote) = (&entry.tip, entry.is_vote());
             let is_stored = voters.set_vote(signer, is_vote.then_some(tip));
             let report_count = &mut report_counts[usize::from(chain)];
             *report_count = if is_vote { 0 } else { report_count.saturating_add(1) };
@@ -422,7 +422,7 @@ impl Tally {
             return 0;
         }
         let queue = &self.queues[signer.index()];
-        let get_height = |index: usize| queue[index].ack.tips[chain.index()].height;
+        let get_height = |index: usize| queue[index].ack.get_tip(chain).height;
         let oldest_height = get_height(0);
         if oldest_height > stored_height {
             return queue.len();
@@ -452,11 +452,11 @@ impl Tally {
         let report_count = usize::from(self.report_counts[signer.index()][sender.index()]);
         (self.queues[signer.index()].iter().rev().enumerate())
             .skip(report_count.max(skipped_count))
-            .map(|(newer_count, it)| (newer_count as u16, it, it.ack.tips[sender.index()]))
+            .map(|(newer_count, it)| (newer_count as u16, it, it.ack.get_tip(sender)))
             .take_while(|(_, _, tip)| tip.height > chain.certified_height())
             .find_map(|(newer_count, queued, tip)| {
                 let is_vote = chain.is_pending(tip)
-                    && queued.ack.statement.knowledge.is_vote(sender, tip)
+                    && queued.ack.get_entry(sender).is_vote()
                     && queued.is_current(excluded, state);
                 let (incarnation, height) = tip.slot();
                 is_vote.then_some(Vote { incarnation, height, signer, newer_count })

@@ -248,7 +248,7 @@ impl GapFetcher {
         let Some(ack) = is_checked.then(|| view.tally.get_newest_ack(peer)).flatten() else {
             return false;
         };
-        let tip = ack.tips[self.chain.index()];
+        let tip = ack.get_tip(self.chain);
         match chain.get_pending(height) {
             Some(batch) => !view.tally.is_tip_stored(peer, self.chain) && batch.header.tip() != tip,
             None => (chain.delivered_header().map(|header| header.tip()))

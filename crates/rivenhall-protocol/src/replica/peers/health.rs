@@ -117,7 +117,10 @@ impl OwnAcks {
     /// Whether a peer's `ack` lacks a batch that this node had acked at `time`.
     fn has_unacked_batch(&self, ack: &VerifiedAck, time: Duration) -> bool {
         self.find_ack(time).is_some_and(|own_ack| {
-            ack.tips.iter().zip(&own_ack.tips).any(|(tip, own_tip)| tip.height < own_tip.height)
+            ack.tips
+                .iter_tips()
+                .zip(own_ack.tips.iter_tips())
+                .any(|(tip, own_tip)| tip.height < own_tip.height)
         })
     }
 
@@ -129,7 +132,7 @@ impl OwnAcks {
         let (delivered, oldest) = (&own_ack.progress.delivered, &self.acks[0].1);
         let is_active =
             |&(chain, height): &(NodeId, Height)| oldest.progress.delivered[chain] < height;
-        let is_behind = |(chain, height): (NodeId, Height)| ack.tips[chain.index()].height < height;
+        let is_behind = |(chain, height): (NodeId, Height)| ack.get_tip(chain).height < height;
         let mut active_chains = delivered.entries().filter(is_active).peekable();
         (active_chains.peek().is_some() && active_chains.all(is_behind))
             || delivered.entries().filter(|&it| is_behind(it)).count() > self.max_faulty

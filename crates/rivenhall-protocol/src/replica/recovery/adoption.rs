@@ -11,21 +11,21 @@ use std::time::Duration;
 use super::QUERY_INTERVAL;
 use super::coverage::{Report, is_reply};
 use super::exchange::{Exchange, send_message};
-use crate::crypto::signed::{Hashed, Signed};
-use crate::crypto::{Digest, SigningKey};
+use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake;
 use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
-use crate::types::ack::{AckStatement, Progress, ReleaseProof, VerifiedAck};
+use crate::types::ack::{Ack, ReleaseProof, VerifiedAck};
 use crate::types::batch::VerifiedBatch;
 use crate::types::header::{HeaderFields, Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::{Announcement, SignedAnnouncement};
 use crate::types::opening::Opening;
 use crate::types::output::{Outgoing, Output};
+use crate::types::progress::Progress;
 use crate::wire::PeerMessage;
 use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
@@ -196,18 +196,11 @@ fn send_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
 /// G1: peers that are full because of this node could not deliver the tips that it has no space to
 /// cover. The statement has the counter before the first ack and no tip, so it is no vote or report.
 fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
-    let progress =
-        Progress { delivered: state.get_position(), released: state.released_heights().clone() };
-    let (progress, committee) = (Hashed::new(progress), state.committee());
-    let statement = AckStatement {
-        epoch: committee.epoch(),
-        signer: state.node(),
-        counter: 0,
-        knowledge: state.get_knowledge(),
-        tips_root: Digest::default(),
-        progress_digest: progress.digest(),
-    };
-    let proof = ReleaseProof { statement: Signed::new(statement, committee, key), progress };
+    let progress = Progress::new(state.get_position(), state.released_heights().clone());
+    let (incarnations, tips) = (state.get_incarnation_view(), std::iter::empty::<Tip>());
+    let Ack { statement, progress, .. } =
+        Ack::sign(state.node(), 0, incarnations, tips, progress, state.committee(), key);
+    let proof = ReleaseProof { statement, progress };
     let message = PeerMessage::Recovery(RecoveryMessage::Release(Arc::new(proof)));
     outbox.push_output(Output::Broadcast(Outgoing::Message(message)));
 }

@@ -59,7 +59,7 @@ impl Closure {
     /// Replaces the uncertified batches with those of the next peer whose report they do not cover.
     fn fetch_other_branch(&mut self, tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
         let chain = state.node();
-        let reports = list_replies(tally, state).map(|ack| (ack.signer(), ack.tips[chain.index()]));
+        let reports = list_replies(tally, state).map(|ack| (ack.signer(), ack.get_tip(chain)));
         let uncovered = Vec::from_iter(
             reports.filter(|&(peer, tip)| peer != chain && !state.own_chain().covers(tip)),
         );

@@ -11,6 +11,7 @@ use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::ack::VerifiedAck;
+use crate::types::ack_tips::TipStatus;
 use crate::types::counters::Counter;
 use crate::types::header::{Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
@@ -45,11 +46,11 @@ impl Report {
     /// Whether the peer's `newest` reply must replace this one. An opening needs a signed tip of
     /// this node's chain, so no ancestor can stand in for that.
     pub(super) fn is_outdated(&self, newest: &VerifiedAck, state: &DurableState) -> bool {
-        let own_index = state.node().index();
+        let node = state.node();
         !is_reply(&self.ack, state)
             || self.ack.statement.version().0 != newest.statement.version().0
-            || (self.ack.tips[own_index] != newest.tips[own_index]
-                && !self.is_chain_covered(state.node(), state))
+            || (self.ack.get_entry(node) != newest.get_entry(node)
+                && !self.is_chain_covered(node, state))
     }
 
     /// Returns whether the report counts towards the end of the recovery.
@@ -73,14 +74,15 @@ impl Report {
 
     fn is_chain_covered(&self, sender: NodeId, state: &DurableState) -> bool {
         let chain = state.get_chain(sender);
-        let tips = [self.ack.tips[sender.index()], self.get_ancestor(sender).tip];
+        let tips = [self.ack.get_tip(sender), self.get_ancestor(sender).tip];
         chain.evidence.is_some()
-            || (self.ack.statement.knowledge.is_reported(sender)
+            || (self.ack.get_entry(sender).is_reported()
+                && (sender != state.node() || is_opening_report(&self.ack, state))
                 && tips.into_iter().any(|tip| chain.covers(tip)))
     }
 
     fn get_ancestor(&self, chain: NodeId) -> Ancestor {
-        let tip = self.ack.tips[chain.index()];
+        let tip = self.ack.get_tip(chain);
         self.ancestors.get(&chain).copied().unwrap_or(Ancestor { max_slot: tip.slot(), tip })
     }
 
@@ -134,7 +136,13 @@ impl Report {
 
 /// S3: whether the signer had recorded this node's incarnation.
 pub(super) fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
-    ack.statement.knowledge.get_incarnation(state.node()) == state.get_incarnation(state.node())
+    ack.statement.incarnations.get_incarnation(state.node()) == state.get_incarnation(state.node())
+}
+
+/// S5: whether the tip of this node's chain has the status that an opening requires.
+fn is_opening_report(ack: &VerifiedAck, state: &DurableState) -> bool {
+    let node = state.node();
+    ack.get_entry(node).status == TipStatus::new_superseded(state.get_incarnation(node))
 }
 
 /// S5: the newest acks, this node's included, that an opening of its incarnation may carry.
@@ -144,9 +152,7 @@ pub(super) fn list_replies<'a>(
 ) -> impl Iterator<Item = &'a Arc<VerifiedAck>> {
     let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
     acks.filter(|ack| {
-        is_reply(ack, state)
-            && state.is_current(&ack.statement)
-            && ack.statement.knowledge.is_reported(state.node())
+        is_reply(ack, state) && state.is_current(&ack.statement) && is_opening_report(ack, state)
     })
 }
 
@@ -156,8 +162,7 @@ pub(super) fn find_covered_quorum(
     state: &DurableState,
 ) -> Option<(SignedAnnouncement, Vec<Arc<VerifiedAck>>)> {
     let (node, quorum) = (state.node(), state.committee().quorum());
-    let acks =
-        list_replies(tally, state).filter(|it| state.own_chain().covers(it.tips[node.index()]));
+    let acks = list_replies(tally, state).filter(|it| state.own_chain().covers(it.get_tip(node)));
     let acks = Vec::from_iter(acks.take(quorum).cloned());
     let announcement = state.announcements().find(|it| it.node == node)?;
     (acks.len() == quorum).then(|| (announcement.clone(), acks))
@@ -166,6 +171,6 @@ pub(super) fn find_covered_quorum(
 /// This node's answer, if its acked branch still includes every vote that the queried ack did.
 pub(super) fn answer_query(query: AncestorQuery, state: &DurableState) -> Option<Tip> {
     let is_intact = query.ack_version.0 == state.get_incarnation(state.node())
-        && state.get_knowledge().is_reported(query.chain);
+        && state.get_tip_entry(query.chain).is_reported();
     state.get_chain(query.chain).find_acked_ancestor(query.max_slot).filter(|_| is_intact)
 }

@@ -79,14 +79,14 @@ impl Exchange {
 
 /// Whether `ack` refers to an announcement, evidence or an opening batch that this node lacks.
 pub(super) fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
-    let knowledge = &ack.statement.knowledge;
     let lacks_opening = |chain: NodeId| {
         let stored = Tip::from_header(state.get_chain(chain).stored_header());
-        ack.tips[chain.index()].incarnation > stored.incarnation
+        ack.get_tip(chain).incarnation > stored.incarnation
     };
-    !state.knows_incarnations(knowledge)
-        || knowledge.forked_chains.iter().any(|&chain| state.get_chain(chain).evidence.is_none())
-        || knowledge.incarnations.iter().any(|&(chain, _)| lacks_opening(chain))
+    let mut incarnations = ack.statement.incarnations.0.iter();
+    incarnations.any(|&(node, named)| named > state.get_incarnation(node) || lacks_opening(node))
+        || (ack.tips.iter_reports())
+            .any(|(chain, status)| status.is_forked && state.get_chain(chain).evidence.is_none())
 }
 
 pub(super) fn send_response(

@@ -27,15 +27,16 @@ use super::outbox::Outbox;
 use super::peers::Peers;
 use super::retention::shares::follow_settling_peer;
 use crate::crypto::SigningKey;
-use crate::crypto::signed::{Hashed, Signed};
+use crate::crypto::signed::Signed;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
-use crate::types::ack::{Ack, AckStatement, Progress, ReleaseProof};
+use crate::types::ack::{Ack, AckStatement, ReleaseProof};
 use crate::types::batch::VerifiedBatch;
 use crate::types::header::{Header, Tip};
 use crate::types::ids::NodeId;
 use crate::types::incarnation::SignedAnnouncement;
 use crate::types::output::{Outgoing, Output, Phase};
+use crate::types::progress::Progress;
 use crate::wire::PeerMessage;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
@@ -357,7 +358,7 @@ impl Recovery {
         &'a self,
         peer: NodeId,
         tally: &'a Tally,
-    ) -> Option<(&'a Signed<AckStatement>, &'a Hashed<Progress>)> {
+    ) -> Option<(&'a Signed<AckStatement>, &'a Arc<Progress>)> {
         let ack = tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
         let proof = self.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
         ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())

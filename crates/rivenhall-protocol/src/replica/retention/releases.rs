@@ -1,15 +1,17 @@
 //! G1: what each peer has released, and so what is stable.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::crypto::signed::{Hashed, Signed};
+use crate::crypto::signed::Signed;
 use crate::replica::broadcast::tally::{Tally, select_height};
 use crate::replica::recovery::Recovery;
 use crate::state::DurableState;
-use crate::types::ack::{AckStatement, Progress, ReleaseProof};
+use crate::types::ack::{AckStatement, ReleaseProof};
 use crate::types::chain_vector::Position;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::MaintenanceReport;
+use crate::types::progress::Progress;
 use crate::types::range::compute_correction_quorum;
 
 /// What maintenance needs of the peers' progress. Its steps can be far more frequent than the scans
@@ -82,7 +84,7 @@ impl Releases<'_> {
     pub(super) fn find_peer_release(
         &self,
         peer: NodeId,
-    ) -> Option<(&Signed<AckStatement>, &Hashed<Progress>)> {
+    ) -> Option<(&Signed<AckStatement>, &Arc<Progress>)> {
         let MaintenanceReport { stable, peer_releases, .. } = self.report;
         let known = peer_releases.get(peer.index()).map_or(Position::ZERO, |it| &it.heights);
         let required = known.intersection(stable);

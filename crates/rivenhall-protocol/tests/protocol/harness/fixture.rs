@@ -113,11 +113,11 @@ impl Fixture {
             tips
         };
         let delivered: Position = list_tips(delivered).iter().map(|tip| tip.height).collect();
-        let progress = Progress { released: delivered.clone(), delivered };
+        let progress = Progress::new(delivered.clone(), delivered);
         Ack::sign(
             NodeId(signer),
             counter,
-            Knowledge::default(),
+            IncarnationView::default(),
             list_tips(acked),
             progress,
             &self.committee,
@@ -139,14 +139,25 @@ impl Fixture {
     }
 
     /// Signs `statement` again after `edit`.
-    pub(crate) fn edit_knowledge(
+    pub(crate) fn edit_incarnations(
         &self,
         statement: &mut Signed<AckStatement>,
-        edit: impl FnOnce(&mut Knowledge),
+        edit: impl FnOnce(&mut Vec<(NodeId, Incarnation)>),
     ) {
         let mut edited = AckStatement::clone(statement);
-        edit(&mut edited.knowledge);
+        edit(&mut edited.incarnations.0);
         *statement = Signed::new(edited, &self.committee, &create_key(statement.signer.0));
+    }
+
+    /// Signs `ack` again, with `status` for `chain`. The statement also names its incarnation.
+    pub(crate) fn set_status(&self, ack: Ack, chain: NodeId, status: TipStatus) -> Ack {
+        let mut entries = Vec::from_iter(ack.tips.iter());
+        entries[chain.index()].status = status;
+        let AckStatement { signer, counter, mut incarnations, .. } =
+            AckStatement::clone(&ack.statement);
+        incarnations.0.extend(status.superseded_by.map(|incarnation| (chain, incarnation)));
+        let (progress, key) = (Progress::clone(&ack.progress), create_key(signer.0));
+        Ack::sign(signer, counter, incarnations, entries, progress, &self.committee, &key)
     }
 
     pub(crate) fn sign_announcement(&self, node: u16, incarnation: u64) -> SignedAnnouncement {
@@ -164,13 +175,9 @@ impl Fixture {
     ) -> Opening {
         let sender = parent.header.sender;
         let signers = (0..).filter(|&signer| signer != sender.0);
-        let acks = signers.zip(reported).map(|(signer, batch)| {
-            let mut proof = self.sign_proof(signer, batch);
-            self.edit_knowledge(&mut proof.statement, |knowledge| {
-                knowledge.incarnations = vec![(sender, Incarnation(incarnation))];
-            });
-            proof
-        });
+        let status = TipStatus::new_superseded(Incarnation(incarnation));
+        let acks =
+            signers.zip(reported).map(|(signer, batch)| self.sign_report(signer, batch, status));
         Opening {
             announcement: self.sign_announcement(sender.0, incarnation),
             parent_incarnation: parent.header.incarnation,
@@ -190,6 +197,11 @@ impl Fixture {
 
     pub(crate) fn sign_proof(&self, signer: u16, batch: &Batch) -> AckProof {
         self.sign_ack(signer, 1, &[batch], &[]).prove_tip(batch.header.sender)
+    }
+
+    pub(crate) fn sign_report(&self, signer: u16, batch: &Batch, status: TipStatus) -> AckProof {
+        let chain = batch.header.sender;
+        self.set_status(self.sign_ack(signer, 1, &[batch], &[]), chain, status).prove_tip(chain)
     }
 }
 

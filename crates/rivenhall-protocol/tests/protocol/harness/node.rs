@@ -278,16 +278,16 @@ impl Node {
         let header = &batch.header;
         let mut delivered = self.replica.durable_state().get_position();
         delivered[header.sender] = header.height;
-        let progress = Progress { released: Position::zeroed(delivered.chain_count()), delivered };
+        let progress = Progress::new(delivered, Position::zeroed(self.fixture.committee.size()));
         for signer in signers {
-            let (counter, knowledge) = (header.height.0, Knowledge::default());
+            let (counter, incarnations) = (header.height.0, IncarnationView::default());
             let tips = self.fixture.sign_ack(signer, counter, &[batch], &[]).tips;
             let (committee, key) = (&self.fixture.committee, create_key(signer));
             let ack = Ack::sign(
                 NodeId(signer),
                 counter,
-                knowledge,
-                tips,
+                incarnations,
+                tips.iter(),
                 progress.clone(),
                 committee,
                 &key,
@@ -361,7 +361,7 @@ impl Node {
 
     /// The tip of `chain` in the last ack that has left the node.
     pub(crate) fn get_acked_tip(&self, chain: usize) -> Tip {
-        self.list_sent_acks().last().map_or(Tip::default(), |ack| ack.tips[chain])
+        self.list_sent_acks().last().map_or(Tip::default(), |ack| ack.get_tip(NodeId(chain as u16)))
     }
 
     /// The batches sent to `recipient` alone, or with `None` the broadcast ones.

@@ -1,0 +1,73 @@
+//! The part of an ack that no certificate shows: what its signer has delivered and released, and
+//! the signer's status.
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::crypto::signed::MAX_HASHED_BYTES;
+use crate::crypto::{Digest, Domain};
+use crate::membership::committee::Committee;
+use crate::types::chain_vector::Position;
+use crate::types::error::{PeerFault, ensure};
+use crate::wire::codec::{self, byte_string};
+
+/// The signer's claims other than heights. It is hashed apart from those, so a proof of it needs no
+/// vector.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerStatus {}
+
+/// The vectors have one height per chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub delivered: Position,
+    /// What the signer will never fetch from a peer again.
+    pub released: Position,
+    pub status: SignerStatus,
+}
+
+impl Progress {
+    pub fn new(delivered: Position, released: Position) -> Self {
+        Self { delivered, released, status: SignerStatus::default() }
+    }
+
+    /// Depends only on the values, so a connection may encode them relative to the ack's tips.
+    pub fn compute_digest(&self) -> Digest {
+        let (delivered, released) = (self.delivered.as_slice(), self.released.as_slice());
+        let mut bytes = Vec::new();
+        codec::pack_integers(delivered.iter().map(|height| height.0), &mut bytes);
+        let gaps = delivered.iter().zip(released).map(|(high, low)| high.0.wrapping_sub(low.0));
+        codec::pack_integers(gaps, &mut bytes);
+        let heights_digest = Domain::PROGRESS_HEIGHTS.hash(&bytes);
+        Domain::PROGRESS_STATUS.hash_parts(&[&heights_digest.0, &codec::encode(&self.status)])
+    }
+
+    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+        let is_complete =
+            [self.delivered.chain_count(), self.released.chain_count()] == [committee.size(); 2];
+        ensure(is_complete, PeerFault::Ack("expected one entry per node"))
+    }
+}
+
+/// A byte string. That of an earlier release ends before the status.
+impl Serialize for Progress {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { delivered, released, status } = self;
+        byte_string::serialize(&codec::encode(&(delivered, released, status)), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Progress {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = byte_string::deserialize(deserializer)?;
+        if bytes.len() > MAX_HASHED_BYTES {
+            return Err(D::Error::invalid_length(bytes.len(), &"the progress of an ack"));
+        }
+        let ((delivered, released), status) =
+            postcard::take_from_bytes(&bytes).map_err(D::Error::custom)?;
+        let status = match status {
+            [] => SignerStatus::default(),
+            bytes => codec::decode(bytes).map_err(D::Error::custom)?,
+        };
+        Ok(Self { delivered, released, status })
+    }
+}
