@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use futures::future::Either;
 use futures::{StreamExt, TryStreamExt};
 use h2::server::SendResponse;
 use h2::{Reason, SendStream};
@@ -182,36 +183,62 @@ impl ResponseSender {
     }
 
     pub(super) async fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
-        let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+        let slot = self.acquire_slot().await;
         let acquisition = self.get_share().active_bytes.acquire(size_bytes);
         Reservation { slot, active_bytes: self.task.prioritize(acquisition).await }
     }
 
+    async fn acquire_slot(&self) -> OwnedSemaphorePermit {
+        self.slots.clone().acquire_owned().await.expect("it is never closed")
+    }
+
     pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {
-        let mut frame = create_frame(message.encoded_len());
-        message.encode(&mut frame).expect("a Vec accepts any write");
-        self.send_frame(reservation, frame.into());
+        self.send_frame(reservation, encode_frame(message));
     }
 
     /// While it waits for a reservation, `message` must be small or be covered by a read's permit.
     pub(super) async fn reserve_and_send(&self, message: &impl Message) {
-        self.send_message(self.reserve_bytes(message.encoded_len()).await, message);
+        self.reserve_and_send_frame(encode_frame(message)).await;
+    }
+
+    /// A small `frame` does not wait behind the client's large responses.
+    pub(super) async fn reserve_and_send_frame(&self, frame: Bytes) {
+        self.wait_for_slot().await;
+        match self.try_charge_small_frame(&frame) {
+            Some(charge) => {
+                self.write_frame(frame, self.acquire_slot().await, Either::Left(charge))
+            }
+            None => self.send_frame(self.reserve_bytes(frame.len()).await, frame),
+        }
     }
 
     pub(super) fn send_frame(&self, reservation: Reservation, frame: Bytes) {
         let Reservation { slot, mut active_bytes } = reservation;
+        if let Some(charge) = self.try_charge_small_frame(&frame) {
+            return self.write_frame(frame, slot, Either::Left(charge));
+        }
         active_bytes.shrink_to(frame.len());
-        self.task.add_credit(frame.len());
+        let (done_sender, done) = oneshot::channel();
+        let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
+        self.write_frame(frame, slot, Either::Right(done_sender));
+    }
+
+    fn try_charge_small_frame(&self, frame: &Bytes) -> Option<Charge> {
         let is_small = frame.len() <= MAX_UNTRACKED_BYTES;
-        let _charge = is_small.then(|| self.client.stalled_bytes.try_charge(frame.len())).flatten();
-        let _done = _charge.is_none().then(|| {
-            let (done_sender, done) = oneshot::channel();
-            let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
-            done_sender
-        });
-        let buffer = WriteBuffer { frame, _slot: slot, _charge, _done };
+        is_small.then(|| self.client.stalled_bytes.try_charge(frame.len())).flatten()
+    }
+
+    fn write_frame(&self, frame: Bytes, _slot: OwnedSemaphorePermit, _quota: FrameQuota) {
+        self.task.add_credit(frame.len());
+        let buffer = WriteBuffer { frame, _slot, _quota };
         let _ = self.stream.lock().send_data(Bytes::from_owner(buffer), false);
     }
+}
+
+fn encode_frame(message: &impl Message) -> Bytes {
+    let mut frame = create_frame(message.encoded_len());
+    message.encode(&mut frame).expect("a Vec accepts any write");
+    frame.into()
 }
 
 /// Returns the prefix of a message of `size_bytes`, with the capacity for that message.
@@ -226,9 +253,11 @@ pub(super) fn create_frame(size_bytes: usize) -> Vec<u8> {
 struct WriteBuffer {
     frame: Bytes,
     _slot: OwnedSemaphorePermit,
-    _charge: Option<Charge>,
-    _done: Option<oneshot::Sender<()>>,
+    _quota: FrameQuota,
 }
+
+/// A small frame's own charge, or the signal that ends a larger one's [`Write`].
+type FrameQuota = Either<Charge, oneshot::Sender<()>>;
 
 impl AsRef<[u8]> for WriteBuffer {
     fn as_ref(&self) -> &[u8] {

@@ -17,7 +17,7 @@ use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
-use super::filter_budget::FilterBudget;
+use super::filter_budget::FilterTurn;
 use super::lag_probe::LagProbe;
 use super::reads::{limit_read_time, read_filtered, start_read_timer};
 use super::responses::ResponseSender;
@@ -197,25 +197,8 @@ impl SubscribeStream {
             self.subscription =
                 self.service.store.subscribe_cached(self.cursor.clone(), self.until.as_ref());
         }
-        if let Some(subscription) = &mut self.subscription {
-            let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
-            let budget = has_filter.then_some(&responses.client.filter_budget);
-            let availability = OptionFuture::from(budget.map(FilterBudget::wait_until_available));
-            responses.task.prioritize(availability).await;
-            let started_at = Instant::now();
-            let max_body_bytes =
-                if has_filter { TARGET_RESPONSE_BYTES } else { LIVE_RESPONSE_BYTES };
-            let mut builder = ResponseBuilder::new(&self.view, max_bytes, max_body_bytes);
-            match &self.registration {
-                Some(registration) => registration.append_matches(subscription, &mut builder),
-                None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
-            }
-            budget.inspect(|budget| budget.charge_time(started_at));
-            if !builder.is_empty() {
-                self.cursor.merge(subscription.cursor());
-                responses.send_frame(reservation, builder.encode_frame(&response).into());
-                return Ok(());
-            }
+        if self.send_cached_batches(&response, responses, max_bytes).await {
+            return Ok(());
         }
         let (cursor, mut opened) = (self.cursor.clone(), self.subscription.take());
         let (view, until) = (self.view.clone(), self.until.clone());
@@ -247,8 +230,43 @@ impl SubscribeStream {
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
         self.was_read_slow = was_slow;
-        responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
+        responses.reserve_and_send_frame(frame.into()).await;
         Ok(())
+    }
+
+    /// Returns false if the next batch is not in memory.
+    async fn send_cached_batches(
+        &mut self,
+        response: &SubscribeResponse,
+        responses: &ResponseSender,
+        max_bytes: usize,
+    ) -> bool {
+        let Some(subscription) = &mut self.subscription else { return false };
+        // Either the reservation or the turn bounds the memory of the responses being built.
+        let (reservation, mut turn, max_body_bytes) = if self.view.patterns.is_empty() {
+            let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
+            (Some(reservation), None, LIVE_RESPONSE_BYTES)
+        } else {
+            responses.wait_for_slot().await;
+            let turn = responses.task.prioritize(responses.client.filter_budget.acquire_turn());
+            (None, Some(turn.await), TARGET_RESPONSE_BYTES)
+        };
+        let mut builder = ResponseBuilder::new(&self.view, max_bytes, max_body_bytes);
+        match &self.registration {
+            Some(registration) => registration.append_matches(subscription, &mut builder),
+            None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
+        }
+        turn.iter_mut().for_each(FilterTurn::charge_time);
+        if builder.is_empty() {
+            return false;
+        }
+        self.cursor.merge(subscription.cursor());
+        let frame = builder.encode_frame(response).into();
+        match reservation {
+            Some(reservation) => responses.send_frame(reservation, frame),
+            None => responses.reserve_and_send_frame(frame).await,
+        }
+        true
     }
 
     /// G4: a full node reaches the cursor only after its consumer has committed what the node has
@@ -276,7 +294,7 @@ impl SubscribeStream {
         let (result, _permit) = read_filtered(&self.service, responses, has_filter, read).await?;
         let Some((cursor, frame)) = result else { return Ok(false) };
         self.cursor.merge(&cursor);
-        responses.send_frame(responses.reserve_bytes(frame.len()).await, frame.into());
+        responses.reserve_and_send_frame(frame.into()).await;
         Ok(true)
     }
 }

@@ -1,9 +1,12 @@
 //! Live subscriptions with a filter: what they are shown, and how many responses that takes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use futures::future::join_all;
 use rivenhall_api::proto::PublishRequest;
+use tokio::task::JoinSet;
 
 use crate::cluster::start_quorum;
 use crate::streams::{SubscribeCall, create_id, create_request, list_numbers, publish_all};
@@ -15,6 +18,11 @@ fn create_orders(first_number: u64) -> PublishRequest {
         message.subject = format!("orders.{number}.{}", number % 5);
     }
     request
+}
+
+/// They match nothing, and exceed a client's limits in the node's index of patterns.
+fn create_unindexed_patterns() -> Vec<String> {
+    (0..255).map(|it| "*.".repeat(it % 100) + "none").collect()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -139,7 +147,7 @@ async fn patterns_of_one_client_block_no_other_client() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn filter_that_is_too_large_for_the_index_shows_every_match() {
     let (_cluster, client) = start_quorum().await;
-    let mut patterns = Vec::from_iter((0..255).map(|it| "*.".repeat(it % 100) + "none"));
+    let mut patterns = create_unindexed_patterns();
     patterns.push("orders.*.0".into());
     let patterns = Vec::from_iter(patterns.iter().map(String::as_str));
     let mut subscription = SubscribeCall::open(&client, &[], &patterns).await.unwrap();
@@ -148,4 +156,36 @@ async fn filter_that_is_too_large_for_the_index_shows_every_match() {
         .await;
     let numbers = list_numbers(&subscription.read_until(&[create_id(0, 3000)]).await);
     assert_eq!(numbers, Vec::from_iter((5..=3000).step_by(5)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn filters_that_exceed_their_budget_delay_no_full_subscription_of_their_client() {
+    const FILTER_COUNT: usize = 40;
+    const BATCH_COUNT: u64 = 30;
+    let (_cluster, client) = start_quorum().await;
+    // Each batch takes one response of the full subscription, and several of each filtered one.
+    for last_number in (1..=BATCH_COUNT).map(|it| it * 200) {
+        let mut request = create_request("orders", last_number - 199..=last_number);
+        for message in &mut request.messages {
+            (message.subject, message.payload) = ("s".repeat(250), vec![0; 1000].into());
+        }
+        publish_all(&client, [request]).await;
+    }
+    let patterns = create_unindexed_patterns();
+    let patterns = Vec::from_iter(patterns.iter().map(String::as_str));
+    let (response_count, mut readers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for _ in 0..FILTER_COUNT {
+        let mut call = SubscribeCall::open(&client, &[], &patterns).await.unwrap();
+        let response_count = response_count.clone();
+        readers.spawn(async move {
+            while call.read_response().await.is_ok() {
+                response_count.fetch_add(1, Relaxed);
+            }
+        });
+    }
+    let mut subscription = SubscribeCall::open(&client, &[], &[]).await.unwrap();
+    response_count.store(0, Relaxed);
+    subscription.read_until(&[create_id(0, BATCH_COUNT * 200)]).await;
+    let responses_per_filter = response_count.load(Relaxed) / FILTER_COUNT;
+    assert!(responses_per_filter < BATCH_COUNT as usize / 3, "{responses_per_filter}");
 }
