@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rivenhall_protocol::{Committee, NodeId};
 use rustls::{CertificateError, ClientConfig};
 use tokio::io::AsyncBufReadExt;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpStream, UnixStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::metadata::AsciiMetadataValue;
@@ -22,6 +22,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
+use crate::cleartext::{CLEARTEXT_PROTOCOL, ClientStream, request_cleartext};
 use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
 use crate::monitored_channel::MonitoredChannel;
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
@@ -172,7 +173,7 @@ impl Connector {
         let arguments = (self.clone(), endpoint.clone(), monitor.clone());
         let connector = tower::service_fn(move |_| {
             let (connector, endpoint, monitor) = arguments.clone();
-            open_tls_stream(connector, endpoint, monitor)
+            open_stream(connector, endpoint, monitor)
         });
         // tonic would add its own TLS layer to an https endpoint, so only the origin has that scheme.
         let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
@@ -320,23 +321,37 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileErr
     Ok(Arc::new(config).into())
 }
 
-async fn open_tls_stream(
+async fn open_stream(
     connector: Connector,
     endpoint: NodeEndpoint,
     monitor: InputMonitor,
-) -> io::Result<TokioIo<TlsStream<ReadAheadSocket>>> {
+) -> io::Result<TokioIo<Box<dyn ClientStream>>> {
     let handshake = async {
+        let tls = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
+        if let Some(path) = endpoint.get_socket_path() {
+            let mut socket = connect_path(&tls, endpoint.node, path).await?;
+            socket.start_silence_timer(monitor);
+            return Ok(TokioIo::new(Box::new(socket) as Box<dyn ClientStream>));
+        }
         let addresses = lookup_host(&endpoint.address).await?.collect();
-        let connector = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
-        let connect = |address| connect_address(&connector, endpoint.node, address);
+        let connect = |address| connect_address(&tls, endpoint.node, address);
         let mut stream = race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await?;
-        stream.get_mut().0.set_monitor(monitor);
-        stream.get_mut().0.start_silence_timer();
-        Ok(TokioIo::new(stream))
+        stream.get_mut().0.start_silence_timer(monitor);
+        Ok(TokioIo::new(Box::new(stream) as _))
     };
     tokio::time::timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
         Err(io::Error::other(format!("the handshake timed out after {CONNECT_TIMEOUT:?}")))
     })
+}
+
+async fn connect_path(
+    connector: &TlsConnector,
+    node: NodeId,
+    path: &Path,
+) -> io::Result<ReadAheadSocket<UnixStream>> {
+    let socket = ReadAheadSocket::new(UnixStream::connect(path).await?);
+    let connector = connector.with_alpn(vec![CLEARTEXT_PROTOCOL.to_vec()]);
+    request_cleartext(connector.connect(tls::get_node_server_name(node), socket).await?).await
 }
 
 async fn connect_address(

@@ -2,6 +2,7 @@
 
 mod activity;
 mod address;
+mod cleartext;
 mod codec;
 mod committee_file;
 mod connector;
@@ -17,7 +18,8 @@ pub mod tls;
 mod transport;
 
 pub use activity::get_send_queue_bytes;
-pub use address::{InvalidAddress, validate_address};
+pub use address::{InvalidAddress, validate_address, validate_socket_path};
+pub use cleartext::{CLEARTEXT_PROTOCOL, ClientStream, accept_cleartext};
 pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
 pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
@@ -27,7 +29,7 @@ pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use input_monitor::{InputMonitor, InputSample};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
-pub use socket::ReadAheadSocket;
+pub use socket::{ReadAheadSocket, StreamSocket};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,

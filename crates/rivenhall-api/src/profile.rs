@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 use rivenhall_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::address::validate_address;
+use crate::address::{validate_address, validate_socket_path};
 use crate::committee_file::find_duplicate;
 use crate::file::{FileError, load_toml, resolve_path, save_toml};
+
+/// As in the target names of gRPC libraries.
+const SOCKET_SCHEME: &str = "unix:";
 
 /// The contents of `client.toml`. In the file, paths are relative to its directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +31,18 @@ pub struct Profile {
 #[serde(deny_unknown_fields)]
 pub struct NodeEndpoint {
     pub node: NodeId,
-    /// The `HOST:PORT` of the node's gRPC listener.
+    /// The `HOST:PORT` of the node's `listen.grpc`, or `unix:PATH` for its `grpc_socket`.
     pub address: String,
+}
+
+impl NodeEndpoint {
+    pub fn get_socket_path(&self) -> Option<&Path> {
+        self.address.strip_prefix(SOCKET_SCHEME).map(Path::new)
+    }
+
+    pub fn set_socket_path(&mut self, path: &Path) {
+        self.address = format!("{SOCKET_SCHEME}{}", path.display());
+    }
 }
 
 impl Profile {
@@ -40,6 +53,13 @@ impl Profile {
         profile.validate_endpoints().map_err(|reason| FileError::new_invalid(path, reason))?;
         for field in [&mut profile.committee, &mut profile.certificate, &mut profile.key] {
             *field = resolve_path(path, field);
+        }
+        for endpoint in &mut profile.endpoints {
+            if let Some(socket_path) = endpoint.get_socket_path().map(|it| resolve_path(path, it)) {
+                validate_socket_path(&socket_path)
+                    .map_err(|reason| FileError::new_invalid(path, reason))?;
+                endpoint.set_socket_path(&socket_path);
+            }
         }
         Ok(profile)
     }
@@ -52,9 +72,12 @@ impl Profile {
         if self.endpoints.is_empty() {
             return Err("endpoints is empty; list at least one node of the client's firm".into());
         }
-        for NodeEndpoint { node, address } in &self.endpoints {
-            validate_address(address)
-                .map_err(|error| format!("address of node {node}: {error}"))?;
+        for endpoint @ NodeEndpoint { node, address } in &self.endpoints {
+            match endpoint.get_socket_path() {
+                Some(path) => validate_socket_path(path),
+                None => validate_address(address).map(drop).map_err(|error| error.to_string()),
+            }
+            .map_err(|error| format!("address of node {node}: {error}"))?;
         }
         if let Some((_, node)) = find_duplicate(self.endpoints.iter().map(|it| (it.node, it.node)))
         {

@@ -3,12 +3,12 @@
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::runtime::{self, Handle};
 
 use crate::activity::ActivitySampler;
@@ -21,10 +21,27 @@ thread_local! {
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
+pub trait StreamSocket: AsyncRead + AsyncWrite + AsFd + Send + Unpin + Sized + 'static {
+    /// Registers a connected socket of this type with the current runtime.
+    fn from_descriptor(descriptor: OwnedFd) -> io::Result<Self>;
+}
+
+impl StreamSocket for TcpStream {
+    fn from_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
+
+impl StreamSocket for UnixStream {
+    fn from_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        Self::from_std(descriptor.into())
+    }
+}
+
 /// Unlike a `BufReader`, it has a buffer only while that holds unread data. So one thread's
 /// connections use the same memory in turn, and idle ones take none (`journal/peer-transport.md`).
-pub struct ReadAheadSocket {
-    socket: TcpStream,
+pub struct ReadAheadSocket<S = TcpStream> {
+    socket: S,
     /// The runtime that `socket` is registered with.
     runtime_id: runtime::Id,
     capacity_bytes: usize,
@@ -35,12 +52,12 @@ pub struct ReadAheadSocket {
     activity: Option<ActivitySampler>,
 }
 
-impl ReadAheadSocket {
-    pub fn new(socket: TcpStream) -> Self {
+impl<S: StreamSocket> ReadAheadSocket<S> {
+    pub fn new(socket: S) -> Self {
         Self::with_capacity(DEFAULT_CAPACITY_BYTES, socket)
     }
 
-    pub fn with_capacity(capacity_bytes: usize, socket: TcpStream) -> Self {
+    pub fn with_capacity(capacity_bytes: usize, socket: S) -> Self {
         let runtime_id = Handle::current().id();
         Self {
             socket,
@@ -52,6 +69,11 @@ impl ReadAheadSocket {
             silence_timer: None,
             activity: None,
         }
+    }
+
+    /// For a reader that asks for whole frames, whose bytes then take one copy less.
+    pub(crate) fn disable_read_ahead(&mut self) {
+        self.capacity_bytes = 0;
     }
 
     pub fn set_monitor(&mut self, monitor: InputMonitor) {
@@ -71,27 +93,28 @@ impl ReadAheadSocket {
         result
     }
 
-    /// Makes a read fail once the monitor has seen no input for the keepalive timeout.
-    pub(crate) fn start_silence_timer(&mut self) {
+    /// Makes a read fail once `monitor` has seen no input for the keepalive timeout.
+    pub(crate) fn start_silence_timer(&mut self, monitor: InputMonitor) {
+        self.set_monitor(monitor);
         self.silence_timer = Some(SilenceTimer::new());
     }
 
-    pub fn get_ref(&self) -> &TcpStream {
+    pub fn get_ref(&self) -> &S {
         &self.socket
     }
 
     /// A node moves connections between runtimes. The socket follows, or else each of its events
     /// would wake two threads.
-    fn register_with_current_runtime(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+    fn register_with_current_runtime(&mut self) -> io::Result<Pin<&mut S>> {
         if self.runtime_id != Handle::current().id() {
-            self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+            self.socket = S::from_descriptor(self.socket.as_fd().try_clone_to_owned()?)?;
             self.runtime_id = Handle::current().id();
         }
         Ok(Pin::new(&mut self.socket))
     }
 }
 
-impl AsyncRead for ReadAheadSocket {
+impl<S: StreamSocket> AsyncRead for ReadAheadSocket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -110,14 +133,20 @@ impl AsyncRead for ReadAheadSocket {
         } = self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if buffer.is_empty() {
-            *buffer = SPARE_BUFFER.take();
-            buffer.reserve_exact(*capacity_bytes);
-            result = pin!(socket.read_buf(buffer)).poll(context).map_ok(drop);
+            let filled_bytes = output.filled().len();
+            if *capacity_bytes == 0 {
+                result = Pin::new(&mut *socket).poll_read(context, output);
+            } else {
+                *buffer = SPARE_BUFFER.take();
+                buffer.reserve_exact(*capacity_bytes);
+                result = pin!(socket.read_buf(buffer)).poll(context).map_ok(drop);
+            }
+            let read_bytes = buffer.len() + output.filled().len() - filled_bytes;
             if let Some(activity) = activity {
-                activity.record_io(&*socket, buffer.len())?;
+                activity.record_io(&*socket, read_bytes)?;
             }
             match (monitor, silence_timer) {
-                (Some(monitor), _) if result.is_ready() => monitor.record_input(buffer.len()),
+                (Some(monitor), _) if result.is_ready() => monitor.record_input(read_bytes),
                 (Some(monitor), Some(timer)) => timer.check_silence(monitor, context)?,
                 _ => {}
             }
@@ -125,7 +154,7 @@ impl AsyncRead for ReadAheadSocket {
         let size_bytes = output.remaining().min(buffer.len() - *consumed_bytes);
         output.put_slice(&buffer[*consumed_bytes..][..size_bytes]);
         *consumed_bytes += size_bytes;
-        if *consumed_bytes == buffer.len() {
+        if *consumed_bytes == buffer.len() && buffer.capacity() > 0 {
             buffer.clear();
             *consumed_bytes = 0;
             SPARE_BUFFER.set(std::mem::take(buffer));
@@ -134,7 +163,7 @@ impl AsyncRead for ReadAheadSocket {
     }
 }
 
-impl AsyncWrite for ReadAheadSocket {
+impl<S: StreamSocket> AsyncWrite for ReadAheadSocket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

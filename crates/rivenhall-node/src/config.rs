@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rivenhall_api::{FileError, load_toml, resolve_path, save_toml};
+use rivenhall_api::{FileError, load_toml, resolve_path, save_toml, validate_socket_path};
 use rivenhall_protocol::{Committee, ConsumerName, InvalidInput, MAX_CONSUMERS, NodeId, Settings};
 use rivenhall_storage::StoreOptions;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub struct NodeConfig {
     /// only if no application depends on this node (`journal/default-retention.md`).
     #[serde(default)]
     pub discard_unread_messages: bool,
+    /// Also serves gRPC on this Unix socket, which spares clients on the same machine the encryption.
+    pub grpc_socket: Option<PathBuf>,
     pub listen: ListenAddresses,
     pub tls: TlsFiles,
     #[serde(default)]
@@ -245,9 +247,14 @@ impl NodeConfig {
             &mut config.tls.certificate,
             &mut config.tls.key,
             &mut config.storage.data_directory,
-        ] {
+        ]
+        .into_iter()
+        .chain(&mut config.grpc_socket)
+        {
             *field = resolve_path(&absolute_path, field);
         }
+        let result = config.grpc_socket.as_deref().map_or(Ok(()), validate_socket_path);
+        result.map_err(|reason| FileError::new_invalid(path, format!("grpc_socket: {reason}")))?;
         Ok(config)
     }
 

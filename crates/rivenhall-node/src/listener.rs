@@ -99,6 +99,17 @@ impl Listener {
     fn get_address(&self) -> Option<SocketAddr> {
         self.get_socket()?.local_addr().ok()
     }
+}
+
+/// A source of connections for [`accept_connections`].
+pub(crate) trait Acceptor {
+    type Socket;
+
+    fn accept(&self) -> impl Future<Output = std::io::Result<(Self::Socket, SocketAddr)>> + Send;
+}
+
+impl Acceptor for Listener {
+    type Socket = TcpStream;
 
     async fn accept(&self) -> std::io::Result<(TcpStream, SocketAddr)> {
         let mut replacements = self.socket.subscribe();
@@ -125,12 +136,12 @@ fn bind_socket(parameter: &'static str, address: SocketAddr) -> Result<TcpListen
 /// Runs `handle_connection` in a task per connection. At `max_task_count` another task is
 /// aborted; refusing the newest would let idle connections lock everybody else out.
 /// `list_member_addresses` names an address once for each connection from it that has priority.
-pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
-    listener: Listener,
+pub(crate) async fn accept_connections<A: Acceptor, F: Future<Output = ()> + Send + 'static>(
+    listener: A,
     max_task_count: usize,
     supervisor: Supervisor,
     list_member_addresses: impl Fn() -> Vec<IpAddr>,
-    handle_connection: impl Fn(TcpStream, SocketAddr) -> F,
+    handle_connection: impl Fn(A::Socket, SocketAddr) -> F,
 ) {
     let mut tasks = Vec::<(IpAddr, AbortOnDropHandle<()>)>::new();
     loop {

@@ -90,6 +90,8 @@ impl Node {
         let _stop_guard = supervisor.stop_token().clone().drop_guard();
         let client_runtime = supervisor.spawn_runtime("grpc")?;
         let extra_runtimes = grpc::spawn_extra_runtimes(&supervisor)?;
+        let client_listener =
+            grpc::ClientListener::new(ports.grpc.clone(), start_config.grpc_socket.as_deref())?;
 
         if let Some(archive) = &start_config.archive {
             start_archiver(archive, &start_config, (&state, &signing_key), &store, &supervisor)?;
@@ -136,12 +138,8 @@ impl Node {
         {
             // Among the peers' tasks, a subscriber starves on a machine that is short of CPU.
             let _context = client_runtime.enter();
-            let server = grpc::serve(
-                ports.grpc.clone(),
-                monitor.clone(),
-                extra_runtimes,
-                supervisor.clone(),
-            );
+            let server =
+                grpc::serve(client_listener, monitor.clone(), extra_runtimes, supervisor.clone());
             supervisor.spawn_service("gRPC", server);
         }
         supervisor

@@ -42,6 +42,11 @@ fn invalid_profile_is_rejected_with_its_cause() {
         |profile| profile.endpoints[1].address = "host".into(),
         &["address of node 1", "\"host\""],
     );
+    check(|profile| profile.endpoints[1].address = "unix:".into(), &["node 1", "socket path"]);
+    check(
+        |profile| profile.endpoints[1].set_socket_path(Path::new(&"a".repeat(105))),
+        &["107 bytes"],
+    );
     check(|profile| profile.endpoints[1].address = "[::1]:8000".into(), &["two [[endpoints]]"]);
     check(|profile| profile.endpoints[1].node = NodeId(0), &["two [[endpoints]]", "node = 0"]);
     check(|profile| profile.endpoints[1].node = NodeId(4), &["node 4", "nodes 0 to 3"]);

@@ -1,9 +1,11 @@
-//! A message as a subscriber returns it.
+//! A message as a subscriber returns it, and its decoding from a response.
 
 use bytes::Bytes;
 use bytestring::ByteString;
 use rivenhall_api::{decode_digest, proto};
-use rivenhall_protocol::{Digest, InvalidInput, Message, MessageId, NodeId, Requirement, Sequence};
+use rivenhall_protocol::{
+    Digest, InvalidInput, Message, MessageId, NodeId, RawMessage, Requirement, Sequence,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeliveredMessage {
@@ -18,7 +20,7 @@ pub struct DeliveredMessage {
 }
 
 impl DeliveredMessage {
-    pub(super) fn decode(
+    fn decode(
         message: proto::DeliveredMessage,
         sender: NodeId,
         firm: ByteString,
@@ -84,9 +86,66 @@ impl DeliveredMessage {
     }
 }
 
-pub(super) fn decode_text(
-    parameter: &'static str,
-    text: Bytes,
-) -> Result<ByteString, InvalidInput> {
+/// The number of messages that [`decode_batch`] appends if it succeeds.
+pub(super) fn count_messages(batch: &proto::DeliveredBatch) -> usize {
+    // An invalid `message_count` must not decide the size of an allocation.
+    let counts = batch.runs.iter().map(|run| run.encoding.len().min(run.message_count as usize));
+    batch.messages.len() + counts.sum::<usize>()
+}
+
+/// Appends the batch's messages to `output`. A node without `stored_encoding` ignores that flag.
+pub(super) fn decode_batch(
+    batch: proto::DeliveredBatch,
+    sender: NodeId,
+    output: &mut Vec<DeliveredMessage>,
+) -> Result<(), InvalidInput> {
+    let firm = decode_text("firm", batch.firm)?;
+    for message in batch.messages {
+        output.push(DeliveredMessage::decode(message, sender, firm.clone())?);
+    }
+    batch.runs.into_iter().try_for_each(|run| decode_run(run, sender, &firm, output))
+}
+
+fn decode_run(
+    run: proto::MessageRun,
+    sender: NodeId,
+    firm: &ByteString,
+    output: &mut Vec<DeliveredMessage>,
+) -> Result<(), InvalidInput> {
+    let proto::MessageRun { first_sequence, message_count, encoding, fingerprints } = run;
+    let create_error = |rule| InvalidInput::new("message_count", message_count, rule);
+    if ![0, message_count as usize * size_of::<Digest>()].contains(&fingerprints.len()) {
+        return Err(create_error("the run has another number of fingerprints"));
+    }
+    let (mut input, mut fingerprints) = (&encoding[..], fingerprints.as_chunks().0.iter());
+    for offset in 0..message_count {
+        let message = RawMessage::split_off(&mut input)
+            .ok_or_else(|| create_error("the run's encoding has fewer messages"))?;
+        let requires = message.requirements().map(|requirement| {
+            let invalid = || create_error("a requirement of the run has an invalid name");
+            requirement.decode().ok_or_else(invalid)
+        });
+        output.push(DeliveredMessage {
+            id: MessageId {
+                sender,
+                sequence: Sequence(first_sequence.wrapping_add(offset.into())),
+            },
+            firm: firm.clone(),
+            producer: decode_text("producer", encoding.slice_ref(message.producer))?,
+            producer_sequence: message.producer_sequence,
+            fingerprint: fingerprints.next().copied().map(Digest),
+            subject: decode_text("subject", encoding.slice_ref(message.subject))?,
+            requires: requires.collect::<Result<_, _>>()?,
+            payload: encoding.slice_ref(message.payload),
+        });
+    }
+    if input.is_empty() {
+        Ok(())
+    } else {
+        Err(create_error("the run's encoding has more messages"))
+    }
+}
+
+fn decode_text(parameter: &'static str, text: Bytes) -> Result<ByteString, InvalidInput> {
     text.try_into().map_err(|error| InvalidInput::new(parameter, error, "expected UTF-8"))
 }

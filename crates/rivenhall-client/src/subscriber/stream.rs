@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use tonic::{Response, Status, Streaming};
 
 use super::idle::{Progress, wait_until_idle};
-use super::message::decode_text;
+use super::message::{count_messages, decode_batch};
 use super::{BatchEnd, DeliveredMessage, SubscribeOptions, Update};
 use crate::client::request_availability;
 use crate::error::require_response;
@@ -115,6 +115,7 @@ impl SubscriptionStream {
                     .map(|until| proto::EndCursor { entries: encode_cursor(until) }),
                 from_earliest: self.options.from_earliest,
                 omit_fingerprints: !self.options.request_fingerprints,
+                stored_encoding: true,
                 subject_patterns: self.options.subjects.iter().map(ToString::to_string).collect(),
             };
             let deadline = compute_deadline(Instant::now(), self.options.timeout);
@@ -318,7 +319,7 @@ impl SubscriptionStream {
         response: proto::SubscribeResponse,
     ) -> Result<(Vec<DeliveredMessage>, Vec<BatchEnd>), InvalidInput> {
         let cursor = &mut self.options.cursor;
-        let message_count = response.batches.iter().map(|batch| batch.messages.len()).sum();
+        let message_count = response.batches.iter().map(count_messages).sum();
         let mut messages = Vec::with_capacity(message_count);
         let mut batch_ends = Vec::with_capacity(response.batches.len());
         for batch in response.batches {
@@ -326,17 +327,19 @@ impl SubscriptionStream {
             if !self.client.committee().contains(sender) {
                 return Err(InvalidInput::new("sender", sender, "it is not in the committee"));
             }
-            let firm = decode_text("firm", batch.firm)?;
-            for message in batch.messages {
-                let message = DeliveredMessage::decode(message, sender, firm.clone())?;
-                if cursor.covers(message.id()) {
-                    let rule = "the cursor already covers it";
-                    return Err(InvalidInput::new("message ID", message.id(), rule));
+            let (id, first_index) =
+                (MessageId { sender, sequence: Sequence(batch.last_sequence) }, messages.len());
+            decode_batch(batch, sender, &mut messages)?;
+            for id in messages[first_index..].iter().map(DeliveredMessage::id) {
+                if cursor.covers(id) {
+                    return Err(InvalidInput::new(
+                        "message ID",
+                        id,
+                        "the cursor already covers it",
+                    ));
                 }
-                cursor.advance(message.id());
-                messages.push(message);
+                cursor.advance(id);
             }
-            let id = MessageId { sender, sequence: Sequence(batch.last_sequence) };
             cursor.advance(id);
             batch_ends.push(BatchEnd { id, later_message_count: message_count - messages.len() });
         }

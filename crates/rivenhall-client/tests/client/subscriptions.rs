@@ -20,7 +20,13 @@ pub(crate) fn create_response(
         ..Default::default()
     };
     let messages = sequences.iter().map(create_message).collect();
-    let batch = proto::DeliveredBatch { sender, firm: "firm-1".into(), messages, last_sequence };
+    let batch = proto::DeliveredBatch {
+        sender,
+        firm: "firm-1".into(),
+        messages,
+        last_sequence,
+        runs: Vec::new(),
+    };
     proto::SubscribeResponse { batches: vec![batch], waiting_for: None, ready: true }
 }
 
@@ -47,6 +53,40 @@ async fn cursor_covers_only_returned_and_hidden_messages() {
     let batch = subscriber.read_batch().await.unwrap();
     assert_eq!(batch.iter().map(|message| message.id().sequence.0).collect::<Vec<_>>(), [3, 4]);
     assert_eq!(*subscriber.cursor(), parse_cursor("2:9 3:7"));
+}
+
+#[tokio::test]
+async fn run_that_contradicts_its_message_count_is_an_invalid_response() {
+    // The producer "p", number 1, subject "s", no requirement, and the payload "x".
+    const MESSAGE: &[u8] = b"\x01p\x01\0\0\0\0\0\0\0\x01s\0\x01\0\0\0x";
+    let mut firm = ScriptedFirm::start().await;
+    for (message_count, fingerprint_bytes, expected_error) in [
+        (2, 64, None),
+        (2, 32, Some("fingerprints")),
+        (1, 0, Some("more messages")),
+        (u32::MAX, 0, Some("fewer messages")),
+    ] {
+        let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+        let call = firm.nodes[0].accept_subscribe().await;
+        let (encoding, fingerprints) =
+            (MESSAGE.repeat(2).into(), vec![7; fingerprint_bytes].into());
+        let mut response = create_response(2, &[], 9);
+        response.batches[0].runs.push(proto::MessageRun {
+            first_sequence: 4,
+            message_count,
+            encoding,
+            fingerprints,
+        });
+        call.send_response(response);
+        let result = run_with_timeout(subscriber.read_batch()).await;
+        if let Some(expected) = expected_error {
+            assert_contains(result.unwrap_err(), expected);
+            continue;
+        }
+        let last = result.unwrap().remove(1);
+        assert_eq!((last.id(), last.producer(), last.subject()), (parse_id("2:5"), "p", "s"));
+        assert_eq!((&last.payload()[..], last.fingerprint().0), (&b"x"[..], [7; 32]));
+    }
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Client connections: mutual TLS, the connection limit and HTTP/2 settings.
+//! Client connections: their admission, the connection limit and HTTP/2 settings.
 //!
 //! This uses h2 directly. The servers of tonic and hyper can neither limit connections nor tell how
 //! much memory a call holds.
@@ -14,14 +14,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
-use rivenhall_api::{InputMonitor, MAX_HTTP2_FRAME_BYTES, ReadAheadSocket, STREAM_WINDOW_BYTES};
+use rivenhall_api::{InputMonitor, MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use rustls::pki_types::CertificateDer;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::Request;
@@ -29,12 +26,14 @@ use tracing::{debug, info, warn};
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
+use super::handshake::{AcceptedStream, REJECTION_DURATION, accept_client};
+use super::listener::{ClientListener, ClientSocket};
 use super::quota::{Charge, ClientQuotas, NodeQuotas};
 use super::requests::RequestReceiver;
-use super::responses::{MAX_UNSENT_RESPONSES, Responder, send_rejection};
+use super::responses::{MAX_UNSENT_RESPONSES, Responder, WriteBuffer, send_rejection};
 use super::router::{Call, select_request_limit};
 use super::scheduler::{GROUP_LENGTH, Scheduler, Task};
-use crate::listener::{Listener, accept_connections};
+use crate::listener::accept_connections;
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
 use crate::trust::{SharedTrust, Trust};
@@ -46,9 +45,6 @@ const MAX_LARGE_FRAME_CONNECTIONS: usize = 64;
 
 /// Twice the clients' connect timeout.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// How long a rejected connection stays open, so that the client's first call learns the reason.
-const REJECTION_DURATION: Duration = Duration::from_secs(5);
 
 /// The node's PINGs only reclaim the connections of dead clients, which is not urgent.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -116,28 +112,27 @@ impl ConnectionServer {
         })
     }
 
-    pub(super) async fn accept_clients(self: Arc<Self>, listener: Listener) {
+    pub(super) async fn accept_clients(self: Arc<Self>, listener: ClientListener) {
         let handle_socket = |socket, address| self.clone().authenticate_socket(socket, address);
-        let max_count = listener.limits.client_handshake_count;
+        let max_count = listener.tcp.limits.client_handshake_count;
         accept_connections(listener, max_count, self.supervisor.clone(), Vec::new, handle_socket)
             .await;
     }
 
     /// An admitted client continues in a new task, which does not count as a handshake.
-    async fn authenticate_socket(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
-        let stream = match self
-            .authentication_scheduler
-            .run_queued(Box::pin(self.accept_tls(socket)))
-            .await
-        {
-            Ok(stream) => stream,
+    async fn authenticate_socket(self: Arc<Self>, socket: ClientSocket, address: SocketAddr) {
+        let handshake = Box::pin(async {
+            let trust = self.trust.get_current();
+            timeout(HANDSHAKE_TIMEOUT, accept_client(&trust.client_tls, socket)).await?
+        });
+        let (stream, chain) = match self.authentication_scheduler.run_queued(handshake).await {
+            Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return self.log_rejection(address, &error.to_string());
             }
             // Load balancers probe the port without a handshake.
             Err(error) => return debug!(%address, %error, "a client abandoned its TLS handshake"),
         };
-        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         let (caller, quotas, charge) = match self.admit_client(&chain) {
             Ok(admission) => admission,
             Err(status) => {
@@ -149,12 +144,7 @@ impl ConnectionServer {
         self.supervisor.clone().spawn_service("gRPC connection", async move {
             let (client, task) = (&caller.name, self.scheduler.create_task());
             let _certificate = self.trust.client_certificates.record_connection(client, &chain);
-            let serve = self.clone().serve_connection(
-                Box::new(stream),
-                caller.clone(),
-                quotas,
-                task.clone(),
-            );
+            let serve = self.clone().serve_connection(stream, caller.clone(), quotas, task.clone());
             tokio::select! {
                 result = task.run_on_assigned_thread(Box::pin(serve)) => {
                     debug!(%address, %client, ?result, "client disconnected");
@@ -184,19 +174,18 @@ impl ConnectionServer {
 
     async fn serve_connection(
         self: Arc<Self>,
-        mut stream: Box<TlsStream<ReadAheadSocket>>,
+        mut stream: Box<dyn AcceptedStream>,
         caller: Arc<Caller>,
         client: Arc<ClientQuotas>,
         task: Arc<Task>,
     ) -> Result<(), ConnectionError> {
         let (input, activity) = (InputMonitor::new(0), InputMonitor::new(0));
-        stream.get_mut().0.set_activity_monitor(activity.clone());
-        stream.get_mut().0.set_monitor(input.clone());
+        stream.set_monitors(input.clone(), activity.clone());
         let mut http2 = self.http2.clone();
         let large_frame_permit = self.large_frame_permits.try_acquire();
         if large_frame_permit.is_ok() {
             http2.max_frame_size(MAX_HTTP2_FRAME_BYTES);
-            stream.get_mut().1.set_buffer_limit(Some(2 * MAX_HTTP2_FRAME_BYTES as usize));
+            stream.enable_large_frames();
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, http2.handshake(stream)).await??;
         let mut keepalive =
@@ -255,24 +244,6 @@ impl ConnectionServer {
         }
     }
 
-    async fn accept_tls(&self, socket: TcpStream) -> io::Result<TlsStream<ReadAheadSocket>> {
-        socket.set_nodelay(true)?;
-        let socket = ReadAheadSocket::new(socket);
-        let handshake = self.trust.get_current().client_tls.acceptor.accept(socket);
-        match timeout(HANDSHAKE_TIMEOUT, handshake.into_fallible()).await? {
-            Ok(stream) => Ok(stream),
-            Err((error, mut socket)) => {
-                // Closing with unread input sends a reset, which can discard the TLS alert.
-                let drain = async {
-                    socket.shutdown().await?;
-                    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
-                };
-                let _ = timeout(REJECTION_DURATION, drain).await;
-                Err(error)
-            }
-        }
-    }
-
     fn admit_client(
         &self,
         chain: &[CertificateDer],
@@ -291,9 +262,9 @@ impl ConnectionServer {
     }
 
     /// Answers every call with `status`, which unlike a TLS alert can name the cause.
-    async fn reject_calls(&self, stream: TlsStream<ReadAheadSocket>, status: Status) {
+    async fn reject_calls(&self, stream: Box<dyn AcceptedStream>, status: Status) {
         let reject_all = async {
-            let mut connection = self.http2.handshake(stream).await?;
+            let mut connection = self.http2.handshake::<_, WriteBuffer>(stream).await?;
             while let Some((_, response)) = connection.accept().await.transpose()? {
                 send_rejection(response, status.clone());
             }
@@ -322,12 +293,14 @@ mod tests {
     use rivenhall_api::proto::GetStatusRequest;
     use rivenhall_api::{Connector, NodeEndpoint};
     use rivenhall_protocol::NodeId;
+    use tokio::net::TcpStream;
     use tonic::Code;
 
     use super::*;
     use crate::NodeConfig;
     use crate::connection_limits::ConnectionLimits;
     use crate::identity::Identity;
+    use crate::listener::Listener;
     use crate::provision::{ClusterPlan, generate_cluster};
 
     #[tokio::test]
@@ -362,7 +335,7 @@ mod tests {
             Box::pin(async {})
         });
         let server = ConnectionServer::new(trust, handler, Vec::new(), supervisor, max_count, 1024);
-        tokio::spawn(server.accept_clients(listener));
+        tokio::spawn(server.accept_clients(ClientListener::new(listener, None).unwrap()));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let connect_and_call = async || {
             let mut client = connector.connect(&endpoint).await.unwrap();

@@ -1,18 +1,17 @@
-//! Builds one `SubscribeResponse`. It first selects the messages that fit, and then copies them from
-//! their batches into a buffer of the exact size. Field numbers are those of `subscribe.proto`.
+//! Selects the messages of one `SubscribeResponse`: those that the subscriber may see and that fit.
+//! `batch_encoding` then encodes them in the form that it has asked for.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use prost::Message as _;
 use rivenhall_api::proto::SubscribeResponse;
-use rivenhall_protocol::{
-    Committee, Digest, MessageId, NodeId, RawMessage, RawRequirement, Sequence, SubjectPattern,
-};
+use rivenhall_protocol::{Committee, MessageId, NodeId, RawMessage, Sequence, SubjectPattern};
 use rivenhall_storage::DeliveredBatch;
 
-use super::protobuf::{ByteCount, Encode, Output};
-use super::responses::create_frame;
+use super::batch_encoding::{Format, SelectedBatch, SelectedMessages};
+use super::frame::Frame;
+use super::protobuf::{ByteCount, Output};
 
 /// Covers a batch's own fields except the firm's name, and those of the whole response.
 const ENVELOPE_BYTES: usize = 48;
@@ -24,7 +23,7 @@ const MAX_COMPARED_BYTES: usize = 4 << 20;
 pub(super) struct View {
     pub(super) committee: Arc<Committee>,
     pub(super) patterns: Vec<SubjectPattern>,
-    pub(super) has_fingerprints: bool,
+    pub(super) format: Format,
 }
 
 impl View {
@@ -50,6 +49,8 @@ pub(super) struct ResponseBuilder<'a> {
     /// The batches' bodies are limited too, because a filter may hide everything.
     free_body_bytes: usize,
     compared_bytes: usize,
+    /// Whether a part of the last batch is left for the next response.
+    is_truncated: bool,
 }
 
 impl<'a> ResponseBuilder<'a> {
@@ -61,57 +62,63 @@ impl<'a> ResponseBuilder<'a> {
             free_bytes: max_bytes,
             free_body_bytes: max_body_bytes,
             compared_bytes: 0,
+            is_truncated: false,
         }
     }
 
     /// A [`BatchVisitor`](rivenhall_storage::BatchVisitor) that takes as much of `delivered` as fits.
     pub(super) fn append_batch(&mut self, delivered: DeliveredBatch) -> ControlFlow<Sequence> {
-        let (view, header) = (self.view, delivered.batch.header());
+        let header = delivered.batch.header();
         self.reserve_envelope(header.sender);
-        let mut visible: Vec<Range<usize>> = Vec::new();
+        let mut selected = SelectedMessages::new(delivered.batch.clone(), self.view.format);
         let mut last_sequence = delivered.last_sequence;
-        let (mut size, mut message_bytes) = (ByteCount(0), 0);
-        // Only its size matters here.
-        let fingerprint = view.has_fingerprints.then_some(Digest([0; _]));
-        for (index, message) in delivered.visible_messages() {
-            let sequence = header.first_sequence.0 + index as u64;
-            if self.compared_bytes >= MAX_COMPARED_BYTES {
-                last_sequence = Sequence(sequence - 1);
-                break;
-            }
-            self.compared_bytes += view.patterns.len() * message.subject.len();
-            if !view.matches(&message) {
-                continue;
-            }
-            size.put_message(3, &ShownMessage { sequence, message, fingerprint });
-            if size.0 > self.free_bytes && self.has_message {
-                last_sequence = Sequence(sequence - 1);
-                break;
-            }
-            (message_bytes, self.has_message) = (size.0, true);
-            match visible.last_mut() {
-                Some(range) if range.end == index => range.end += 1,
-                _ => visible.push(index..index + 1),
-            }
+        let is_all_visible = self.view.patterns.is_empty()
+            && delivered.visible.first() == Some(&(0..header.message_count as usize));
+        if is_all_visible && selected.try_push_all(self.free_bytes) {
+            self.has_message = true;
+        } else if let Some(index) = self.select_messages(&delivered, &mut selected) {
+            last_sequence = Sequence(header.first_sequence.0 + index as u64 - 1);
+            self.is_truncated = true;
         }
-        self.free_bytes = self.free_bytes.saturating_sub(size.0);
+        self.free_bytes = self.free_bytes.saturating_sub(selected.max_size_bytes());
         self.free_body_bytes = self.free_body_bytes.saturating_sub(delivered.batch.body().len());
         if last_sequence >= header.first_sequence {
             let last_id = MessageId { sender: header.sender, sequence: last_sequence };
-            let delivered = Some(DeliveredBatch { visible, ..delivered });
-            self.batches.push(SelectedBatch { view, delivered, last_id, message_bytes });
+            let committee = &self.view.committee;
+            self.batches.push(SelectedBatch { committee, last_id, messages: Some(selected) });
         }
         if self.is_full() { ControlFlow::Break(last_sequence) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Returns the index of the first message that is left for the next response.
+    fn select_messages(
+        &mut self,
+        delivered: &DeliveredBatch,
+        selected: &mut SelectedMessages,
+    ) -> Option<usize> {
+        for (index, message) in delivered.visible_messages() {
+            if self.compared_bytes >= MAX_COMPARED_BYTES {
+                return Some(index);
+            }
+            self.compared_bytes += self.view.patterns.len() * message.subject.len();
+            if self.view.matches(&message) {
+                let max_bytes = if self.has_message { self.free_bytes } else { usize::MAX };
+                if !selected.try_push(index, message, max_bytes) {
+                    return Some(index);
+                }
+                self.has_message = true;
+            }
+        }
+        None
     }
 
     /// Appends a batch without messages, which advances the subscriber's cursor to `last_id`.
     pub(super) fn append_progress(&mut self, last_id: MessageId) {
         self.reserve_envelope(last_id.sender);
         self.batches.push(SelectedBatch {
-            view: self.view,
-            delivered: None,
+            committee: &self.view.committee,
             last_id,
-            message_bytes: 0,
+            messages: None,
         });
     }
 
@@ -121,7 +128,8 @@ impl<'a> ResponseBuilder<'a> {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.free_bytes == 0
+        self.is_truncated
+            || self.free_bytes == 0
             || self.free_body_bytes == 0
             || self.compared_bytes >= MAX_COMPARED_BYTES
     }
@@ -131,80 +139,12 @@ impl<'a> ResponseBuilder<'a> {
     }
 
     /// Encodes `response` with the appended batches.
-    pub(super) fn encode_frame(self, response: &SubscribeResponse) -> Vec<u8> {
-        let mut size = ByteCount(response.encoded_len());
+    pub(super) fn encode_frame(self, response: &SubscribeResponse) -> Frame {
+        let mut size = ByteCount::new(response.encoded_len());
         self.batches.iter().for_each(|batch| size.put_message(1, batch));
-        let mut frame = create_frame(size.0);
+        let mut frame = Frame::new(size);
         self.batches.iter().for_each(|batch| frame.put_message(1, batch));
-        response.encode(&mut frame).expect("a Vec accepts any write");
+        frame.put_fields(response);
         frame
-    }
-}
-
-struct SelectedBatch<'a> {
-    view: &'a View,
-    /// Only the selected messages are visible.
-    delivered: Option<DeliveredBatch>,
-    last_id: MessageId,
-    /// The encoded size of those messages.
-    message_bytes: usize,
-}
-
-impl SelectedBatch<'_> {
-    fn encode_envelope(&self, output: &mut impl Output) {
-        let MessageId { sender, sequence } = self.last_id;
-        output.put_integer(1, sender.0.into());
-        output.put_bytes(2, self.view.committee.firm_name(sender));
-        output.put_integer(4, sequence.0);
-    }
-}
-
-impl Encode for SelectedBatch<'_> {
-    fn encode_fields(&self, output: &mut impl Output) {
-        self.encode_envelope(output);
-        let Some(delivered) = &self.delivered else { return };
-        let (view, batch) = (self.view, &delivered.batch);
-        for (index, message) in delivered.visible_messages() {
-            let sequence = batch.header().first_sequence.0 + index as u64;
-            let fingerprint = view
-                .has_fingerprints
-                .then(|| batch.get_fingerprint(index, &message, &view.committee));
-            output.put_message(3, &ShownMessage { sequence, message, fingerprint });
-        }
-    }
-
-    fn compute_size_bytes(&self) -> usize {
-        let mut size = ByteCount(self.message_bytes);
-        self.encode_envelope(&mut size);
-        size.0
-    }
-}
-
-struct ShownMessage<'a> {
-    sequence: u64,
-    message: RawMessage<'a>,
-    fingerprint: Option<Digest>,
-}
-
-impl Encode for ShownMessage<'_> {
-    fn encode_fields(&self, output: &mut impl Output) {
-        let Self { sequence, message, fingerprint } = self;
-        output.put_integer(1, *sequence);
-        output.put_bytes(2, message.producer);
-        output.put_integer(3, message.producer_sequence);
-        if let Some(fingerprint) = fingerprint {
-            output.put_bytes(4, fingerprint.0);
-        }
-        output.put_bytes(5, message.subject);
-        message.requirements().for_each(|requirement| output.put_message(6, &requirement));
-        output.put_bytes(7, message.payload);
-    }
-}
-
-impl Encode for RawRequirement<'_> {
-    fn encode_fields(&self, output: &mut impl Output) {
-        output.put_bytes(1, self.firm);
-        output.put_bytes(2, self.producer);
-        output.put_integer(3, self.producer_sequence);
     }
 }

@@ -260,7 +260,7 @@ mod tests {
         let members = keys.map(|public_key| Member { firm: "firm".into(), public_key });
         let committee = Committee::new(members.into(), Default::default()).unwrap().into();
         let patterns = vec![">".parse().unwrap()];
-        let view = Arc::new(View { committee, patterns, has_fingerprints: false });
+        let view = Arc::new(View { committee, patterns, format: Default::default() });
         let create_cursor = |first: u64, second: u64| -> Cursor {
             [format!("0:{first}"), format!("1:{second}")].iter().flat_map(|it| it.parse()).collect()
         };

@@ -7,14 +7,18 @@
 
 mod authorization;
 mod balancer;
+mod batch_encoding;
 mod certificates;
 mod connection;
 mod consumers;
 mod deliveries;
 mod dispatcher;
 mod filter_budget;
+mod frame;
+mod handshake;
 mod health;
 mod lag_probe;
+mod listener;
 mod matcher;
 mod pattern_index;
 mod protobuf;
@@ -43,11 +47,11 @@ use tonic_health::pb::health_server::HealthServer;
 use self::connection::ConnectionServer;
 use self::dispatcher::Dispatcher;
 use self::health::HealthService;
+pub(crate) use self::listener::ClientListener;
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
 use crate::error::Result;
-use crate::listener::Listener;
 use crate::monitor::{Monitor, NodeContext};
 use crate::supervisor::Supervisor;
 
@@ -68,7 +72,7 @@ pub(crate) fn spawn_extra_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
 /// and clients resume on another node.
 pub(crate) async fn serve(
-    listener: Listener,
+    listener: ClientListener,
     monitor: Arc<Monitor>,
     extra_runtimes: Vec<Handle>,
     supervisor: Supervisor,
@@ -89,7 +93,7 @@ pub(crate) async fn serve(
     let routes = create_routes(service.clone()).add_service(health).prepare();
     let router = Arc::new(Router { service, routes });
     let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
-    let max_connections = listener.limits.client_count;
+    let max_connections = listener.tcp.limits.client_count;
     let server = ConnectionServer::new(
         trust,
         handler,

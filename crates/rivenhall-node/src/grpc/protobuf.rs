@@ -1,16 +1,19 @@
 //! Protobuf encoding from borrowed data. The generated types own their fields, which would cost
 //! several allocations for each delivered message.
 
-use prost::encoding::{WireType, encode_varint, encoded_len_varint};
+use std::ops::Range;
+
+use bytes::Bytes;
+use prost::encoding::{WireType, encoded_len_varint};
 
 /// One function describes a message, so its size and its bytes cannot disagree.
 pub(super) trait Encode {
     fn encode_fields(&self, output: &mut impl Output);
 
-    fn compute_size_bytes(&self) -> usize {
-        let mut size = ByteCount(0);
+    fn compute_size(&self) -> ByteCount {
+        let mut size = ByteCount::new(0);
         self.encode_fields(&mut size);
-        size.0
+        size
     }
 }
 
@@ -18,6 +21,9 @@ pub(super) trait Output: Sized {
     fn put_varint(&mut self, value: u64);
 
     fn put_raw(&mut self, bytes: &[u8]);
+
+    /// Appends `range` of `bytes` without a copy, and thereby keeps all of `bytes` in memory.
+    fn put_shared(&mut self, bytes: &Bytes, range: Range<usize>);
 
     fn put_integer(&mut self, field_number: u64, value: u64) {
         self.put_varint(field_number << 3 | WireType::Varint as u64);
@@ -36,40 +42,43 @@ pub(super) trait Output: Sized {
     }
 
     fn put_message(&mut self, field_number: u64, message: &impl Encode) {
-        self.put_length(field_number, message.compute_size_bytes());
+        self.put_length(field_number, message.compute_size().total_bytes);
         message.encode_fields(self);
-    }
-}
-
-impl Output for Vec<u8> {
-    #[inline]
-    fn put_varint(&mut self, value: u64) {
-        // Most are tags and short lengths, and prost's function is not inlined.
-        if value < 0x80 { self.push(value as u8) } else { encode_varint(value, self) }
-    }
-
-    #[inline]
-    fn put_raw(&mut self, bytes: &[u8]) {
-        self.extend_from_slice(bytes);
     }
 }
 
 /// An output that only counts.
 #[derive(Clone, Copy)]
-pub(super) struct ByteCount(pub(super) usize);
+pub(super) struct ByteCount {
+    pub(super) total_bytes: usize,
+    /// The part of `total_bytes` that is not copied.
+    pub(super) shared_bytes: usize,
+}
+
+impl ByteCount {
+    pub(super) fn new(total_bytes: usize) -> Self {
+        Self { total_bytes, shared_bytes: 0 }
+    }
+}
 
 impl Output for ByteCount {
     fn put_varint(&mut self, value: u64) {
-        self.0 += encoded_len_varint(value);
+        self.total_bytes += encoded_len_varint(value);
     }
 
     fn put_raw(&mut self, bytes: &[u8]) {
-        self.0 += bytes.len();
+        self.total_bytes += bytes.len();
+    }
+
+    fn put_shared(&mut self, _: &Bytes, range: Range<usize>) {
+        self.total_bytes += range.len();
+        self.shared_bytes += range.len();
     }
 
     fn put_message(&mut self, field_number: u64, message: &impl Encode) {
-        let size_bytes = message.compute_size_bytes();
-        self.put_length(field_number, size_bytes);
-        self.0 += size_bytes;
+        let size = message.compute_size();
+        self.put_length(field_number, size.total_bytes);
+        self.total_bytes += size.total_bytes;
+        self.shared_bytes += size.shared_bytes;
     }
 }

@@ -2,11 +2,12 @@
 //! built until the socket has taken it.
 
 use std::future::{pending, poll_fn};
+use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Buf;
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt};
 use h2::server::SendResponse;
@@ -21,8 +22,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codegen::http::{HeaderMap, Response, header};
 
+use super::frame::Frame;
 use super::quota::{Charge, ClientQuotas, Permit, ResponseShare};
-use super::requests::PREFIX_BYTES;
 use super::scheduler::Task;
 
 /// A call builds one response while the previous one is being written.
@@ -46,7 +47,7 @@ const MIN_TARGET_BYTES: usize = 64 << 10;
 
 /// A call that has no response yet.
 pub(super) struct Responder {
-    pub(super) response: SendResponse<Bytes>,
+    pub(super) response: SendResponse<WriteBuffer>,
     pub(super) client: Arc<ClientQuotas>,
     /// Cancelling it closes the connection.
     pub(super) connection: CancellationToken,
@@ -112,14 +113,14 @@ impl Responder {
     }
 }
 
-pub(super) fn send_rejection(mut response: SendResponse<Bytes>, status: Status) {
+pub(super) fn send_rejection(mut response: SendResponse<WriteBuffer>, status: Status) {
     // This fails only if the client has reset the call.
     let _ = response.send_response(status.into_http(), true);
 }
 
 /// Sending never fails: once the stream is closed, [`Responder::run_handler`] drops the handler.
 pub(super) struct ResponseSender {
-    stream: Arc<Mutex<SendStream<Bytes>>>,
+    stream: Arc<Mutex<SendStream<WriteBuffer>>>,
     pub(super) client: Arc<ClientQuotas>,
     pub(super) task: Arc<Task>,
     slots: Arc<Semaphore>,
@@ -193,65 +194,51 @@ impl ResponseSender {
     }
 
     pub(super) fn send_message(&self, reservation: Reservation, message: &impl Message) {
-        self.send_frame(reservation, encode_frame(message));
+        self.send_frame(reservation, Frame::from_message(message));
     }
 
     /// While it waits for a reservation, `message` must be small or be covered by a read's permit.
     pub(super) async fn reserve_and_send(&self, message: &impl Message) {
-        self.reserve_and_send_frame(encode_frame(message)).await;
+        self.reserve_and_send_frame(Frame::from_message(message)).await;
     }
 
     /// A small `frame` does not wait behind the client's large responses.
-    pub(super) async fn reserve_and_send_frame(&self, frame: Bytes) {
+    pub(super) async fn reserve_and_send_frame(&self, frame: Frame) {
         self.wait_for_slot().await;
         match self.try_charge_small_frame(&frame) {
             Some(charge) => {
                 self.write_frame(frame, self.acquire_slot().await, Either::Left(charge))
             }
-            None => self.send_frame(self.reserve_bytes(frame.len()).await, frame),
+            None => self.send_frame(self.reserve_bytes(frame.remaining()).await, frame),
         }
     }
 
-    pub(super) fn send_frame(&self, reservation: Reservation, frame: Bytes) {
+    pub(super) fn send_frame(&self, reservation: Reservation, frame: Frame) {
         let Reservation { slot, mut active_bytes } = reservation;
         if let Some(charge) = self.try_charge_small_frame(&frame) {
             return self.write_frame(frame, slot, Either::Left(charge));
         }
-        active_bytes.shrink_to(frame.len());
+        active_bytes.shrink_to(frame.remaining());
         let (done_sender, done) = oneshot::channel();
-        let _ = self.writes.send(Write { size_bytes: frame.len(), active_bytes, done });
+        let _ = self.writes.send(Write { size_bytes: frame.remaining(), active_bytes, done });
         self.write_frame(frame, slot, Either::Right(done_sender));
     }
 
-    fn try_charge_small_frame(&self, frame: &Bytes) -> Option<Charge> {
-        let is_small = frame.len() <= MAX_UNTRACKED_BYTES;
-        is_small.then(|| self.client.stalled_bytes.try_charge(frame.len())).flatten()
+    fn try_charge_small_frame(&self, frame: &Frame) -> Option<Charge> {
+        let is_small = frame.remaining() <= MAX_UNTRACKED_BYTES;
+        is_small.then(|| self.client.stalled_bytes.try_charge(frame.remaining())).flatten()
     }
 
-    fn write_frame(&self, frame: Bytes, _slot: OwnedSemaphorePermit, _quota: FrameQuota) {
-        self.task.add_credit(frame.len());
+    fn write_frame(&self, frame: Frame, _slot: OwnedSemaphorePermit, _quota: FrameQuota) {
+        self.task.add_credit(frame.remaining());
         let buffer = WriteBuffer { frame, _slot, _quota };
-        let _ = self.stream.lock().send_data(Bytes::from_owner(buffer), false);
+        let _ = self.stream.lock().send_data(buffer, false);
     }
-}
-
-fn encode_frame(message: &impl Message) -> Bytes {
-    let mut frame = create_frame(message.encoded_len());
-    message.encode(&mut frame).expect("a Vec accepts any write");
-    frame.into()
-}
-
-/// Returns the prefix of a message of `size_bytes`, with the capacity for that message.
-pub(super) fn create_frame(size_bytes: usize) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(PREFIX_BYTES + size_bytes);
-    frame.put_u8(0);
-    frame.put_u32(size_bytes as u32);
-    frame
 }
 
 /// HTTP/2 drops this once it has written or discarded the frame.
-struct WriteBuffer {
-    frame: Bytes,
+pub(super) struct WriteBuffer {
+    frame: Frame,
     _slot: OwnedSemaphorePermit,
     _quota: FrameQuota,
 }
@@ -259,9 +246,21 @@ struct WriteBuffer {
 /// A small frame's own charge, or the signal that ends a larger one's [`Write`].
 type FrameQuota = Either<Charge, oneshot::Sender<()>>;
 
-impl AsRef<[u8]> for WriteBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.frame
+impl Buf for WriteBuffer {
+    fn remaining(&self) -> usize {
+        self.frame.remaining()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.frame.chunk()
+    }
+
+    fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        self.frame.chunks_vectored(slices)
+    }
+
+    fn advance(&mut self, size_bytes: usize) {
+        self.frame.advance(size_bytes);
     }
 }
 

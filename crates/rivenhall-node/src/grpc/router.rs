@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
-use hyper::body::Frame;
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
 use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY};
@@ -21,6 +20,7 @@ use tonic::{Code, Status};
 
 use super::authorization::Caller;
 use super::certificates::send_certificate;
+use super::frame::Frame;
 use super::publish::PublishStream;
 use super::requests::RequestReceiver;
 use super::responses::{Reservation, Responder, ResponseSender};
@@ -209,7 +209,7 @@ impl Router {
                         Some(reservation) => reservation,
                         None => sender.reserve_bytes(data.len()).await,
                     };
-                    sender.send_frame(reservation, data);
+                    sender.send_frame(reservation, Frame::from_bytes(data));
                 }
                 Err(frame) => trailers = frame.into_trailers().unwrap_or_default(),
             }
@@ -245,5 +245,5 @@ fn create_streaming_body(requests: RequestReceiver, error: Arc<OnceLock<Status>>
         Ok::<_, Status>(request.map(|request| (request.frame.clone(), (requests, Some(request)))))
     });
     let frames = frames.map_err(move |status| error.get_or_init(|| status).clone());
-    Body::new(StreamBody::new(StreamExt::boxed(frames.map_ok(Frame::data))))
+    Body::new(StreamBody::new(StreamExt::boxed(frames.map_ok(hyper::body::Frame::data))))
 }

@@ -15,6 +15,7 @@ use tonic::Status;
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
+use super::batch_encoding::Format;
 use super::deliveries::{ResponseBuilder, View};
 use super::dispatcher::Registration;
 use super::filter_budget::FilterTurn;
@@ -90,7 +91,10 @@ impl SubscribeStream {
         let view = View {
             committee: service.committee.clone(),
             patterns: caller.resolve_filter(patterns.map_err(reject_input)?)?,
-            has_fingerprints: !request.omit_fingerprints,
+            format: Format {
+                is_stored: request.stored_encoding,
+                has_fingerprints: !request.omit_fingerprints,
+            },
         };
         Ok(Self {
             view: view.into(),
@@ -230,7 +234,7 @@ impl SubscribeStream {
         self.cursor.merge(subscription.cursor());
         self.subscription = Some(subscription);
         self.was_read_slow = was_slow;
-        responses.reserve_and_send_frame(frame.into()).await;
+        responses.reserve_and_send_frame(frame).await;
         Ok(())
     }
 
@@ -261,7 +265,7 @@ impl SubscribeStream {
             return false;
         }
         self.cursor.merge(subscription.cursor());
-        let frame = builder.encode_frame(response).into();
+        let frame = builder.encode_frame(response);
         match reservation {
             Some(reservation) => responses.send_frame(reservation, frame),
             None => responses.reserve_and_send_frame(frame).await,
@@ -294,7 +298,7 @@ impl SubscribeStream {
         let (result, _permit) = read_filtered(&self.service, responses, has_filter, read).await?;
         let Some((cursor, frame)) = result else { return Ok(false) };
         self.cursor.merge(&cursor);
-        responses.reserve_and_send_frame(frame.into()).await;
+        responses.reserve_and_send_frame(frame).await;
         Ok(true)
     }
 }
@@ -304,7 +308,7 @@ fn create_batch(last_id: MessageId, committee: &Committee) -> proto::DeliveredBa
     proto::DeliveredBatch {
         sender: last_id.sender.0.into(),
         firm: committee.firm_name(last_id.sender).to_owned().into(),
-        messages: Vec::new(),
         last_sequence: last_id.sequence.0,
+        ..Default::default()
     }
 }

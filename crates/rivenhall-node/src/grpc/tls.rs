@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rivenhall_api::CLEARTEXT_PROTOCOL;
 use rivenhall_api::tls::{
     create_config_builder, create_crypto_provider, find_client_name, get_client_tls_name,
 };
@@ -32,7 +33,8 @@ pub(super) enum AuthenticationError {
 }
 
 pub(crate) struct ClientTls {
-    pub(super) acceptor: TlsAcceptor,
+    pub(super) tcp_acceptor: TlsAcceptor,
+    pub(super) unix_acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     pub(crate) clients: ClientsFile,
     denial_log: Arc<DenialLog>,
@@ -57,8 +59,11 @@ impl ClientTls {
         config.alpn_protocols = vec![b"h2".to_vec()];
         // A resumed session does not prove that the client still has its private key.
         config.send_tls13_tickets = 0;
+        let mut unix_config = config.clone();
+        unix_config.alpn_protocols.push(CLEARTEXT_PROTOCOL.to_vec());
         Ok(Self {
-            acceptor: Arc::new(config).into(),
+            tcp_acceptor: Arc::new(config).into(),
+            unix_acceptor: Arc::new(unix_config).into(),
             verifier,
             clients,
             denial_log: Arc::default(),

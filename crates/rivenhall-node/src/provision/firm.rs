@@ -291,6 +291,7 @@ pub(super) fn create_node_config(
         signing_key: "signing.key".into(),
         consumers: Default::default(),
         discard_unread_messages: false,
+        grpc_socket: None,
         listen: plan.listen,
         tls: get_credential_paths("node"),
         storage,

@@ -31,14 +31,24 @@ async fn start_single_node() -> Cluster {
     cluster
 }
 
-fn load_profile(cluster: &Cluster, node: u16) -> Profile {
+pub(crate) fn load_profile(cluster: &Cluster, node: u16) -> Profile {
     Profile::load(cluster.layout.node_profile_path(NodeId(node))).unwrap()
 }
 
-async fn connect_with_profile(profile: Profile) -> Result<GrpcClient, ConnectError> {
+pub(crate) async fn connect_with_profile(profile: Profile) -> Result<GrpcClient, ConnectError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     profile.save(&file).unwrap();
     Connector::load(&file).unwrap().connect(&profile.endpoints[0]).await
+}
+
+/// With the client certificate of node 0's profile, and without ALPN.
+pub(crate) fn create_tls_connector(cluster: &Cluster) -> TlsConnector {
+    let profile = load_profile(cluster, 0);
+    let chain = tls::load_certificate_chain(&profile.certificate).unwrap();
+    let config = tls::create_config_builder(ClientConfig::builder_with_provider)
+        .with_root_certificates(cluster.committee_file.firms[0].parse_root_store().unwrap())
+        .with_client_auth_cert(chain, tls::load_private_key(&profile.key).unwrap());
+    std::sync::Arc::new(config.unwrap()).into()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -59,11 +69,7 @@ async fn client_without_a_certificate_is_rejected() {
 async fn every_connection_verifies_the_client_certificate() {
     let cluster = start_single_node().await;
     let profile = load_profile(&cluster, 0);
-    let chain = tls::load_certificate_chain(&profile.certificate).unwrap();
-    let config = tls::create_config_builder(ClientConfig::builder_with_provider)
-        .with_root_certificates(cluster.committee_file.firms[0].parse_root_store().unwrap())
-        .with_client_auth_cert(chain, tls::load_private_key(&profile.key).unwrap());
-    let connector = TlsConnector::from(std::sync::Arc::new(config.unwrap()));
+    let connector = create_tls_connector(&cluster);
     for _ in 0..2 {
         let socket = TcpStream::connect(&profile.endpoints[0].address).await.unwrap();
         let name = tls::get_node_server_name(NodeId(0));

@@ -1,7 +1,7 @@
 //! D3 for a named producer, which has two copies only if a batch is delayed beyond its reservation.
 
 use futures::stream;
-use rivenhall_api::proto::RefusalReason;
+use rivenhall_api::proto::{RefusalReason, SubscribeRequest};
 use rivenhall_node::testing::{Cluster, NODE_COUNT, run_with_timeout, wait_until};
 use rivenhall_protocol::{NodeId, PeerMessage};
 
@@ -55,9 +55,16 @@ async fn d3_two_copies_of_a_named_producer_are_shown_once_whichever_the_cursor_c
             (&last_ids[..1], &[]),
             (&last_ids[1..], &[]),
         ] {
-            let mut call = SubscribeCall::open(&client, cursor, &[]).await.unwrap();
-            let numbers = list_numbers(&call.read_until(&last_ids).await);
-            assert_eq!(numbers, expected_numbers, "node {node}, cursor {cursor:?}");
+            for stored_encoding in [false, true] {
+                let request = SubscribeRequest {
+                    cursor: cursor.into(),
+                    stored_encoding,
+                    ..Default::default()
+                };
+                let mut call = SubscribeCall::open_request(&client, request.clone()).await.unwrap();
+                let numbers = list_numbers(&call.read_until(&last_ids).await);
+                assert_eq!(numbers, expected_numbers, "node {node}, {request:?}");
+            }
         }
     }
     for (node, _) in peers {

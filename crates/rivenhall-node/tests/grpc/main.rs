@@ -12,5 +12,7 @@ mod permissions;
 mod publish;
 mod shutdown;
 mod stalled_archive;
+mod stored_encoding;
 mod streams;
 mod subscribe;
+mod unix_socket;

@@ -5,7 +5,7 @@ use std::fs;
 use rivenhall_api::proto::set_abandoned_request::Holder;
 use rivenhall_api::proto::{
     CommitCursorRequest, GetCertificateRequest, ListConsumersRequest, RefusalReason,
-    SetAbandonedRequest,
+    SetAbandonedRequest, SubscribeRequest,
 };
 use rivenhall_api::{Connector, GrpcClient};
 use rivenhall_node::ClientEntry;
@@ -106,6 +106,9 @@ async fn subscription_shows_only_permitted_subjects() {
         let mut call = SubscribeCall::open(&client, &[], patterns).await.unwrap();
         assert_eq!(list_numbers(&call.read_until(&[create_id(0, 3)]).await), [1, 3]);
     }
+    let request = SubscribeRequest { stored_encoding: true, ..Default::default() };
+    let mut call = SubscribeCall::open_request(&client, request).await.unwrap();
+    assert_eq!(list_numbers(&call.read_until(&[create_id(0, 3)]).await), [1, 3]);
     for pattern in [">", "*.*", "settlement.>", "secret.limit"] {
         assert_denied(
             SubscribeCall::open(&client, &[], &["settlement.order", pattern]).await,

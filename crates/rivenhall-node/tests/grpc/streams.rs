@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use bytes::{Buf, Bytes};
 use futures::Stream;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{
-    DeliveredMessage, EndCursor, MessageId, Publication, PublishRequest, PublishResponse, Receipt,
-    Refusal, RefusalReason, Requirement, SubscribeRequest, SubscribeResponse,
+    DeliveredMessage, EndCursor, MessageId, MessageRun, Publication, PublishRequest,
+    PublishResponse, Receipt, Refusal, RefusalReason, Requirement, SubscribeRequest,
+    SubscribeResponse,
 };
 use rivenhall_api::{GrpcClient, encode_cursor};
 use rivenhall_node::testing::{assert_contains, run_with_timeout};
@@ -146,20 +148,24 @@ impl SubscribeCall {
         let subject_patterns = patterns.iter().map(|&pattern| pattern.into()).collect();
         let request =
             SubscribeRequest { cursor: cursor.to_vec(), subject_patterns, ..Default::default() };
+        Self::open_request(client, request).await
+    }
+
+    pub(crate) async fn open_request(
+        client: &GrpcClient,
+        request: SubscribeRequest,
+    ) -> Result<Self, Status> {
+        let cursor = request.cursor.clone();
         let responses = client.clone().subscribe(request).await?.into_inner();
-        Ok(Self {
-            responses,
-            steps: VecDeque::new(),
-            cursor: rivenhall_api::decode_cursor(cursor).unwrap(),
-        })
+        let cursor = rivenhall_api::decode_cursor(&cursor).unwrap();
+        Ok(Self { responses, steps: VecDeque::new(), cursor })
     }
 
     pub(crate) async fn open_until(client: &GrpcClient, end: &[MessageId], pattern: &str) -> Self {
         let (subject_patterns, until) =
             (vec![pattern.into()], Some(EndCursor { entries: end.into() }));
         let request = SubscribeRequest { subject_patterns, until, ..Default::default() };
-        let responses = client.clone().subscribe(request).await.unwrap().into_inner();
-        Self { responses, steps: VecDeque::new(), cursor: Cursor::default() }
+        Self::open_request(client, request).await.unwrap()
     }
 
     /// The cursor after the last message that was returned.
@@ -170,7 +176,9 @@ impl SubscribeCall {
     pub(crate) async fn read_response(&mut self) -> Result<SubscribeResponse, Status> {
         let response = run_with_timeout(self.responses.message()).await?.expect("the stream ended");
         for batch in response.batches.clone() {
-            for message in batch.messages {
+            for message in
+                batch.messages.into_iter().chain(batch.runs.into_iter().flat_map(decode_run))
+            {
                 self.steps.push_back((create_id(batch.sender, message.sequence), Some(message)));
             }
             self.steps.push_back((create_id(batch.sender, batch.last_sequence), None));
@@ -192,6 +200,39 @@ impl SubscribeCall {
         }
         messages
     }
+}
+
+/// Fails if `run` has any byte besides its messages.
+fn decode_run(mut run: MessageRun) -> Vec<DeliveredMessage> {
+    let take_text = |input: &mut Bytes| {
+        let size_bytes = input.get_u8();
+        input.split_to(size_bytes.into())
+    };
+    let take_string = |input: &mut Bytes| String::from_utf8(take_text(input).into()).unwrap();
+    let (input, mut messages) = (&mut run.encoding, Vec::new());
+    for sequence in (run.first_sequence..).take(run.message_count as usize) {
+        let (producer, producer_sequence, subject) =
+            (take_text(input), input.get_u64_le(), take_text(input));
+        let requires = Vec::from_iter((0..input.get_u8()).map(|_| Requirement {
+            firm: take_string(input),
+            producer: take_string(input),
+            producer_sequence: input.get_u64_le(),
+        }));
+        let payload_bytes = input.get_u32_le();
+        let payload = input.split_to(payload_bytes as usize);
+        let fingerprint = run.fingerprints.split_to(run.fingerprints.len().min(32));
+        messages.push(DeliveredMessage {
+            sequence,
+            producer,
+            producer_sequence,
+            fingerprint,
+            subject,
+            requires,
+            payload,
+        });
+    }
+    assert_eq!((run.encoding.len(), run.fingerprints.len()), (0, 0));
+    messages
 }
 
 pub(crate) fn list_numbers(messages: &[DeliveredMessage]) -> Vec<u64> {

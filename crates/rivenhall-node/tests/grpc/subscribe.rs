@@ -36,6 +36,7 @@ async fn subscriber_of_another_firm_receives_every_field() {
         firm: "firm-1".into(),
         messages: messages.collect(),
         last_sequence: 2,
+        runs: Vec::new(),
     };
     assert_eq!(subscription.read_response().await.unwrap().batches, [expected]);
 }

@@ -94,6 +94,8 @@ impl<'a> Message<'a> {
 /// The fields of an encoded message. Finding them reads only lengths, and allocates nothing.
 #[derive(Clone, Copy, Debug)]
 pub struct RawMessage<'a> {
+    /// The whole message.
+    pub encoding: &'a [u8],
     pub producer: &'a [u8],
     pub producer_sequence: u64,
     pub subject: &'a [u8],
@@ -108,10 +110,22 @@ pub struct RawRequirement<'a> {
     pub producer_sequence: u64,
 }
 
+impl RawRequirement<'_> {
+    /// `None` if a name is invalid.
+    pub fn decode(&self) -> Option<Requirement> {
+        Some(Requirement {
+            firm: str::from_utf8(self.firm).ok()?.into(),
+            producer: str::from_utf8(self.producer).ok()?.parse().ok()?,
+            producer_sequence: self.producer_sequence,
+        })
+    }
+}
+
 impl<'a> RawMessage<'a> {
     /// Returns the first message of `input` and advances past it.
     #[inline]
-    pub(crate) fn split_off(input: &mut &'a [u8]) -> Option<Self> {
+    pub fn split_off(input: &mut &'a [u8]) -> Option<Self> {
+        let start = *input;
         let producer = take_name(input)?;
         let producer_sequence = input.try_get_u64_le().ok()?;
         let subject = take_name(input)?;
@@ -122,7 +136,8 @@ impl<'a> RawMessage<'a> {
         let requires = &remainder[..remainder.len() - input.len()];
         let payload_bytes = input.try_get_u32_le().ok()? as usize;
         let payload = input.split_off(..payload_bytes)?;
-        Some(Self { producer, producer_sequence, subject, requires, payload })
+        let encoding = &start[..start.len() - input.len()];
+        Some(Self { encoding, producer, producer_sequence, subject, requires, payload })
     }
 
     pub fn requirements(&self) -> impl Iterator<Item = RawRequirement<'a>> {
@@ -134,12 +149,8 @@ impl<'a> RawMessage<'a> {
     #[inline]
     pub fn decode(&self) -> Option<Message<'a>> {
         let mut requires = Vec::new();
-        for RawRequirement { firm, producer, producer_sequence } in self.requirements() {
-            requires.push(Requirement {
-                firm: str::from_utf8(firm).ok()?.into(),
-                producer: str::from_utf8(producer).ok()?.parse().ok()?,
-                producer_sequence,
-            });
+        for requirement in self.requirements() {
+            requires.push(requirement.decode()?);
         }
         Some(Message {
             producer: str::from_utf8(self.producer).ok()?,

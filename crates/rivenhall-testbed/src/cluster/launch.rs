@@ -3,12 +3,13 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rivenhall_api::{CommitteeFile, save_toml};
+use rivenhall_api::{CommitteeFile, Profile, load_toml, save_toml};
 use rivenhall_node::{NodeConfig, init_node, process::NodeProcess};
 use rivenhall_protocol::NodeId;
 use tokio::process::Command;
 
 use super::stage_log::STAGE_LOG_FILTER;
+use crate::scenario::format_firm_name;
 use crate::{clients::list_consumers, deployment::apply_node_settings, host::HostSetup, wan::Wan};
 
 pub(super) const LOG_FILE_NAME: &str = "node.log";
@@ -24,7 +25,8 @@ pub(super) struct NodeCommand {
 
 impl NodeCommand {
     /// Writes the node's configuration beside its data, in the `{directory}` of the scenario's
-    /// settings. With `wan`, the node dials its peers through the proxies.
+    /// settings. With `wan`, the node dials its peers through the proxies. With a `grpc_socket`,
+    /// this machine's clients connect to that.
     pub(super) fn prepare(node: usize, setup: &HostSetup, wan: Option<&Wan>) -> Result<Self> {
         let (node_id, scenario) = (NodeId(node as u16), &setup.workload.scenario);
         let [directory, log_directory] =
@@ -57,8 +59,21 @@ impl NodeCommand {
             save_toml(directory.join("liar.toml"), &scenario.liars.create_config(scenario.seed)?)?;
             binary_path = std::env::current_exe()?;
         }
+        let config = NodeConfig::load(&config_path)?;
+        if let Some(socket_path) = &config.grpc_socket {
+            let (layout, firm) = (&setup.key_layout, scenario.topology.get_firm(node));
+            for path in [
+                layout.node_profile_path(node_id),
+                layout.firm_profile_path(&format_firm_name(firm)),
+            ] {
+                let mut profile: Profile = load_toml(&path)?;
+                let endpoints = profile.endpoints.iter_mut().filter(|it| it.node == node_id);
+                endpoints.for_each(|endpoint| endpoint.set_socket_path(socket_path));
+                profile.save(path)?;
+            }
+        }
         Ok(Self {
-            config: NodeConfig::load(&config_path)?,
+            config,
             config_path,
             log_path: log_directory.join(LOG_FILE_NAME),
             binary_path,
