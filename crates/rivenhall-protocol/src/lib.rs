@@ -13,6 +13,8 @@ mod membership;
 mod replica;
 mod state;
 mod types;
+#[cfg(feature = "simulation")]
+pub mod unchecked;
 mod wire;
 
 pub use crypto::signed::{Hashed, Signed};
@@ -72,6 +74,7 @@ pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use types::subject::{SubjectPattern, validate_subject};
 pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
+pub use types::traffic::{TrafficCounters, TrafficKind};
 pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;
 pub use wire::datagram::{Packet, split_block_frame};

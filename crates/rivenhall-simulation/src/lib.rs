@@ -31,6 +31,7 @@ mod network;
 mod process;
 mod random;
 mod runner;
+mod scale;
 pub mod synthetic;
 mod tcp;
 mod world;
@@ -42,5 +43,6 @@ pub use latency::{
     Completion, CpuLimit, DiskLimit, IngressLimit, LatencyRun, Measurement, Outage, compute_p99,
 };
 pub use network::Traffic;
+pub use scale::{ScaleReport, ScaleRun, ScaleSample};
 pub use tcp::TcpModel;
 pub use world::{SeedOptions, SeedReport, run_seed};

@@ -45,7 +45,7 @@ pub struct Regions {
 }
 
 impl Regions {
-    fn count(&self) -> usize {
+    pub(crate) fn count(&self) -> usize {
         self.round_trip_ms.len()
     }
 
@@ -53,7 +53,7 @@ impl Regions {
         format!("region-{}", node % self.count())
     }
 
-    fn get_delay_us(&self, source: usize, destination: usize) -> u64 {
+    pub(crate) fn get_delay_us(&self, source: usize, destination: usize) -> u64 {
         self.round_trip_ms[source % self.count()][destination % self.count()] * 500
     }
 

@@ -200,6 +200,7 @@ impl Engine {
         for received in messages.drain(..) {
             let size_bytes = received.byte_permit.num_permits() as u64;
             self.received_bytes[received.peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
+            self.replica.count_traffic(received.peer, &received.message, size_bytes as usize);
             let old_index = self.replica.durable_state().last_index();
             let queue_delay = self.clock_origin + now - received.expected_at;
             self.replica.handle_queue_delay(received.peer, queue_delay);

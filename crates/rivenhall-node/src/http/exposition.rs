@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 use rivenhall_api::{MemberReport, StatusReport};
-use rivenhall_protocol::DisseminationStatus;
+use rivenhall_protocol::{DisseminationStatus, TrafficKind};
 
 use crate::metrics::{BUCKET_BOUNDS_MS, Metrics};
 use crate::monitor::Sample;
@@ -134,7 +134,7 @@ impl Exposition {
     }
 
     fn encode_dissemination(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let DisseminationStatus { is_following, overload_level, ref counters } =
+        let DisseminationStatus { is_following, overload_level, ref counters, ref traffic } =
             self.sample.dissemination;
         for (name, help, value) in [
             (
@@ -146,6 +146,14 @@ impl Exposition {
         ] {
             encode_value(encoder.encode_descriptor(name, help, None, Gauge)?, Gauge, value)?;
         }
+        let sizes = TrafficKind::ALL.into_iter().flat_map(|kind| {
+            [("own", false), ("other", true)].map(|(region, is_remote)| {
+                let labels = [("kind", kind.name().into()), ("region", region.into())];
+                (labels, traffic.get_bytes(kind, is_remote) as f64)
+            })
+        });
+        let help = "Peer messages received, by kind and by the peer's region";
+        encode_family(encoder, "peer_traffic_bytes", Counter, help, sizes)?;
         let events = (rivenhall_protocol::Counter::ALL.iter())
             .map(|&it| ([("event", it.description().into())], counters.get(it) as f64));
         encode_family(encoder, "protocol_events", Counter, "Decisions, by rule", events)

@@ -49,6 +49,7 @@ use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::types::ack::Ack;
 use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerState};
@@ -56,12 +57,14 @@ use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
 use crate::types::ids::{LogIndex, NodeId};
+use crate::types::header::Header;
 use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
 use crate::types::output::{Outgoing, Output, Phase, SessionId};
 use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
+use crate::types::traffic::{TrafficCounters, TrafficKind};
 use crate::wire::PeerMessage;
 use crate::wire::number_check::NumberCheck;
 use crate::wire::recovery_message::RecoveryMessage;
@@ -105,6 +108,7 @@ pub struct Replica {
     snapshots: Snapshots,
     retention: Retention,
     freshness: FreshnessTracker,
+    traffic: TrafficCounters,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
 }
@@ -136,6 +140,7 @@ impl Replica {
             recovery: Recovery::new(nonce),
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
+            traffic: TrafficCounters::default(),
             timeout: None,
             state,
         };
@@ -147,6 +152,35 @@ impl Replica {
         replica.declare_consumers(consumers);
         holders::declare_archive(has_archive, &mut replica.state, &mut replica.outbox);
         replica
+    }
+
+    /// Counts the frame of `message` for the metrics. Call it before [`Self::handle_message`].
+    pub fn count_traffic(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        size_bytes: usize,
+    ) -> TrafficKind {
+        let is_held = |it: &Header| self.intake.holds_height(it.sender, it.height, &self.state);
+        let is_superseded = |ack: &Ack| {
+            let newest = self.tally.get_newest_ack(ack.signer());
+            newest.is_some_and(|it| it.statement.version() >= ack.statement.version())
+        };
+        let kind = match message {
+            PeerMessage::Batch(batch) if is_held(batch.header()) => TrafficKind::DuplicateBatch,
+            PeerMessage::Batch(_) => TrafficKind::Batch,
+            PeerMessage::RangeResponse(RangeResponse::Whole(it)) if is_held(it.last_header()) => {
+                TrafficKind::DuplicateBatch
+            }
+            PeerMessage::RangeResponse(_) => TrafficKind::Range,
+            PeerMessage::Ack(ack) if is_superseded(ack) => TrafficKind::DuplicateAck,
+            PeerMessage::Ack(_) => TrafficKind::Ack,
+            PeerMessage::Certificate(_) => TrafficKind::Certificate,
+            PeerMessage::Snapshot(_) => TrafficKind::Snapshot,
+            _ => TrafficKind::Control,
+        };
+        self.traffic.add_bytes(kind, !self.peers.topology.is_local(peer), size_bytes);
+        kind
     }
 
     /// `peer` is the authenticated end of the connection, not necessarily the message's signer.

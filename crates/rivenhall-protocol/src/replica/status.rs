@@ -98,6 +98,7 @@ impl<'a> StatusView<'a> {
             is_following: fetcher.is_following(),
             overload_level: peers[state.node()].overload_level,
             counters: outbox.counters.clone(),
+            traffic: self.0.traffic.clone(),
         }
     }
 

@@ -14,6 +14,7 @@ use crate::types::maintenance::{
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::query::Query;
 use crate::types::range::RangeRequest;
+use crate::types::traffic::TrafficCounters;
 use crate::types::warning::{LimitUsage, Warning};
 use crate::wire::{Fetch, PeerMessage};
 
@@ -238,6 +239,7 @@ pub struct DisseminationStatus {
     pub is_following: bool,
     pub overload_level: u8,
     pub counters: Counters,
+    pub traffic: TrafficCounters,
 }
 
 /// One member's connection and chain, as this node sees them.

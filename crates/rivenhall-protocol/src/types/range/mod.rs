@@ -77,7 +77,7 @@ impl RangeProof {
 
 /// A proof whose certificate is right. Its signatures can only be checked with the headers.
 #[derive(Clone, Debug)]
-pub struct VerifiedProof(RangeProof);
+pub struct VerifiedProof(pub(crate) RangeProof);
 
 impl std::ops::Deref for VerifiedProof {
     type Target = RangeProof;
@@ -155,8 +155,8 @@ fn encode_batches(batches: &[Batch]) -> Vec<Bytes> {
 /// The well-formed, signed and certified batches of one range.
 #[derive(Debug)]
 pub struct VerifiedRange {
-    batches: Vec<Arc<VerifiedBatch>>,
-    proof: VerifiedProof,
+    pub(crate) batches: Vec<Arc<VerifiedBatch>>,
+    pub(crate) proof: VerifiedProof,
 }
 
 impl VerifiedRange {
