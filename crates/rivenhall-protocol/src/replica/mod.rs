@@ -79,6 +79,7 @@ macro_rules! create_view {
         View {
             now: $now,
             ack_interval: $replica.pacer.ack_interval(),
+            base_interval: $replica.pacer.base_interval(),
             state: &$replica.state,
             intake: &$replica.intake,
             tally: &$replica.tally,
@@ -563,7 +564,7 @@ impl Replica {
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
-            self.fetcher.get_timeout(self.pacer.ack_interval()),
+            self.fetcher.get_timeout(self.pacer.base_interval()),
             acker,
             self.report_fetcher.get_timeout(),
             self.pacer.throttle.get_timeout(),

@@ -13,6 +13,8 @@ use crate::wire::feed::Lane;
 pub(crate) struct View<'a> {
     pub(super) now: Duration,
     pub(super) ack_interval: Duration,
+    /// Without the stretch.
+    pub(super) base_interval: Duration,
     pub(super) state: &'a DurableState,
     pub(super) intake: &'a Intake,
     pub(super) tally: &'a Tally,

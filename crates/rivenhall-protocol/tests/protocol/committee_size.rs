@@ -41,13 +41,37 @@ fn maintenance_reads_the_peers_progress_once_per_scan_interval() {
 }
 
 #[test]
-fn lagging_node_polls_256_peers_every_two_seconds() {
+fn lagging_node_polls_three_of_256_peers_in_turn_and_more_while_it_is_stalled() {
     let fixture = Fixture::with_firms(NODE_COUNT, 1);
     let mut node = Node::new(&fixture, 0);
+    let batches = fixture.create_chain(1, 3, "a");
+    for signer in (1..).take(fixture.committee.max_faulty() + 1) {
+        node.handle_frame(signer, &sign_progress(&fixture, signer, 3));
+    }
+    node.run_for(Duration::from_secs(3));
+    let polled_peers = [Some(0), Some(1), None, None].map(|index| {
+        index.inspect(|&index| node.receive_certified_batches(&batches[index..=index]));
+        node.sent.clear();
+        node.run_for(Duration::from_secs(2));
+        node.filter_sent(|peer, message| match message {
+            PeerMessage::Snapshot(it) if matches!(**it, SnapshotMessage::Poll) => peer,
+            _ => None,
+        })
+    });
+    assert_eq!(polled_peers, [1..4, 4..7, 7..13, 13..25].map(Vec::from_iter));
+}
+
+#[test]
+fn starved_node_scans_for_gaps_as_often_as_before() {
+    let fixture = Fixture::with_firms(64, 1);
+    let mut node = Node::new(&fixture, 0);
+    for _ in 0..20 {
+        node.now += Duration::from_secs(1);
+        node.advance_replica();
+    }
     receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
-    node.run_for(Duration::from_secs(7));
-    let is_poll = |message: &PeerMessage| matches!(message, PeerMessage::Snapshot(it) if matches!(**it, SnapshotMessage::Poll));
-    assert_eq!(node.sent.iter().filter(|(_, message)| is_poll(message)).count(), 2);
+    let timeout = node.replica.poll_timeout() - node.now;
+    assert!(timeout <= Duration::from_millis(30), "{timeout:?}");
 }
 
 #[test]
@@ -68,22 +92,23 @@ fn r5_node_keeps_its_feeds_for_six_seconds_of_lag_at_256_nodes_or_long_intervals
 }
 
 #[test]
-fn r2_node_of_256_requests_eight_certificates_per_scan_and_starves_no_chain() {
+fn r2_node_of_256_requests_certificates_for_half_a_core_and_starves_no_chain() {
     let fixture = Fixture::with_firms(NODE_COUNT, 1);
     let mut node = Node::new(&fixture, 0);
-    for chain in 1..=40 {
-        let sender = 100 + chain;
+    for sender in 1..NODE_COUNT {
+        let chain = sender % (NODE_COUNT - 1) + 1;
         node.handle_frame(sender, &fixture.draft_first(sender).set_dependency(chain, 1).sign());
     }
-    let (mut peers, mut max_count) = (BTreeSet::new(), 0);
-    for _ in 0..16 {
-        node.sent.clear();
+    let mut counts = Vec::new();
+    while counts.len() < 4 {
         node.run_for(fixture.committee.scan_interval());
-        let requests = node.list_requests(FetchKind::Certificate);
-        max_count = max_count.max(requests.len());
-        peers.extend(requests.into_iter().map(|(peer, _)| peer));
+        let count = node.list_requests(FetchKind::Certificate).len();
+        counts.extend((count > 0).then_some(count));
     }
-    assert_eq!((max_count, peers.len()), (8, 40));
+    // The bucket holds 2 s, and a certificate takes 8.55 ms of it.
+    assert_eq!(counts[..2], [234, 250]);
+    let peers = node.list_requests(FetchKind::Certificate).into_iter().map(|(peer, _)| peer);
+    assert_eq!(BTreeSet::from_iter(peers).len(), 255);
 }
 
 #[test]

@@ -44,6 +44,7 @@ async fn metrics_count_traffic_escape_names_and_disclose_no_message() {
         r#"rivenhall_chain_needed_digests_limit{member="3"} 100000000.0"#,
         r#"rivenhall_receipt_latency_seconds_bucket{le="+Inf"} 1"#,
         r#"rivenhall_refusals_total{reason="sequence_conflict"} 1.0"#,
+        r#"rivenhall_peer_traffic_bytes_total{kind="ack",region="other"} 0.0"#,
     ];
     assert_contains(&wait_for_metric(&cluster, lag).await, &expected);
     for path in ["/", "/metrics", "/dashboard.json", "/readyz"] {

@@ -24,7 +24,7 @@ const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
 /// 600 ms at 1,000 (see `journal/scale.md`).
 const MIN_SUSTAINED_RATIO: f64 = 1.5;
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
-const BURST_ACK_COUNT: u32 = 4;
+const BURST_ACK_COUNT: f64 = 4.0;
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
 const COMMITS_PER_INTERVAL: u32 = 2;
 /// A message and its acks each wait for a relay's write, so frequent writes buy latency more cheaply
@@ -65,8 +65,9 @@ pub(crate) struct Pacer {
     extension: Duration,
     /// A remote node sends two batches per ack.
     is_remote: bool,
-    /// When the token bucket will be full again.
-    refilled_at: Duration,
+    /// The tokens that the bucket lacked after the last ack, and the time of that ack.
+    token_deficit: f64,
+    acked_at: Duration,
     is_load_sustained: bool,
     /// The running sum of each timeout's lateness less the target.
     excess_lateness: Duration,
@@ -91,7 +92,8 @@ impl Pacer {
             sustained_interval: sustained_interval
                 .min(MAX_SUSTAINED_INTERVAL)
                 .max(min_interval.mul_f64(MIN_SUSTAINED_RATIO)),
-            refilled_at: Duration::ZERO,
+            token_deficit: 0.0,
+            acked_at: Duration::ZERO,
             is_load_sustained: false,
             excess_lateness: Duration::ZERO,
             adjusted_at: Duration::ZERO,
@@ -114,6 +116,11 @@ impl Pacer {
     /// The ack interval of the median node, which timeouts for peers are based on.
     pub(crate) fn common_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.compute_interval())
+    }
+
+    /// The same without the stretch. A starved node must not also scan for its gaps less often.
+    pub(crate) fn base_interval(&self) -> Duration {
+        self.settings.ack_interval.unwrap_or(self.get_unstretched_interval())
     }
 
     /// The least time between commits, unless an output waits.
@@ -159,8 +166,12 @@ impl Pacer {
         self.compute_interval().max(extended)
     }
 
+    fn get_unstretched_interval(&self) -> Duration {
+        if self.is_load_sustained { self.sustained_interval } else { self.min_interval }
+    }
+
     fn compute_interval(&self) -> Duration {
-        let base = if self.is_load_sustained { self.sustained_interval } else { self.min_interval };
+        let base = self.get_unstretched_interval();
         let stretched = base + self.excess_lateness.saturating_sub(TOLERATED_LATENESS);
         let limit = self.peer_interval.map(|interval| interval.mul_f64(MAX_PEER_INTERVAL_RATIO));
         limit.map_or(stretched, |limit| stretched.min(limit).max(base))
@@ -190,11 +201,13 @@ impl Pacer {
     /// Takes a token for an ack that this node has signed. The bucket can be overdrawn by its own
     /// size, so that a short gap in sustained load does not start a burst.
     pub(crate) fn handle_own_ack(&mut self, now: Duration) {
-        let token_duration = 2 * self.sustained_interval;
-        let burst_duration = BURST_ACK_COUNT * token_duration;
-        let deficit = self.refilled_at.saturating_sub(now) + token_duration;
-        self.is_load_sustained = deficit > burst_duration;
-        self.refilled_at = now + deficit.min(2 * burst_duration);
+        // A configured or stretched interval limits the acks too, so it must not refill the bucket.
+        let token_duration = 2 * self.sustained_interval.max(self.common_interval());
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.acked_at, now));
+        let deficit =
+            (self.token_deficit - elapsed.div_duration_f64(token_duration)).max(0.0) + 1.0;
+        self.is_load_sustained = deficit > BURST_ACK_COUNT;
+        self.token_deficit = deficit.min(2.0 * BURST_ACK_COUNT);
     }
 
     /// The step of one timeout is bounded, so a single pause has no effect.
@@ -230,6 +243,22 @@ mod tests {
         assert_eq!(intervals_us, [[600; 4].as_slice(), &[4000; 96]].concat());
         pacer.handle_own_ack(now + Duration::from_millis(50));
         assert_eq!(pacer.ack_interval(), Duration::from_micros(600));
+    }
+
+    #[test]
+    fn load_counts_as_sustained_at_a_long_configured_or_stretched_interval() {
+        let long_interval = Duration::from_millis(200);
+        for ack_interval in [Some(long_interval), None] {
+            let mut pacer = Pacer::new(Settings { ack_interval, ..Settings::default() }, 64);
+            let mut now = Duration::ZERO;
+            for _ in 0..30 {
+                pacer.handle_timeout(now, long_interval);
+                pacer.handle_own_ack(now);
+                now += pacer.ack_interval();
+            }
+            assert!(pacer.ack_interval() >= long_interval);
+            assert_eq!(pacer.commit_interval(), MAX_COMMIT_INTERVAL, "{ack_interval:?}");
+        }
     }
 
     #[test]

@@ -1,42 +1,43 @@
-//! R2: how many certificates a node of a large committee may request between two scans.
+//! R2: how many certificates a node may request, so that verifying them takes a fixed part of a core.
 //!
-//! At 1,000 nodes, one for every chain would take the node and its peers a minute of CPU time. The
-//! next round of acks certifies the same batches, unless a liar withholds some.
+//! At 1,000 nodes, one for every chain takes 17 s of CPU time. The next round of acks certifies the
+//! same batches, unless a liar withholds some.
+
+use std::time::Duration;
 
 use crate::membership::committee::Committee;
 use crate::types::ids::NodeId;
 
-/// Divided by the square of the period factor: 8 at 256 nodes, which is a quarter of a core.
-const BASE_COUNT: u32 = 128;
-const MIN_COUNT: u32 = 4;
+/// Half of a core: verifying a proof takes 25 µs.
+const INTERVAL_PER_PROOF: Duration = Duration::from_micros(50);
+/// The size of the token bucket. Above the longest time between two scans.
+const BURST_DURATION: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct CertificateBudget {
-    /// `None` up to 64 nodes.
-    max_count: Option<u32>,
-    used_count: u32,
+    interval: Duration,
+    /// When the token bucket will be full again.
+    refilled_at: Duration,
     first_refused_chain: Option<NodeId>,
 }
 
 impl CertificateBudget {
     pub(super) fn new(committee: &Committee) -> Self {
-        let factor = committee.period_factor();
-        let max_count = (factor > 1).then(|| (BASE_COUNT / factor.pow(2)).max(MIN_COUNT));
-        Self { max_count, ..Self::default() }
+        let interval = INTERVAL_PER_PROOF * committee.quorum() as u32;
+        Self { interval, refilled_at: Duration::ZERO, first_refused_chain: None }
     }
 
-    /// Returns the chain with which the scan must start, so that liars' chains cannot starve it.
-    pub(super) fn renew(&mut self) -> NodeId {
-        self.used_count = 0;
+    /// The chain with which a scan must start, so that liars' chains cannot starve it.
+    pub(super) fn take_first_chain(&mut self) -> NodeId {
         self.first_refused_chain.take().unwrap_or(NodeId(0))
     }
 
-    pub(super) fn admit_request(&mut self, chain: NodeId) -> bool {
-        if self.max_count == Some(self.used_count) {
+    pub(super) fn admit_request(&mut self, now: Duration, chain: NodeId) -> bool {
+        if self.refilled_at >= now + BURST_DURATION {
             self.first_refused_chain.get_or_insert(chain);
             return false;
         }
-        self.used_count += 1;
+        self.refilled_at = self.refilled_at.max(now) + self.interval;
         true
     }
 }

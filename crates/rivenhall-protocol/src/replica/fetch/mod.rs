@@ -98,20 +98,20 @@ impl Fetcher {
         self.follower.is_following()
     }
 
-    pub(super) fn get_timeout(&self, ack_interval: Duration) -> Option<Duration> {
-        self.get_scan_time(ack_interval).into_iter().chain(self.refetcher.get_timeout()).min()
+    pub(super) fn get_timeout(&self, base_interval: Duration) -> Option<Duration> {
+        self.get_scan_time(base_interval).into_iter().chain(self.refetcher.get_timeout()).min()
     }
 
     /// A scan reads every claim, so scans are no more frequent than rounds of acks.
-    fn get_scan_time(&self, ack_interval: Duration) -> Option<Duration> {
-        self.is_active.then(|| self.scanned_at + ack_interval.max(self.min_scan_interval))
+    fn get_scan_time(&self, base_interval: Duration) -> Option<Duration> {
+        self.is_active.then(|| self.scanned_at + base_interval.max(self.min_scan_interval))
     }
 
     /// Returns a peer that it has just asked for a certificate because acks are late.
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) -> Option<NodeId> {
         self.refetcher.advance(&self.scheduler, view, outbox);
         self.is_active |= self.ranges.has_input;
-        let is_scan_due = self.get_scan_time(view.ack_interval).is_some_and(|it| view.now >= it);
+        let is_scan_due = self.get_scan_time(view.base_interval).is_some_and(|it| view.now >= it);
         if is_scan_due {
             self.scanned_at = view.now;
             let was_following = self.follower.is_following();
@@ -136,7 +136,8 @@ impl Fetcher {
             }
             self.is_active = follower.is_active() || ranges.is_active() || scheduler.has_requests();
             self.unchecked_gaps = self.gaps.keys().copied().collect();
-            self.unchecked_gaps.rotate_left(2 * scheduler.certificate_budget.renew().index());
+            self.unchecked_gaps
+                .rotate_left(2 * scheduler.certificate_budget.take_first_chain().index());
         }
         // What a scan finds without a budget is checked again as responses return some.
         let mut forced_count = usize::from(is_scan_due) * self.gaps.len();

@@ -251,7 +251,7 @@ impl Scheduler {
             return None;
         }
         if let Subject::Gap(chain, FetchKind::Certificate) = subject
-            && !self.certificate_budget.admit_request(chain)
+            && !self.certificate_budget.admit_request(now, chain)
         {
             return None;
         }

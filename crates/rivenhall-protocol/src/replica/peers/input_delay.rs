@@ -29,8 +29,8 @@ struct Connection {
 }
 
 impl Connection {
-    fn is_delayed(&self) -> bool {
-        self.delay >= MIN_STALL_TIMEOUT && self.recent_bytes > 0
+    fn is_delayed(&self, threshold: Duration) -> bool {
+        self.delay >= threshold && self.recent_bytes > 0
     }
 }
 
@@ -42,6 +42,8 @@ pub(super) struct InputDelayMeter {
     decay_count: u128,
     min_delayed_bytes: u64,
     drain_deadline: Duration,
+    /// The least delay that counts.
+    threshold: Duration,
 }
 
 impl InputDelayMeter {
@@ -50,12 +52,13 @@ impl InputDelayMeter {
             connections: vec![Connection::default(); node_count],
             decay_count: 0,
             drain_deadline: Duration::ZERO,
+            threshold: MIN_STALL_TIMEOUT,
             min_delayed_bytes: (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64,
         }
     }
 
     pub(super) fn is_delayed(&self, peer: NodeId) -> bool {
-        self.connections[peer.index()].is_delayed()
+        self.connections[peer.index()].is_delayed(self.threshold)
     }
 
     /// Whether `peer` has recently pushed a batch of its feeds.
@@ -77,8 +80,10 @@ impl InputDelayMeter {
     }
 
     /// The longest delay of a connection if this node is the cause, and otherwise zero.
-    pub(super) fn measure_delay(&mut self, now: Duration) -> Duration {
-        let delayed = self.connections.iter().filter(|it| it.is_delayed());
+    pub(super) fn measure_delay(&mut self, now: Duration, ack_interval: Duration) -> Duration {
+        // The frames of one interval arrive in bursts, so a node that keeps up has queues that long.
+        self.threshold = MIN_STALL_TIMEOUT.max(ack_interval);
+        let delayed = self.connections.iter().filter(|it| it.is_delayed(self.threshold));
         let max_delay = delayed.clone().map(|it| it.delay).max().unwrap_or_default();
         let delayed_sizes = delayed.map(|it| it.recent_bytes);
         let sizes = self.connections.iter().map(|it| it.recent_bytes);
@@ -105,17 +110,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delay_counts_only_if_it_affects_over_half_of_a_significant_load() {
-        let measure_delay_ms = |(delayed_count, body_bytes)| {
+    fn delay_counts_only_if_it_exceeds_the_interval_for_over_half_of_a_significant_load() {
+        let measure_delay_ms = |(delayed_count, body_bytes, interval_ms)| {
             let mut meter = InputDelayMeter::new(8, &Limits::default());
             for peer in (0..8).map(NodeId) {
                 let delay = Duration::from_millis(500) * (u32::from(peer.0) + 1);
                 meter.replace_delay(peer, delay * u32::from(peer.0 < delayed_count));
                 meter.count_batch(peer, body_bytes);
             }
-            meter.measure_delay(HALF_LIFE).as_millis()
+            meter.measure_delay(HALF_LIFE, Duration::from_millis(interval_ms)).as_millis()
         };
-        let cases = [(4, 90_000), (5, 90_000), (8, 90_000), (8, 1000)];
+        let cases = [(4, 90_000, 30), (5, 90_000, 30), (8, 90_000, 30), (8, 1000, 30)];
         assert_eq!(cases.map(measure_delay_ms), [0, 2500, 3000, 0]);
+        assert_eq!([(5, 90_000, 600), (6, 90_000, 600)].map(measure_delay_ms), [0, 3000]);
     }
 }

@@ -211,7 +211,7 @@ impl Peers {
         let lateness = now - self.get_timeout().unwrap_or(now);
         self.next_check_at = now + self.stall_timeout / CHECKS_PER_STALL_TIMEOUT;
         self.loss.advance(now);
-        self.input_delay = self.input_delay_meter.measure_delay(now);
+        self.input_delay = self.input_delay_meter.measure_delay(now, ack_interval);
         // A node that was paused, or whose disk is backlogged, has not read its connections.
         if lateness > self.stall_timeout || outbox.is_backlogged() {
             self.input_delay = self.input_delay.max(lateness.max(self.stall_timeout));

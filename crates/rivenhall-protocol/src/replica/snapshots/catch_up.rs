@@ -11,6 +11,8 @@ pub(crate) struct CatchUp {
     reached: Position,
     /// A sum of ticks, so that a pause, a partition or a full disk is not blamed on the peers' data.
     pub(super) stall_duration: Duration,
+    /// The consecutive updates without progress, whatever their cause.
+    pub(super) stalled_tick_count: u32,
 }
 
 impl CatchUp {
@@ -27,8 +29,10 @@ impl CatchUp {
         }
         self.stall_duration += elapsed;
         let reached = delivered.intersection(&self.target);
+        self.stalled_tick_count = self.stalled_tick_count.saturating_add(1);
         if is_complete || reached != self.reached {
             (self.reached, self.stall_duration) = (reached, Duration::ZERO);
+            self.stalled_tick_count = 0;
         }
     }
 }

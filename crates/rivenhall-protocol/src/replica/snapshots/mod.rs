@@ -1,6 +1,6 @@
 //! G5: a node that is behind what its peers retain continues from a snapshot that they attest.
 //!
-//! It needs no trigger. Any node that lags polls for offers, and skips only what it has released
+//! It needs no trigger. Any node that lags polls some peers for offers, and skips only what it has released
 //! before. Unless it has lost a disk, it has delivered all of that, and nothing happens.
 //!
 //! A floor stands still while this node holds it. That of a peer that has abandoned the node keeps
@@ -37,6 +37,8 @@ use crate::wire::snapshot_message::{Attestation, SnapshotMessage, SnapshotOffer,
 
 /// Polls and requests are repeated at this interval, which is above the longest round trip.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// The peers that are polled per tick, in turn. It doubles with each tick in which catch-up stalls.
+const MIN_POLL_COUNT: usize = 3;
 /// A transfer without progress for this long gives way to one of a later position. The timeout
 /// doubles each time, so liars that change their offers cannot keep a slow transfer from ending.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +60,7 @@ pub(super) struct Snapshots {
     /// Every peer answers a poll with an ack, which must not keep a lagging node behind.
     tick_interval: Duration,
     tick_at: Option<Duration>,
+    last_polled_peer: Option<NodeId>,
     transfer: Option<Transfer>,
     /// Whether `transfer` skips batches that this node has not released.
     is_rejoin_transfer: bool,
@@ -249,14 +252,13 @@ impl Snapshots {
             self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
         outbox.space.delivery_limit = self.selection.select_delivery_limit(&self.target, state);
+        let is_disk_full = outbox.space.is_low(state);
+        self.selection.update_catch_up(self.tick_interval, is_disk_full, &self.target, state);
         if is_polling {
-            let poll = PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll));
-            outbox.push_output(Output::Broadcast(Outgoing::Message(poll)));
+            self.poll_peers(view, outbox);
         } else {
             self.selection.clear_offers();
         }
-        let is_disk_full = outbox.space.is_low(state);
-        self.selection.update_catch_up(self.tick_interval, is_disk_full, &self.target, state);
         outbox.space.unsent_batch_order.handle_tick(self.tick_interval, &self.target, state);
         let position = self.selection.select_position(&self.target, view);
         self.update_transfer(now, position, &delivered, state);
@@ -273,6 +275,23 @@ impl Snapshots {
         }
         if self.transfer.is_some() || !self.target.is_within(&delivered) {
             self.activate(now);
+        }
+    }
+
+    /// An offer and its ack have several entries per chain. If every lagging node polled all peers, the
+    /// answers would keep a large committee lagging (see `journal/scale-collapse.md`).
+    fn poll_peers(&mut self, View { peers, state, .. }: View, outbox: &mut Outbox) {
+        let factor = 2_usize.saturating_pow(self.selection.get_stalled_tick_count());
+        // G7: a recovering node needs the offers of a quorum before it delivers.
+        let count =
+            if self.is_release_lost { usize::MAX } else { factor.saturating_mul(MIN_POLL_COUNT) };
+        let mut connected = Vec::from_iter(peers.connected_ids());
+        let last_peer = self.last_polled_peer.unwrap_or(state.node());
+        let first_index = connected.partition_point(|&peer| peer <= last_peer);
+        connected.rotate_left(first_index);
+        for peer in connected.into_iter().take(count) {
+            send_message(peer, SnapshotMessage::Poll, outbox);
+            self.last_polled_peer = Some(peer);
         }
     }
 

@@ -135,6 +135,10 @@ impl Selection {
         self.catch_up.update_progress(elapsed, &delivered, target);
     }
 
+    pub(super) fn get_stalled_tick_count(&self) -> u32 {
+        self.catch_up.stalled_tick_count
+    }
+
     /// Whether a peer claims to have every batch above `delivered`, in its log or its archive.
     fn has_source(&self, delivered: &Position) -> bool {
         self.offers.values().any(|offer| offer.deleted.is_within(delivered))
