@@ -26,6 +26,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [signature-verification](signature-verification.md) | Tables in SIMD lanes against the library's batches, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
+| [scale-collapse](scale-collapse.md) | Why a lag feeds itself in a large committee, four designs compared, and the small fixes |
 | [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
 | [ack-encoding](ack-encoding.md) | What an ack signs where; a tree with four tips per leaf |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |

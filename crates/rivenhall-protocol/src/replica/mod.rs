@@ -56,8 +56,8 @@ use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerStat
 use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
-use crate::types::ids::{LogIndex, NodeId};
 use crate::types::header::Header;
+use crate::types::ids::{LogIndex, NodeId};
 use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
 use crate::types::output::{Outgoing, Output, Phase, SessionId};
