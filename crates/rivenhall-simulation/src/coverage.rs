@@ -19,6 +19,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B6: frame rejected",
     "B7: evidence stored",
     "B9: confirmation after a disk loss",
+    "B9: confirmation ahead of the log order",
     "C1: disk is stalled",
     "C1: node is current",
     "C1: node is stale",

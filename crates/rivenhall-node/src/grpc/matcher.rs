@@ -49,7 +49,7 @@ struct Scan {
 #[derive(Clone)]
 struct Position {
     cursor: Cursor,
-    /// `cursor` covers every delivery before this index.
+    /// That of the delivery that was matched last, or is being matched.
     index: LogIndex,
 }
 
@@ -227,7 +227,7 @@ impl Matcher {
         };
         while let Some(Match { batch, messages }) = entry.matches.front() {
             let MatchedBatch { start, delivery, last_id } = &**batch;
-            subscription.skip_to(&start.cursor, start.index, |id| builder.append_progress(id));
+            subscription.skip_to(&start.cursor, |id| builder.append_progress(id));
             subscription.visit_cached_delivery(start.index, delivery, &mut |delivered| {
                 builder.append_batch(DeliveredBatch::restrict_to(delivered, messages))
             });
@@ -237,7 +237,7 @@ impl Matcher {
             entry.matches.pop_front();
         }
         let end = &self.scans[&entry.scan_id].end;
-        subscription.skip_to(&end.cursor, end.index, |id| builder.append_progress(id));
+        subscription.skip_to(&end.cursor, |id| builder.append_progress(id));
     }
 }
 

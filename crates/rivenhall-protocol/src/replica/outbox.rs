@@ -67,13 +67,14 @@ impl Outbox {
 
     /// Applies `record` to `state` and queues it for the log.
     pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
-        if let Record::Batch(batch) = &record {
-            self.space.charge_producers(batch, state);
+        match &record {
+            Record::Batch(batch) => self.space.charge_producers(batch, state),
+            Record::Delivery(delivery) => self.confirmations.handle_delivery(delivery, state),
+            _ => {}
         }
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
         self.recent_deliveries.handle_record(&record, state);
-        self.confirmations.handle_record(&record, state);
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;

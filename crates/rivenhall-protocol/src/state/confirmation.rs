@@ -19,7 +19,8 @@ impl ConfirmedCursor {
             (Record::Confirmation(ids), cursor) => {
                 cursor.get_or_insert_default().extend(ids.iter().copied())
             }
-            // G5: a snapshot's position is stable, so every node has delivered it.
+            // G5: a snapshot's position is stable, so every node has delivered it. Deliveries before
+            // the skip may have unconfirmed prerequisites, so readers pass those in log order.
             (Record::Skip(skip), Some(cursor)) => cursor.advance(MessageId {
                 sender: skip.header.sender,
                 sequence: skip.header.last_sequence(),

@@ -79,7 +79,7 @@ fn cover_branch(history: &mut History, log: &LogModel, mut digest: Digest, previ
         );
         batches::check_link(history, log, header);
         batches::check_producer_numbers(history, log, &batch);
-        batches::check_causal_past(history, log, &batch, "B3");
+        batches::check_causal_past(history, (log.node(), &log.delivered), &batch, "B3");
         digest = header.parent;
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Digest, Header, Message, VerifiedBatch};
+use rivenhall_protocol::{Digest, Header, Message, NodeId, Position, VerifiedBatch};
 
 use super::history::History;
 use super::log_model::LogModel;
@@ -78,18 +78,18 @@ pub(super) fn check_producer_numbers(history: &History, log: &LogModel, batch: &
     });
 }
 
-/// The node has delivered the dependencies (`rule`) and what the messages require (D5).
+/// The `position` of `node` includes the dependencies (`rule`) and what the messages require (D5).
 pub(super) fn check_causal_past(
     history: &History,
-    log: &LogModel,
+    (node, position): (NodeId, &Position),
     batch: &VerifiedBatch,
     rule: &str,
 ) {
-    let (header, node) = (batch.header(), log.node());
+    let header = batch.header();
     assert!(
-        log.has_delivered(&header.dependencies),
-        "{rule}: node {node} has delivered only {} before {}",
-        describe_heights(&log.delivered),
+        header.dependencies.is_within(position),
+        "{rule}: node {node} has only {} before {}",
+        describe_heights(position),
         describe_batch(header)
     );
     let own_firm = history.committee.firm_name(header.sender);
@@ -101,7 +101,7 @@ pub(super) fn check_causal_past(
         for (firm, producer, number) in requires.chain(predecessor) {
             assert!(
                 (firm == own_firm && get_number(numbers, producer) >= number)
-                    || history.get_highest_number(&log.delivered, firm, producer) >= number,
+                    || history.get_highest_number(position, firm, producer) >= number,
                 "{rule}, D5: node {node} lacks {firm}/{producer}/{number}, required in {}",
                 describe_batch(header)
             );

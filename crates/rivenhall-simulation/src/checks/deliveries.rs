@@ -87,7 +87,7 @@ pub(super) fn check_delivery(
         "B5: node {node} delivers {}, which only the honest nodes {ackers:?} have acked",
         describe_batch(&header)
     );
-    batches::check_causal_past(history, log, &known.batch, "B5");
+    batches::check_causal_past(history, (node, &log.delivered), &known.batch, "B5");
     match history.get_delivered(chain, height) {
         None => history.chains[chain.index()].push(header.digest()),
         Some(first) => assert!(

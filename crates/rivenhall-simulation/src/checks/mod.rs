@@ -7,6 +7,7 @@
 mod acks;
 mod answers;
 mod batches;
+mod confirmation_order;
 mod deliveries;
 mod durability;
 mod freshness;
@@ -191,6 +192,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             shown::record_announcement(world, machine, announcement);
         }
         Record::Confirmation(ids) => {
+            confirmation_order::check_confirmation_order(history, log, ids, coverage);
             let confirmed = log.replayed_state.confirmed_cursor().clone();
             for &id in ids.iter().filter(|&&id| !confirmed.covers(id)) {
                 shown::check_confirmation(world, machine, id);

@@ -208,20 +208,21 @@ impl StoreReader {
         &self,
         start: LogIndex,
     ) -> Result<(Vec<IndexedDelivery>, LogIndex)> {
+        self.select_deliveries(start, |_| true)
+    }
+
+    /// Like [`Self::list_deliveries`], without those that fail `filter`.
+    fn select_deliveries(
+        &self,
+        start: LogIndex,
+        filter: impl Fn(&Delivery) -> bool,
+    ) -> Result<(Vec<IndexedDelivery>, LogIndex)> {
         self.query_index_at(start, |segment| {
             let entries = segment.list_deliveries(start);
             let (taken, remaining) = entries.split_at(entries.len().min(MAX_DELIVERIES_PER_QUERY));
-            (taken.to_vec(), remaining.first().map_or(segment.get_end().index, |entry| entry.index))
+            let selected = taken.iter().filter(|entry| filter(&entry.delivery)).cloned().collect();
+            (selected, remaining.first().map_or(segment.get_end().index, |entry| entry.index))
         })
-    }
-
-    /// Like [`Self::list_deliveries`] without blocking. Empty if `start` is in a sealed segment.
-    fn list_active_deliveries(&self, start: LogIndex) -> Vec<IndexedDelivery> {
-        let active = &self.store.catalog.read().active;
-        if start < active.first_index() {
-            return Vec::new();
-        }
-        active.list_deliveries(start).iter().take(MAX_DELIVERIES_PER_QUERY).cloned().collect()
     }
 
     /// The first indexes of the sealed segments that pass `filter`, then of the active segment.

@@ -1,4 +1,7 @@
 //! Subscriptions: deliveries in local order from a cursor on, with one copy of each duplicate (D3).
+//!
+//! The *local order* is that of the log, within what is confirmed when a read starts. That includes
+//! everything that its deliveries must follow (B9), so a later read can return to the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
@@ -33,7 +36,7 @@ pub struct Subscription {
     source: Source,
     /// Set when the read of a chunk stops because the limit of the replay must be extended.
     required_prefix: Option<GenerationPrefix>,
-    /// The source has no delivery to show before this index.
+    /// The chunk of a replay has no delivery to show before this index.
     next_index: LogIndex,
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
     /// covers another copy.
@@ -134,20 +137,31 @@ impl StoreReader {
         Some(Subscription { reader: self.clone(), ..subscription })
     }
 
-    fn find_first_uncovered(&self, cursor: &Cursor) -> Result<LogIndex> {
-        self.check_floor(cursor)?;
+    /// The first delivery that `limit` covers and `cursor` does not, or else the end of the log.
+    fn find_first_unread(&self, cursor: &Cursor, limit: &Cursor) -> Result<LogIndex> {
+        let chains =
+            Vec::from_iter(limit.entries().filter(|&id| !cursor.covers(id)).map(|id| id.sender));
+        let is_unread = |chain, progress: ChainProgress| progress.sequence > cursor.get(chain);
         self.query_index(
-            |progress| !cursor.includes(&progress.to_cursor()),
+            |progress| chains.iter().any(|&chain| is_unread(chain, progress.get_chain(chain))),
             |segment| {
-                (self.store.committee.node_ids())
-                    .filter_map(|node| {
-                        segment.find_delivery(node, |chain| chain.sequence > cursor.get(node))
-                    })
-                    .map(|entry| entry.index)
-                    .min()
-                    .unwrap_or(segment.get_end().index)
+                let find_entry = |&chain| segment.find_delivery(chain, |it| is_unread(chain, it));
+                let indexes = chains.iter().filter_map(find_entry).map(|entry| entry.index);
+                indexes.min().unwrap_or(segment.get_end().index)
             },
         )
+    }
+
+    /// What a read of the log from `cursor` passes, in log order. G5: a skip confirms deliveries without
+    /// what they must follow, so a read from before a snapshot omits none, and ends at an unconfirmed one.
+    fn get_read_limit(&self, cursor: &Cursor) -> Cursor {
+        let catalog = self.store.catalog.read();
+        let logged = catalog.progress.to_cursor();
+        if cursor.includes(&catalog.progress.get_snapshot_cursor()) {
+            catalog.confirmed.clip_cursor(logged)
+        } else {
+            logged
+        }
     }
 
     /// Below the floor, batches may be deleted (G1) and duplicates may not be linked (G5).
@@ -274,9 +288,8 @@ impl Subscription {
     /// that is not in memory.
     pub fn visit_cached_batches(&mut self, visit: &mut impl BatchVisitor) {
         if self.is_in_log() {
-            let entries = self.reader.list_active_deliveries(self.next_index);
             // `visit_batches` meets the same error, and handles it.
-            let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
+            let _ = self.read_log(Tier::Cache, visit);
         }
     }
 
@@ -285,9 +298,9 @@ impl Subscription {
         matches!(self.source, Source::Log)
     }
 
-    /// Passes a prefix of the log's deliveries without reading it. `cursor` covers that prefix, and
-    /// every delivery before `index`. `visit` gets each sender's last passed message within the end.
-    pub fn skip_to(&mut self, cursor: &Cursor, index: LogIndex, mut visit: impl FnMut(MessageId)) {
+    /// Passes the deliveries up to `cursor`, that of another subscription, without reading them.
+    /// `visit` gets each sender's last passed message within the end.
+    pub fn skip_to(&mut self, cursor: &Cursor, mut visit: impl FnMut(MessageId)) {
         for id in cursor.entries() {
             let last_id = MessageId { sequence: self.clip_to_end(id), ..id };
             if !self.cursor.covers(last_id) {
@@ -295,7 +308,6 @@ impl Subscription {
             }
             self.cursor.advance(id);
         }
-        self.next_index = self.next_index.max(index);
     }
 
     /// Like [`Self::visit_cached_batches`] for only the delivery at `index`, which must be the next.
@@ -323,9 +335,8 @@ impl Subscription {
         let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
         reader.visit_links(cursor, &mut add_links)?;
-        (self.source, self.next_index) = match ignore_deleted(reader.find_first_uncovered(cursor))?
-        {
-            Some(index) => (Source::Log, index),
+        self.source = match ignore_deleted(reader.check_floor(cursor))? {
+            Some(()) => Source::Log,
             None => {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
                 let mut replay = archive.plan_replay(cursor, floor, &mut add_links)?;
@@ -337,9 +348,10 @@ impl Subscription {
                     derived_links.extend(reader.load_crossing_links(&replay)?);
                 }
                 derived_links.iter().for_each(add_links);
-                (Source::Archive(replay), LogIndex(0))
+                Source::Archive(replay)
             }
         };
+        self.next_index = LogIndex(0);
         originals.values_mut().for_each(merge_ranges);
         (self.seen_originals, self.late_copies) = (originals, None);
         self.derived_links = derived_links;
@@ -396,7 +408,7 @@ impl Subscription {
                         self.open_source(Some(prefix))?;
                     }
                 }
-                Source::Log => match self.read_log(visit) {
+                Source::Log => match self.read_log(Tier::Log, visit) {
                     // The floor has passed the subscription.
                     Err(StorageError::Deleted)
                         if self.reader.check_floor(&self.cursor).is_err()
@@ -410,14 +422,23 @@ impl Subscription {
         }
     }
 
-    fn read_log(&mut self, visit: &mut impl BatchVisitor) -> Result<()> {
-        let last_index = self.reader.store.catalog.read().progress.last_index;
-        while self.next_index <= last_index {
-            let (entries, end_index) = self.reader.list_deliveries(self.next_index)?;
-            if !self.read_deliveries(entries.iter(), Tier::Log, visit)? {
+    /// A read from the cache ends after one query's deliveries.
+    fn read_log(&mut self, tier: Tier, visit: &mut impl BatchVisitor) -> Result<()> {
+        let is_cached = matches!(tier, Tier::Cache);
+        let slowest_medium = if is_cached { Medium::Memory } else { self.reader.slowest_medium };
+        let reader = StoreReader { slowest_medium, ..self.reader.clone() };
+        let limit = reader.get_read_limit(&self.cursor);
+        let last_index = reader.store.catalog.read().progress.last_index;
+        let mut start = reader.find_first_unread(&self.cursor, &limit)?;
+        while start <= last_index && !self.cursor.includes(&limit) {
+            let is_unread = |delivery: &Delivery| {
+                limit.covers(get_last_id(delivery)) && !self.cursor.covers(get_last_id(delivery))
+            };
+            let (entries, end_index) = reader.select_deliveries(start, is_unread)?;
+            if !self.read_deliveries(entries.iter(), tier, visit)? || is_cached {
                 break;
             }
-            self.next_index = end_index;
+            start = end_index;
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use rivenhall_storage::{
 };
 
 use crate::fixture::{Group, SMALL_OPTIONS, create_id, read_from_cursor, read_visible_ids};
-use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch};
+use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch, compute_position};
 
 const SEED_COUNT: u64 = 200;
 
@@ -264,6 +264,62 @@ fn d3_read_keeps_the_causal_order_while_the_node_is_still_delivering_its_end() {
             read.follow_log(node, history.create_groups(node), random).unwrap();
         }
     });
+}
+
+#[test]
+fn b9_reads_keep_the_causal_order_while_the_node_confirms_ahead_of_its_log_order() {
+    check_histories(|history, random| {
+        let everything: Cursor = (0..5).map(|sender| create_id(sender, u64::MAX)).collect();
+        for _ in 0..5 {
+            let node = NodeId(random.random_range(0..5));
+            let groups = history.create_confirmed_groups(node, random);
+            let end = choose_subscriber_cursor(history, random);
+            let mut bounded_read = CheckedRead::new(history, Cursor::default(), end);
+            bounded_read.follow_log(node, groups.clone(), random).unwrap();
+
+            let options = *[SMALL_OPTIONS, StoreOptions::default()].choose(random).unwrap();
+            let (mut writer, reader) = create_store(node, options);
+            let start = choose_subscriber_cursor(history, random);
+            let start = if random.random_bool(0.5) { Cursor::default() } else { start };
+            let (mut read, mut subscription) =
+                (CheckedRead::new(history, start, everything.clone()), None);
+            for group in groups {
+                writer.commit(group).unwrap();
+                subscription = (subscription.filter(|_| random.random_bool(0.8)))
+                    .or_else(|| reader.subscribe(read.cursor.clone()).unwrap());
+                if let Some(subscription) = subscription.as_mut().filter(|_| random.random()) {
+                    read.read_available(subscription, &reader, random).unwrap();
+                    assert_eq!(read.cursor, reader.get_delivered_cursor());
+                }
+            }
+            read.read_available(&mut subscription.unwrap(), &reader, random).unwrap();
+            assert_eq!(read.unshown, BTreeSet::new());
+        }
+    });
+}
+
+/// A skip confirms the earlier batches of its chain, but not their prerequisites.
+#[test]
+fn b9_read_from_before_a_skip_ends_at_the_first_unconfirmed_delivery() {
+    let case_count = std::cell::Cell::new(0);
+    check_histories(|history, random| {
+        let groups = history.create_confirmed_groups(NodeId(0), random);
+        let mut log = groups[..random.random_range(2..groups.len())].to_vec();
+        let other_log = history.create_groups(NodeId(1));
+        let position = compute_position(&other_log[..random.random_range(0..other_log.len())]);
+        log.push(history.create_skip_group(&log, &position));
+        let (mut writer, reader) = create_store(NodeId(0), StoreOptions::default());
+        log.into_iter().for_each(|group| writer.commit(group).unwrap());
+        let everything = (0..5).map(|sender| create_id(sender, u64::MAX)).collect();
+        let mut read = CheckedRead::new(history, Cursor::default(), everything);
+        if let Ok(Some(mut subscription)) = reader.subscribe(Cursor::default()) {
+            let result = read.read_available(&mut subscription, &reader, random);
+            assert!(matches!(result, Ok(()) | Err(StorageError::Deleted)), "{result:?}");
+            case_count
+                .update(|count| count + usize::from(read.cursor < reader.get_delivered_cursor()));
+        }
+    });
+    assert!(case_count.get() > 20, "{case_count:?} reads have ended early");
 }
 
 #[test]

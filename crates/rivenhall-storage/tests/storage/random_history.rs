@@ -101,6 +101,42 @@ impl RandomHistory {
         self.create_later_groups(node, &[])
     }
 
+    /// B9: like [`Self::create_groups`], with confirmations in a random causal order.
+    pub(crate) fn create_confirmed_groups(&self, node: NodeId, random: &mut StdRng) -> Vec<Group> {
+        let mut log = vec![vec![(LogIndex(1), Record::Confirmation(Vec::new()))]];
+        let mut order = self.orders[node.index()].iter().map(|&index| &self.batches[index]);
+        let mut unconfirmed: Vec<&SentBatch> = Vec::new();
+        while order.len() > 0 || !unconfirmed.is_empty() {
+            if random.random_bool(0.7)
+                && let Some(batch) = order.next()
+            {
+                log.push(self.create_later_groups(node, &log).swap_remove(0));
+                unconfirmed.push(batch);
+                continue;
+            }
+            let is_free = |&index: &usize| {
+                !unconfirmed[..index].iter().any(|it| self.must_follow(unconfirmed[index], it))
+            };
+            let indexes = Vec::from_iter((0..unconfirmed.len()).filter(is_free));
+            if let Some(&index) = indexes.choose(random) {
+                let ids = unconfirmed.remove(index).messages.last().map(|it| it.0);
+                let record = Record::Confirmation(Vec::from_iter(ids));
+                log.push(vec![(LogIndex(get_next_index(&log)), record)]);
+            }
+        }
+        log
+    }
+
+    /// B9: whether `earlier`, which a node has delivered before `batch`, is a prerequisite of it.
+    fn must_follow(&self, batch: &SentBatch, earlier: &SentBatch) -> bool {
+        let (header, earlier_header) = (batch.batch.header(), earlier.batch.header());
+        let mut instructions = (batch.messages.iter())
+            .flat_map(|it| self.list_requirements(it.1).into_iter().chain([it.1]));
+        header.sender == earlier_header.sender
+            || header.dependencies[earlier_header.sender] >= earlier_header.height
+            || instructions.any(|instruction| earlier.messages.iter().any(|it| it.1 == instruction))
+    }
+
     /// Continues `log` with the batches that it lacks, in the order of `node`.
     pub(crate) fn create_later_groups(&self, node: NodeId, log: &[Group]) -> Vec<Group> {
         let position = compute_position(log);

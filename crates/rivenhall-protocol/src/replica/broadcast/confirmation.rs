@@ -1,48 +1,30 @@
 //! B9: the ready round. Clients learn of a delivery only once q nodes have reported it.
-//!
-//! Subscriptions follow the order of the log, so deliveries are confirmed in that order too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::confirmation_queue::ConfirmationQueue;
 use super::own_report::OwnReport;
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::state::DurableState;
-use crate::state::record::Record;
+use crate::state::record::{Delivery, Record};
 use crate::types::counters::Counter;
-use crate::types::cursor::Cursor;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId};
 use crate::types::output::{Comparison, Outgoing, Output, Receipt, SessionEvent, SessionId};
 use crate::wire::PeerMessage;
 
-/// R4: beyond this many per chain, all unconfirmed deliveries are confirmed together.
-const MAX_DELIVERIES_PER_CHAIN: usize = 1024;
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 /// Per attempt. Each of these peers may send every missing ack.
 const MAX_INTERMEDIARY_COUNT: usize = 8;
 /// Once a delivery has lacked its reports this long, the store compares what is confirmed.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// A delivered batch with messages.
-#[derive(Clone, Copy, Debug)]
-struct UnconfirmedDelivery {
-    height: Height,
-    last_id: MessageId,
-    /// At most the index of its record.
-    index: LogIndex,
-}
-
 /// The deliveries and the session events that wait for reports.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Confirmations {
-    /// In log order.
-    deliveries: VecDeque<UnconfirmedDelivery>,
-    /// The order of this many leading `deliveries` is unknown, so they are confirmed together.
-    group_length: usize,
-    /// This many of those have their reports.
-    reported_count: usize,
+    queue: ConfirmationQueue,
     /// Each [`Record::Confirmation`] that is not durable, with the index of its first delivery.
     unsynced: VecDeque<(LogIndex, LogIndex)>,
     /// By their last message.
@@ -55,32 +37,18 @@ pub(crate) struct Confirmations {
 
 impl Confirmations {
     pub(crate) fn new(state: &DurableState) -> Self {
-        let mut confirmations = Self::default();
-        confirmations.merge_deliveries(LogIndex(0), state);
-        confirmations
-    }
-
-    /// Replaces `deliveries` with one per chain. None of their records is before `index`.
-    fn merge_deliveries(&mut self, index: LogIndex, state: &DurableState) {
-        let get_delivery = |sender| {
-            let height = state.get_chain(sender).delivered_height();
-            let last_id = state.get_last_message(sender);
-            (!state.is_confirmed(last_id)).then_some(UnconfirmedDelivery { height, last_id, index })
-        };
-        self.deliveries = state.committee().node_ids().filter_map(get_delivery).collect();
-        (self.group_length, self.reported_count) = (self.deliveries.len(), 0);
-    }
-
-    /// `state` has applied `record`.
-    pub(crate) fn handle_record(&mut self, record: &Record, state: &DurableState) {
-        let Record::Delivery(delivery) = record else { return };
-        if self.deliveries.len() >= MAX_DELIVERIES_PER_CHAIN * state.committee().size() {
-            self.merge_deliveries(self.deliveries[0].index, state);
-        } else if delivery.message_count > 0 {
-            let (height, index) = (delivery.height, state.last_index());
-            let last_id = state.get_last_message(delivery.chain);
-            self.deliveries.push_back(UnconfirmedDelivery { height, last_id, index });
+        Self {
+            queue: ConfirmationQueue::new(LogIndex(0), state),
+            unsynced: VecDeque::new(),
+            receipts: BTreeMap::new(),
+            comparisons: Vec::new(),
+            is_stalled: false,
         }
+    }
+
+    /// `delivery` is the next record that `state` applies.
+    pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
+        self.queue.push_delivery(delivery, state);
     }
 
     pub(crate) fn handle_durable(&mut self, index: LogIndex) {
@@ -89,7 +57,7 @@ impl Confirmations {
 
     /// The index of the first delivery that clients cannot read yet, if there is one.
     pub(crate) fn get_first_hidden_index(&self) -> Option<LogIndex> {
-        self.unsynced.front().map(|it| it.1).or(self.deliveries.front().map(|it| it.index))
+        self.unsynced.iter().map(|it| it.1).chain(self.queue.get_oldest().map(|it| it.index)).min()
     }
 
     /// Takes an `output` that can give a client a receipt, and returns any other. So a refusal may
@@ -110,30 +78,6 @@ impl Confirmations {
     pub(crate) fn remove_session(&mut self, id: SessionId) {
         self.receipts.retain(|_, entry| entry.0 != id);
         self.comparisons.retain(|entry| entry.0 != id);
-    }
-
-    /// The first delivery that lacks reports.
-    fn get_blocking_delivery(&self) -> Option<UnconfirmedDelivery> {
-        self.deliveries.get(self.reported_count).copied()
-    }
-
-    /// Removes the leading deliveries that pass `has_reports`, and returns their last messages.
-    fn take_reported(
-        &mut self,
-        mut has_reports: impl FnMut(NodeId, Height) -> bool,
-    ) -> Option<(LogIndex, Cursor)> {
-        while self
-            .get_blocking_delivery()
-            .is_some_and(|it| has_reports(it.last_id.sender, it.height))
-        {
-            self.reported_count += 1;
-        }
-        if self.reported_count < self.group_length.max(1) {
-            return None;
-        }
-        let (first_index, count) = (self.deliveries[0].index, self.reported_count);
-        (self.group_length, self.reported_count) = (0, 0);
-        Some((first_index, self.deliveries.drain(..count).map(|it| it.last_id).collect()))
     }
 
     /// Removes the events that reveal only confirmed messages. A comparison follows the earlier
@@ -171,7 +115,7 @@ pub(in crate::replica) fn confirm_deliveries(
 ) {
     let has_reports =
         |chain, height| tally.has_reports(chain, height, own_report, recent_announcers, state);
-    if let Some((first_index, cursor)) = outbox.confirmations.take_reported(has_reports) {
+    if let Some((first_index, cursor)) = outbox.confirmations.queue.take_reported(has_reports) {
         let index = outbox.append_record(state, Record::Confirmation(cursor.entries().collect()));
         outbox.confirmations.unsynced.push_back((index, first_index));
     }
@@ -225,7 +169,7 @@ impl ReportFetcher {
         View { now, peers, tally, state, .. }: View,
         outbox: &mut Outbox,
     ) {
-        let blocking = outbox.confirmations.get_blocking_delivery();
+        let blocking = outbox.confirmations.queue.get_oldest();
         let batch = blocking.map(|it| (it.last_id.sender, it.height));
         self.wait.take_if(|wait| Some(wait.batch) != batch);
         outbox.confirmations.is_stalled =

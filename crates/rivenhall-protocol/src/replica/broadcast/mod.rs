@@ -3,6 +3,7 @@
 pub(super) mod acker;
 mod claims;
 pub(super) mod confirmation;
+mod confirmation_queue;
 pub(super) mod delivery;
 pub(super) mod intake;
 pub(super) mod lineage;
