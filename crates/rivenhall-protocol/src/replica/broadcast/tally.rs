@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
+use std::iter::repeat;
 use std::sync::Arc;
 
 use super::claims::{Claims, HeightMatrix};
@@ -44,13 +45,6 @@ struct Vote {
     signer: NodeId,
     /// How many of the signer's queued acks follow this one.
     newer_count: u16,
-}
-
-/// How many signers have acked a chain above `floor`, which is at most its certified height.
-#[derive(Clone, Copy, Debug, Default)]
-struct Support {
-    floor: Height,
-    signer_count: usize,
 }
 
 /// B8: how many of each signer's newest acks are not current. That holds for all chains, so it is
@@ -104,8 +98,7 @@ pub(crate) struct Tally {
     max_faulty: usize,
     acked_heights: HeightMatrix,
     delivered_heights: HeightMatrix,
-    /// These two are indexed by chain.
-    supports: Vec<Support>,
+    /// Indexed by chain.
     voters: Vec<Voters>,
     /// The chains on which a recent ack may have completed a quorum.
     candidates: BTreeSet<NodeId>,
@@ -130,7 +123,6 @@ impl Tally {
             logged_acks: AckStream::default(),
             quorum: committee.quorum(),
             max_faulty: committee.max_faulty(),
-            supports: vec![Support::default(); node_count],
             voters: vec![Voters::new(node_count); node_count],
             candidates: BTreeSet::new(),
         }
@@ -216,17 +208,20 @@ impl Tally {
             *count = None;
         }
         // A loop of its own, so that the cache misses on the claims overlap.
-        for ((claim, support), tip) in
-            self.acked_heights.iter_column(signer).zip(&mut self.supports).zip(ack.tips.iter_tips())
-        {
-            let old_height = std::mem::replace(claim, tip.height);
-            support.signer_count += usize::from(tip.height > support.floor);
-            support.signer_count -= usize::from(old_height > support.floor);
-        }
+        self.acked_heights.update_column(
+            signer,
+            ack.tips.iter_tips().map(|tip| tip.height),
+            |_, new| new,
+        );
         let mut unstored_tips = Vec::new();
         let report_counts = &mut self.report_counts[signer.index()];
-        let chains = self.voters.iter_mut().zip(&self.supports).zip(ack.tips.iter()).zip(0..);
-        for (((voters, support), entry), chain) in chains {
+        let chains = self
+            .voters
+            .iter_mut()
+            .zip(self.acked_heights.list_counts())
+            .zip(ack.tips.iter())
+            .zip(0..);
+        for (((voters, signer_count), entry), chain) in chains {
             let (tip, is_vote) = (&entry.tip, entry.is_vote());
             let is_stored = voters.set_vote(signer, is_vote.then_some(tip));
             let report_count = &mut report_counts[usize::from(chain)];
@@ -235,12 +230,12 @@ impl Tally {
                 unstored_tips.push((NodeId(chain), tip.height));
             }
             // A batch that is stored later adds its chain to the work list.
-            if is_stored && voters.missing_count == 0 && support.signer_count >= self.quorum {
+            if is_stored && voters.missing_count == 0 && signer_count >= self.quorum {
                 self.candidates.insert(NodeId(chain));
             }
         }
         if has_lost_disk {
-            self.delivered_heights.iter_column(signer).for_each(|claim| *claim = Height(0));
+            self.delivered_heights.update_column(signer, repeat(Height(0)), |_, new| new);
         }
         self.insert_delivered(signer, &ack.progress.delivered);
         let queue = &mut self.queues[signer.index()];
@@ -279,9 +274,7 @@ impl Tally {
 
     /// Notes heights that `node` reports as delivered or depends on (R2).
     pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &Position) {
-        for (claim, height) in self.delivered_heights.iter_column(node).zip(heights.values()) {
-            *claim = height.max(*claim);
-        }
+        self.delivered_heights.update_column(node, heights.values(), Height::max);
     }
 
     /// Records the quorum for the highest stored batch of `sender` that has a new one.
@@ -295,7 +288,7 @@ impl Tally {
         let chain = state.get_chain(sender);
         self.voters[sender.index()].update_tips(chain);
         if self.voters[sender.index()].missing_count > 0
-            || self.count_signers_above(sender, chain.certified_height()) < self.quorum
+            || self.acked_heights.count_above(sender, chain.certified_height()) < self.quorum
             || chain.stored_height() <= chain.certified_height()
             || !outbox.space.can_store_proof(sender, state)
         {
@@ -337,9 +330,8 @@ impl Tally {
         recent_announcers: &[NodeId],
         state: &DurableState,
     ) -> bool {
-        let claims = self.get_claims(chain).delivered;
-        // The claims are adjacent in memory, and at least as high as every ack.
-        if claims.iter().filter(|&&claim| claim >= height).count() + 1 < self.quorum {
+        // The claims are at least as high as every ack.
+        if self.delivered_heights.count_above(chain, Height(height.0 - 1)) + 1 < self.quorum {
             return false;
         }
         self.update_incarnations(recent_announcers, state);
@@ -361,16 +353,6 @@ impl Tally {
             peer_count.max(compatible_count + own_count) >= self.quorum
         };
         has_quorum(&[]) || (!recent_announcers.is_empty() && has_quorum(recent_announcers))
-    }
-
-    fn count_signers_above(&mut self, chain: NodeId, floor: Height) -> usize {
-        let (claims, support) =
-            (self.acked_heights.get_row(chain), &mut self.supports[chain.index()]);
-        if support.floor != floor {
-            let signer_count = claims.iter().filter(|&&height| height > floor).count();
-            *support = Support { floor, signer_count };
-        }
-        support.signer_count
     }
 
     /// The q highest votes of one sender incarnation (B8), highest first. Lowers the chain's
