@@ -70,6 +70,8 @@ pub struct MemberReport {
     pub node: NodeId,
     pub firm: String,
     pub region: String,
+    pub version: Option<String>,
+    pub wire_version: Option<u32>,
     /// `self`, `connected` or `disconnected`.
     pub connection: &'static str,
     pub round_trip_us: Option<u64>,
@@ -114,6 +116,8 @@ impl StatusReport {
                 node,
                 firm: committee.firm_name(node).to_owned(),
                 region: member.region.clone(),
+                version: Some(member.version.clone()).filter(|it| !it.is_empty()),
+                wire_version: Some(member.wire_version).filter(|&it| it > 0),
                 connection: describe_connection(&status, member.node),
                 round_trip_us: member.round_trip_us,
                 delivered_count: delivered.get(node).0,

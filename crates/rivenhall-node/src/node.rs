@@ -22,7 +22,9 @@ use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::listener::Ports;
 use crate::monitor::{Monitor, NodeContext};
-use crate::peer::{Endpoint, PeerInterceptor, SocketOptions, TransportConfig, start_transport};
+use crate::peer::{
+    Endpoint, MemberVersions, PeerInterceptor, SocketOptions, TransportConfig, start_transport,
+};
 use crate::reload::Reloader;
 use crate::supervisor::Supervisor;
 use crate::trust::SharedTrust;
@@ -96,12 +98,14 @@ impl Node {
         if let Some(archive) = &start_config.archive {
             start_archiver(archive, &start_config, (&state, &signing_key), &store, &supervisor)?;
         }
+        let versions = Arc::new(MemberVersions::new(node));
         let transport = TransportConfig {
             committee: committee.clone(),
             node,
             socket_options: SocketOptions::new(&start_config.network, &peer_socket)?,
             endpoint: Endpoint::new(&start_config, &regions).into(),
             trust: trust.clone(),
+            versions: versions.clone(),
             interceptor,
         };
         let peer_inputs =
@@ -133,6 +137,7 @@ impl Node {
             engine: engine.clone(),
             store: store.clone(),
             trust: trust.clone(),
+            versions,
         });
         supervisor.spawn_service("monitor", monitor.clone().run());
         {

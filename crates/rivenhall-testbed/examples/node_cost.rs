@@ -98,7 +98,10 @@ impl MockPeer {
         let mut hello = [0; HELLO_PREFIX_BYTES + size_of::<NodeId>()];
         stream.read_exact(&mut hello).await?;
         hello[HELLO_PREFIX_BYTES..].copy_from_slice(&config.node_id.0.to_be_bytes());
-        stream.write_all(&hello).await?;
+        // The hello ends with a software version, which may be empty.
+        let mut version = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut version).await?;
+        stream.write_all(&[&hello[..], &[0]].concat()).await?;
         let (reader, mut writer) = tokio::io::split(stream);
         let write_frames = async {
             let interval = Duration::from_secs(2) * self.committee.period_factor().div_ceil(2);

@@ -26,6 +26,7 @@ use self::forecast::Forecast;
 use self::history::History;
 pub(crate) use self::history::Point;
 use crate::engine::{EngineHandle, EngineStopped};
+use crate::peer::MemberVersions;
 use crate::permissions::ClientName;
 use crate::trust::SharedTrust;
 
@@ -41,6 +42,7 @@ pub(crate) struct NodeContext {
     pub(crate) engine: EngineHandle,
     pub(crate) store: StoreReader,
     pub(crate) trust: SharedTrust,
+    pub(crate) versions: Arc<MemberVersions>,
 }
 
 pub(crate) struct Monitor {

@@ -12,6 +12,7 @@ use super::expiry::list_expiry_warnings;
 use super::history::MemberHealth;
 use super::{Monitor, NodeContext};
 use crate::engine::{EngineStopped, Readiness};
+use crate::peer::SOFTWARE_VERSION;
 
 /// A lag or a blocker is reported from the third sample after its first, which is ten times the
 /// latency between the most distant regions.
@@ -19,7 +20,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
 
 impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
-        let NodeContext { committee, node, engine, store, trust, .. } = &self.context;
+        let NodeContext { committee, node, engine, store, trust, versions, .. } = &self.context;
         let status = engine.get_status().await?;
         let (staleness, lag) = engine.get_freshness().await?;
         let readiness = engine.watch_ready().borrow().clone();
@@ -38,10 +39,14 @@ impl Monitor {
             _ => self.forecast.lock().estimate_remaining_time(),
         };
         let expires_at = trust.get_current().expires_at;
-        let warnings = status.warnings.iter().map(ToString::to_string);
+        let warnings = status
+            .warnings
+            .iter()
+            .map(ToString::to_string)
+            .chain(versions.describe_mismatch(committee));
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: SOFTWARE_VERSION.to_owned(),
             committee_digest: committee.genesis_digest().0.to_vec().into(),
             committee_size: committee.size() as u32,
             quorum: committee.quorum() as u32,
@@ -131,6 +136,7 @@ impl Monitor {
 
     fn encode_member(&self, member: &MemberStatus, health: &MemberHealth) -> proto::MemberStatus {
         let NodeContext { committee, regions, engine, .. } = &self.context;
+        let versions = self.context.versions.get_versions(member.node);
         let MemberHealth { diagnosis, blocked_duration, lag } = health;
         let encode_usage = |kind| {
             let usage = diagnosis.limits.iter().find(|usage| usage.kind == kind)?;
@@ -141,6 +147,8 @@ impl Monitor {
             node: member.node.0.into(),
             firm: committee.firm_name(member.node).to_owned(),
             region: regions[member.node.index()].clone(),
+            version: versions.software,
+            wire_version: versions.wire,
             round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),
             stored_height: member.stored_height.0,
             acked_height: member.acked_height.0,

@@ -1,8 +1,9 @@
 //! The handshake that turns a socket into a stream from an authenticated, compatible member.
 //!
 //! After TLS, the dialer sends a hello and the acceptor answers with its own. A hello is the wire
-//! version (`u32`), the committee digest (32 bytes) and the node ID (`u16`), big-endian. That
-//! layout is the same in every wire version, so that both sides can report a mismatch.
+//! version (`u32`), the committee digest (32 bytes) and the node ID (`u16`), big-endian. From
+//! wire version 5 on, the software version follows, after its length (`u8`). That layout never
+//! changes, so that both sides can report a mismatch.
 
 use std::io;
 use std::sync::Arc;
@@ -16,11 +17,15 @@ use tokio::net::{TcpStream, lookup_host};
 use super::TransportConfig;
 use super::error::ConnectionError;
 use super::tls::PeerStream;
+use super::versions::{SOFTWARE_VERSION, Versions};
 use crate::trust::Trust;
 
 /// TCP, TLS and the hellos take three round trips, 1 s between the most distant regions. The rest
 /// is for retransmissions.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const FIRST_WIRE_VERSION_WITH_SOFTWARE: u32 = 5;
+const MAX_SOFTWARE_VERSION_CHARS: usize = 32;
 
 pub(super) struct AuthenticatedStream {
     pub(super) stream: PeerStream,
@@ -29,7 +34,7 @@ pub(super) struct AuthenticatedStream {
 }
 
 struct Hello {
-    wire_version: u32,
+    versions: Versions,
     committee_digest: Digest,
     node: NodeId,
 }
@@ -53,7 +58,7 @@ pub(super) async fn dial_peer(
         let mut stream = race_addresses(addresses, HANDSHAKE_TIMEOUT, connect).await?;
         write_hello(&mut stream, config).await?;
         let hello = read_hello(&mut stream).await?;
-        check_compatibility(&hello, config)?;
+        check_compatibility(peer, &hello, config)?;
         if hello.node != peer {
             return Err(ConnectionError::UnexpectedNode(hello.node));
         }
@@ -80,7 +85,7 @@ pub(super) async fn accept_peer(
         verified.map_err(|error| ConnectionError::Certificate(peer, error))?;
         // An incompatible member still gets the hello, so that it can log the cause too.
         write_hello(&mut stream, config).await?;
-        check_compatibility(&hello, config)?;
+        check_compatibility(peer, &hello, config)?;
         Ok((peer, AuthenticatedStream { stream, trust }))
     })
     .await
@@ -100,9 +105,15 @@ async fn run_with_timeout<T>(
     result.unwrap_or(Err(ConnectionError::Timeout(timeout)))
 }
 
-fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), ConnectionError> {
-    if hello.wire_version != WIRE_VERSION {
-        return Err(ConnectionError::WireVersion(hello.wire_version));
+/// TLS has authenticated `peer`.
+fn check_compatibility(
+    peer: NodeId,
+    hello: &Hello,
+    config: &TransportConfig,
+) -> Result<(), ConnectionError> {
+    config.versions.record_handshake(peer, hello.versions.clone());
+    if hello.versions.wire != WIRE_VERSION {
+        return Err(ConnectionError::WireVersion(hello.versions.wire));
     }
     let expected = config.committee.genesis_digest();
     if hello.committee_digest != expected {
@@ -112,18 +123,28 @@ fn check_compatibility(hello: &Hello, config: &TransportConfig) -> Result<(), Co
 }
 
 async fn write_hello(stream: &mut PeerStream, config: &TransportConfig) -> io::Result<()> {
-    let fields: [&[u8]; 3] = [
+    let fields: [&[u8]; 5] = [
         &WIRE_VERSION.to_be_bytes(),
         &config.committee.genesis_digest().0,
         &config.node.0.to_be_bytes(),
+        &[SOFTWARE_VERSION.len() as u8],
+        SOFTWARE_VERSION.as_bytes(),
     ];
     stream.write_all(&fields.concat()).await?;
     stream.flush().await
 }
 
 async fn read_hello(stream: &mut PeerStream) -> io::Result<Hello> {
-    let wire_version = stream.read_u32().await?;
+    let wire = stream.read_u32().await?;
     let mut committee_digest = Digest::default();
     stream.read_exact(&mut committee_digest.0).await?;
-    Ok(Hello { wire_version, committee_digest, node: NodeId(stream.read_u16().await?) })
+    let node = NodeId(stream.read_u16().await?);
+    let size_bytes =
+        if wire < FIRST_WIRE_VERSION_WITH_SOFTWARE { 0 } else { stream.read_u8().await? };
+    let mut software = vec![0; size_bytes.into()];
+    stream.read_exact(&mut software).await?;
+    // It goes into terminals and status responses, whose size per member is limited.
+    let software =
+        software.escape_ascii().take(MAX_SOFTWARE_VERSION_CHARS).map(char::from).collect();
+    Ok(Hello { versions: Versions { wire, software }, committee_digest, node })
 }

@@ -19,6 +19,7 @@ mod socket;
 mod sources;
 mod tls;
 mod verifier;
+mod versions;
 mod writer;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;
 pub(crate) use self::socket::SocketOptions;
 pub(crate) use self::tls::PeerTls;
+pub(crate) use self::versions::{MemberVersions, SOFTWARE_VERSION};
 use crate::listener::Listener;
 use crate::log_limiter::LogLimiter;
 use crate::supervisor::Supervisor;
@@ -90,6 +92,7 @@ pub(crate) struct TransportConfig {
     pub(crate) socket_options: SocketOptions,
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) trust: SharedTrust,
+    pub(crate) versions: Arc<MemberVersions>,
     pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
 }
 

@@ -8,6 +8,7 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyEncipherment};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 use rivenhall_api::Profile;
+use rivenhall_api::proto::GetStatusRequest;
 use rivenhall_api::tls::get_node_tls_name;
 use rivenhall_node::testing::{Cluster, assert_contains};
 use rivenhall_node::{Node, TlsFiles, check_node};
@@ -87,6 +88,31 @@ async fn dialer_admits_only_compatible_members() {
     cluster.start_node(TESTED_NODE).await;
     for (description, peer, is_accepted) in cases {
         assert_eq!(peer.accept_node(&listener).await.is_ok(), is_accepted, "{description}");
+    }
+    cluster.stop_node(TESTED_NODE).await;
+}
+
+#[tokio::test]
+async fn status_shows_each_version_and_names_a_mismatch() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
+    let member = MockPeer::new(&cluster, 0);
+    let cases = [
+        (4, None, ""),
+        (WIRE_VERSION + 1, Some("1.0\n\u{1b}[2J"), r"1.0\n\x1b[2J"),
+        (WIRE_VERSION, Some("9.9.9"), "9.9.9"),
+    ];
+    for (wire_version, software_version, expected) in cases {
+        let peer = MockPeer { wire_version, software_version, ..member.clone() };
+        let is_compatible = peer.dial_node(&cluster).await.is_ok();
+        assert_eq!(is_compatible, wire_version == WIRE_VERSION);
+        let mut client = cluster.connect_client(TESTED_NODE).await;
+        let status = client.get_status(GetStatusRequest::default()).await.unwrap().into_inner();
+        let versions = status.members.iter().map(|it| (it.wire_version, it.version.as_str()));
+        let own = (WIRE_VERSION, env!("CARGO_PKG_VERSION"));
+        assert_eq!(Vec::from_iter(versions), [(wire_version, expected), own, (0, ""), (0, "")]);
+        let mismatch = format!("but node 0 of firm-0 has {wire_version};");
+        assert_eq!(status.warnings.iter().any(|it| it.contains(&mismatch)), !is_compatible);
     }
     cluster.stop_node(TESTED_NODE).await;
 }

@@ -27,6 +27,8 @@ pub(crate) const TESTED_NODE: u16 = 1;
 pub(crate) struct MockPeer {
     pub(crate) tls: TlsFiles,
     pub(crate) wire_version: u32,
+    /// `None` before wire version 5.
+    pub(crate) software_version: Option<&'static str>,
     pub(crate) committee_digest: Digest,
     pub(crate) node: u16,
 }
@@ -38,6 +40,7 @@ impl MockPeer {
         Self {
             tls,
             wire_version: WIRE_VERSION,
+            software_version: Some("9.9.9"),
             committee_digest: cluster.committee.genesis_digest(),
             node,
         }
@@ -82,11 +85,14 @@ impl MockPeer {
         stream.write_u32(self.wire_version).await?;
         stream.write_all(&self.committee_digest.0).await?;
         stream.write_u16(self.node).await?;
+        if let Some(version) = self.software_version {
+            stream.write_all(&[&[version.len() as u8], version.as_bytes()].concat()).await?;
+        }
         stream.flush().await?;
-        let mut hello = [0; 38];
+        let mut hello = [0; 39 + env!("CARGO_PKG_VERSION").len()];
         run_with_timeout(stream.read_exact(&mut hello)).await?;
         assert_eq!(hello[..4], WIRE_VERSION.to_be_bytes());
-        assert_eq!(hello[36..], TESTED_NODE.to_be_bytes());
+        assert_eq!(hello[36..38], TESTED_NODE.to_be_bytes());
         let mut connection = MockConnection { stream };
         connection.exchange_ping().await?;
         Ok(connection)

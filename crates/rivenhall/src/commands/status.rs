@@ -11,8 +11,7 @@ use rivenhall_api::{ArchiveReport, MemberReport, StatusReport};
 use crate::arguments::ProfileArgument;
 use crate::output::{format_table, print_line};
 
-const MEMBER_HEADER: &str =
-    "NODE\tFIRM\tCONNECTION\tREGION\tROUND TRIP\tLAG\tDELIVERED\tPENDING\tCONFLICTS\tFAULTS";
+const MEMBER_HEADER: &str = "NODE\tFIRM\tCONNECTION\tREGION\tROUND TRIP\tLAG\tDELIVERED\tPENDING\tCONFLICTS\tFAULTS\tVERSION";
 
 /// Show the quorum, who lags, which chain is blocked, who holds retention and who has equivocated
 ///
@@ -117,6 +116,7 @@ fn format_member_row(member: &MemberReport) -> String {
         member.count_pending_batches().to_string(),
         member.conflict_count.to_string(),
         member.fault_count.to_string(),
+        member.version.clone().unwrap_or("-".to_owned()),
     ]
     .join("\t")
 }

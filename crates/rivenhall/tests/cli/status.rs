@@ -16,6 +16,8 @@ async fn status_reports_deliveries_and_lost_peers() {
     assert_eq!(status["ready"], true);
     assert_eq!(status["cursor"], messages[2]["cursor"]);
     assert_eq!(get_column(status["members"].as_array().unwrap(), "delivered_count"), [0, 0, 3, 0]);
+    let versions = get_column(status["members"].as_array().unwrap(), "version");
+    assert_eq!(versions, [env!("CARGO_PKG_VERSION"); 4]);
     let digest = status["committee_digest"].as_str().unwrap();
     cluster.run("committee check committee.toml").await.expect_output(&[digest]);
     cluster.run(STATUS_COMMAND).await.expect_output(&["State: ready", "4 of 4", "Delivered: 3"]);

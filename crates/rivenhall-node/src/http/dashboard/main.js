@@ -206,6 +206,7 @@ function createMemberDetails(member) {
     "Acked height": formatCount(member.acked_height),
     "Delivered height": formatCount(member.delivered_height),
     "Disk recoveries": member.recovery_count,
+    Version: member.version ?? "unknown",
   }).map(([term, value]) =>
     createHtml("div", {}, createHtml("dt", {}, term), createHtml("dd", {}, value)),
   );
