@@ -120,15 +120,15 @@ impl Node {
         let (maintenance, [urgent_thread, background_thread]) = Maintenance::new(maintainer);
         supervisor.spawn_thread("urgent-maintenance", || urgent_thread.run())?;
         supervisor.spawn_thread("maintenance", || background_thread.run_in_background())?;
-        let (engine_task, log_thread, engine) = Engine::new(
+        let (engine_task, engine) = Engine::new(
             replica,
             writer,
+            supervisor.spawn_runtime("log")?,
             store.clone(),
             maintenance,
             peer_inputs,
             supervisor.clone(),
         );
-        supervisor.spawn_thread("log", || log_thread.run())?;
         supervisor.spawn_service("engine", engine_task.run());
         let monitor = Monitor::new(NodeContext {
             committee,

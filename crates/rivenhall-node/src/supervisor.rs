@@ -99,16 +99,25 @@ impl Supervisor {
         name: &'static str,
         body: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
+        let spawned =
+            thread::Builder::new().name(name.to_owned()).spawn(self.supervise(name, body));
+        spawned.map(drop).map_err(|error| NodeError::Thread { name, error })
+    }
+
+    /// Returns `body` for any thread to run. Its failure stops the node, and a shutdown waits for it.
+    pub(crate) fn supervise<F: FnOnce() -> Result<()> + Send>(
+        &self,
+        name: &'static str,
+        body: F,
+    ) -> impl FnOnce() + Send + use<F> {
         let (supervisor, tracker_token) = (self.clone(), self.tracker.token());
-        let run_body = move || {
+        move || {
             let result = catch_unwind(AssertUnwindSafe(body));
             if let Err(error) = result.unwrap_or(Err(NodeError::Panicked(name))) {
                 supervisor.report_failure(error);
             }
             drop(tracker_token);
-        };
-        let spawned = thread::Builder::new().name(name.to_owned()).spawn(run_body);
-        spawned.map(drop).map_err(|error| NodeError::Thread { name, error })
+        }
     }
 
     /// Starts a Tokio runtime with one thread and a blocking pool of its own. It outlives every

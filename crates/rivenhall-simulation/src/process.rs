@@ -1,10 +1,12 @@
-//! A running node: the counterpart of the production engine task and log thread.
+//! A running node: the counterpart of the production engine task and log threads.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rivenhall_protocol::{LogIndex, NodeId, Output, Record, Replica};
-use rivenhall_storage::{Maintainer, StoreReader, StoreWriter};
+use rivenhall_storage::{
+    CommitSchedule, Maintainer, PendingSync, StorageError, StoreReader, StoreWriter,
+};
 
 use crate::describe::describe_record;
 use crate::random::{Draw, MICROSECOND, MILLISECOND};
@@ -31,8 +33,14 @@ pub(crate) struct Process {
     pub(crate) received_acks: checks::ReceivedAcks,
     pub(crate) received_reports: checks::ReceivedReports,
     pub(crate) paused_until: Duration,
-    pub(crate) is_committing: bool,
-    commit_started_at: Duration,
+    pub(crate) commit_schedule: CommitSchedule,
+    queued_records: Vec<(LogIndex, Record)>,
+    /// The durable index, and whether the disk is full, as the replica knows them.
+    log_progress: (LogIndex, bool),
+    /// When the disk will have written the running commits.
+    disk_busy_until: Duration,
+    /// Whether a commit that found the file system full is about to be repeated.
+    is_retry_scheduled: bool,
     /// The replica's clock shows this plus the time since `started_at`.
     pub(crate) clock_offset: Duration,
     pub(crate) started_at: Duration,
@@ -51,6 +59,8 @@ impl Process {
         Self {
             id,
             peers: vec![None; replica.durable_state().committee().size()],
+            log_progress: (writer.get_durable_index(), false),
+            queued_records: Vec::new(),
             replica,
             reader,
             writer,
@@ -59,8 +69,9 @@ impl Process {
             received_acks: Default::default(),
             received_reports: Default::default(),
             paused_until: Duration::ZERO,
-            is_committing: false,
-            commit_started_at: now,
+            commit_schedule: CommitSchedule::default(),
+            disk_busy_until: now,
+            is_retry_scheduled: false,
             clock_offset: Duration::ZERO,
             started_at: now,
             next_step_at: Duration::MAX,
@@ -175,32 +186,36 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
     }
 }
 
-/// Group commit: the records stay in the replica until the previous commit has ended and the commit
-/// interval has passed. Returns what remains of that interval.
+/// The records stay in the replica until their commit is due. Returns the time until then.
 fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
-    let now = world.now;
+    let (now, is_atomic) = (world.now, world.config.has_atomic_commits());
     let process = world.get_process(id);
-    let interval = process.replica.get_commit_interval().filter(|_| !process.is_committing)?;
-    if now < process.commit_started_at + interval {
-        return Some(process.commit_started_at + interval - now);
+    if is_atomic && process.commit_schedule.is_committing() {
+        return None;
+    }
+    let due_at = process.commit_schedule.get_next_start(process.replica.get_commit_interval()?)?;
+    if now < due_at {
+        return Some(due_at - now);
     }
     let records: Vec<_> = std::iter::from_fn(|| process.replica.poll_record()).collect();
-    (process.is_committing, process.commit_started_at) = (true, now);
-    let stall = world.machines[id.machine].disk_stalled_until.saturating_sub(world.now);
-    let sync_time = world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time);
+    process.commit_schedule.handle_start(now, records.last()?.0);
     let write_time =
         world.machines[id.machine].disk_bytes_per_second.map_or(Duration::ZERO, |rate| {
             let sizes = records.iter().map(|(_, record)| record.encode().size_bytes() as u64);
             Duration::from_secs(sizes.sum()) / rate
         });
-    world.schedule_task(id, stall + write_time + sync_time, move |world| {
-        finish_commit(world, id, records)
-    });
+    let process = world.get_process(id);
+    process.disk_busy_until = process.disk_busy_until.max(now) + write_time;
+    process.queued_records.extend(records);
+    // Always another task, because a failure ends the process.
+    let delay = if is_atomic { draw_sync_times(world, id).iter().sum() } else { Duration::ZERO };
+    world.schedule_task(id, delay, move |world| write_records(world, id));
     None
 }
 
-/// Without `records`, this repeats a commit that found the file system full.
-fn finish_commit(world: &mut World, id: ProcessId, records: Vec<(LogIndex, Record)>) {
+/// Without queued records, this repeats a commit that found the file system full.
+fn write_records(world: &mut World, id: ProcessId) {
+    let records = std::mem::take(&mut world.get_process(id).queued_records);
     for (index, record) in &records {
         trace!(world, "machine {} writes {index}: {}", id.machine, describe_record(record));
         world.network.traffic.count_record(world.machines[id.machine].node, record);
@@ -212,25 +227,60 @@ fn finish_commit(world: &mut World, id: ProcessId, records: Vec<(LogIndex, Recor
     if records.iter().any(|(_, record)| is_rare(record)) {
         faults::schedule_targeted_fault(world, id.machine);
     }
-    world.machines[id.machine].log.unconfirmed_records.extend_from_slice(&records);
-    let result = world.get_process(id).writer.commit(records);
-    let durable_index = world.get_process(id).writer.get_durable_index();
+    world.machines[id.machine].log.start_commit(&records);
+    let is_atomic = world.config.has_atomic_commits();
+    let writer = &mut world.get_process(id).writer;
+    let result = if is_atomic { writer.commit(records) } else { writer.start_commit(records) };
+    handle_writer_result(world, id, result);
+}
+
+/// How long a sync waits for the disk, and how long it then takes.
+fn draw_sync_times(world: &mut World, id: ProcessId) -> [Duration; 2] {
+    let stalled_until = world.machines[id.machine].disk_stalled_until;
+    let stall = stalled_until.max(world.get_process(id).disk_busy_until).saturating_sub(world.now);
+    [stall, world.random.draw_duration(100 * MICROSECOND..=world.config.max_sync_time)]
+}
+
+/// A sync takes effect at any time between its start and its end. Syncs end in any order.
+fn schedule_sync(world: &mut World, id: ProcessId, sync: PendingSync) {
+    let [stall, sync_time] = draw_sync_times(world, id);
+    let effect_delay = world.random.draw_one([Duration::ZERO, sync_time / 2, sync_time]);
+    world.schedule_task(id, stall + effect_delay, move |world| {
+        let finished = sync.run();
+        world.schedule_task(id, sync_time - effect_delay, move |world| {
+            let result = world.get_process(id).writer.finish_sync(finished);
+            handle_writer_result(world, id, result);
+        });
+    });
+}
+
+fn handle_writer_result(world: &mut World, id: ProcessId, result: Result<(), StorageError>) {
     match &result {
-        Ok(()) => {
-            checks::check_commit(world, id.machine, durable_index);
-            world.get_process(id).is_committing = false;
-        }
+        Ok(()) => {}
         Err(error) if error.is_disk_full() => {
             world.coverage.count("G4: commit waits for space");
-            checks::confirm_records(world, id.machine, durable_index);
-            world.schedule_task(id, 100 * MILLISECOND, move |world| {
-                finish_commit(world, id, Vec::new())
-            });
+            if !std::mem::replace(&mut world.get_process(id).is_retry_scheduled, true) {
+                world.schedule_task(id, 100 * MILLISECOND, move |world| {
+                    world.get_process(id).is_retry_scheduled = false;
+                    write_records(world, id);
+                });
+            }
         }
         Err(error) => return machine::handle_storage_error(world, id.machine, error),
     }
-    world.pass_input(id, |replica, _| {
-        replica.handle_durable(durable_index);
-        replica.handle_disk_full(result.is_err());
-    });
+    while let Some(sync) = world.get_process(id).writer.poll_sync() {
+        schedule_sync(world, id, sync);
+    }
+    let now = world.now;
+    let process = world.get_process(id);
+    let (durable_index, is_disk_full) = (process.writer.get_durable_index(), result.is_err());
+    let progress = (durable_index, is_disk_full);
+    if std::mem::replace(&mut process.log_progress, progress) != progress {
+        process.commit_schedule.handle_durable(now, durable_index);
+        checks::check_commit(world, id.machine, durable_index);
+        world.pass_input(id, |replica, _| {
+            replica.handle_durable(durable_index);
+            replica.handle_disk_full(is_disk_full);
+        });
+    }
 }

@@ -11,6 +11,7 @@ mod archive;
 mod cache;
 mod catalog;
 mod checkpoint;
+mod commit_schedule;
 mod damage;
 mod directory;
 mod envelope;
@@ -23,6 +24,7 @@ mod loss;
 mod maintenance;
 mod manifest;
 mod mirror;
+mod pending_sync;
 mod reader;
 mod recovery;
 mod scan;
@@ -31,11 +33,13 @@ mod shards;
 mod store;
 mod summary;
 mod sync_mark;
+mod tail_copies;
 mod writer;
 
 #[cfg(feature = "simulation")]
 pub use archive::MemoryArchive;
 pub use archive::{ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver};
+pub use commit_schedule::CommitSchedule;
 #[cfg(feature = "simulation")]
 pub use envelope::update_checksums;
 pub use error::{Damage, StorageError};
@@ -45,6 +49,7 @@ pub use file_system::{MemoryFileSystem, UnsyncedChange};
 pub use identity::Salt;
 pub use loss::prepare_store;
 pub use maintenance::Maintainer;
+pub use pending_sync::{FinishedSync, PendingSync};
 pub use reader::{BatchVisitor, DeliveredBatch, StoreReader, StoredBatch, Subscription};
 pub use store::{StoreOptions, format_store, open_store};
 pub use writer::StoreWriter;

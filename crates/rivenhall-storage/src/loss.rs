@@ -85,7 +85,7 @@ pub(crate) fn truncate_log(
     remove_files(directory, |name| match name {
         FileName::Segment(other) => other > first_index,
         FileName::Index(other) | FileName::IndexCopy(other) => other >= first_index,
-        _ => matches!(name, FileName::StableAges | FileName::SyncMark),
+        _ => matches!(name, FileName::StableAges | FileName::SyncMark | FileName::Tail(_)),
     })?;
     if end.index == first_index {
         remove_files(directory, |name| name == FileName::Segment(first_index))?;
@@ -146,7 +146,10 @@ fn get_next_discarded_number(directory: &Directory) -> Result<u64> {
 
 /// A file with payloads may hold the last copy of a message, so it is only renamed. Maintenance
 /// deletes it later.
-fn remove_files(directory: &Directory, is_obsolete: impl Fn(FileName) -> bool) -> Result<()> {
+pub(crate) fn remove_files(
+    directory: &Directory,
+    is_obsolete: impl Fn(FileName) -> bool,
+) -> Result<()> {
     use FileName::{Carry, Discarded, Patch, Segment, Shards};
     let mut number = get_next_discarded_number(directory)?;
     for name in directory.list_files()?.into_iter().filter(|&name| is_obsolete(name)) {

@@ -16,6 +16,7 @@
 //! | 12 | A damaged uncertified batch of this node | `open_store` marks the loss; then case 5 |
 //! | 13 | Case 7, 9 or 12 after the device has failed a read | `ReadFailedAtStart`, unless the loss is marked already |
 //! | 14 | Case 11 in a restored backup with a sync mark | Truncate the segment before them |
+//! | 15 | A tail copy of records that are not proven synced | First write it to its segment; then case 10 or 11 |
 
 use std::sync::Arc;
 
@@ -26,13 +27,14 @@ use crate::checkpoint::read_checkpoint;
 use crate::damage::read_patch_file;
 use crate::directory::{Directory, FileName};
 use crate::error::{Damage, Result, StorageError};
-use crate::identity::Identity;
+use crate::identity::{Identity, Salt};
 use crate::index::{IndexEntry, SegmentIndex, read_summary};
 use crate::loss::{discard_checkpoint, mark_loss, truncate_log};
 use crate::maintenance::prepare_directory;
 use crate::scan::Scanner;
 use crate::segment::{Position, Segment, SegmentReader};
 use crate::sync_mark::SyncMark;
+use crate::tail_copies::TailCopies;
 
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
@@ -42,7 +44,7 @@ pub(crate) struct Recovery<'a> {
     pub(crate) catalog: Catalog,
     /// The size of the records after the checkpoint.
     pub(crate) replayed_bytes: u64,
-    /// The highest index that the checkpoint, the sync mark or a record header proves synced.
+    /// The highest index that the checkpoint, the sync mark, a tail copy or a header proves synced.
     synced_index: LogIndex,
 }
 
@@ -61,6 +63,7 @@ impl<'a> Recovery<'a> {
         // Case 4. A killed process may also have left entries that a power loss would revert.
         directory.remove_temporary_files()?;
         directory.sync_entries()?;
+        restore_tail_copies(directory, identity.salt)?;
         let mut has_dropped = false;
         loop {
             let mut recovery = Self::load_checkpoint(directory, committee, node, identity)?;
@@ -88,8 +91,7 @@ impl<'a> Recovery<'a> {
             .and_then(|checkpoint| checkpoint.state)
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
         catalog.checkpoint_index = state.last_index();
-        let marked_index = SyncMark::read_index(directory, &identity.salt)?.unwrap_or_default();
-        let synced_index = marked_index.max(state.last_index());
+        let synced_index = read_proven_index(directory, &identity.salt)?.max(state.last_index());
         Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
@@ -251,6 +253,29 @@ impl<'a> Recovery<'a> {
         }
         Ok(())
     }
+}
+
+/// The highest index that the sync mark or a tail copy proves synced.
+fn read_proven_index(directory: &Directory, salt: &Salt) -> Result<LogIndex> {
+    let marked_index = SyncMark::read_index(directory, salt)?.unwrap_or_default();
+    let copies = TailCopies::read_files(directory, salt)?;
+    Ok(copies.iter().map(|(range, _)| range.synced_index).fold(marked_index, LogIndex::max))
+}
+
+/// Case 15. No sync: the copies stay until the active segment is recovered and synced.
+fn restore_tail_copies(directory: &Directory, salt: Salt) -> Result<()> {
+    let (files, proven_index) = (directory.list_files()?, read_proven_index(directory, &salt)?);
+    for (range, content) in TailCopies::read_files(directory, &salt)? {
+        if range.last_index > proven_index
+            && !is_sealed(&files, range.segment_index)
+            && let Some(file) = directory.open_file(FileName::Segment(range.segment_index))?
+            // Otherwise a record before it is lost, or no commit in it has ended.
+            && range.offset <= file.get_size_bytes()?
+        {
+            file.write_at([&content[..]], range.offset)?;
+        }
+    }
+    Ok(())
 }
 
 /// An index file is written only after the next segment is durable, so it also reveals the loss

@@ -98,6 +98,13 @@ pub(crate) fn get_record_bytes(record: &Encoded) -> u64 {
     (HEADER_BYTES + record.size_bytes()) as u64
 }
 
+pub(crate) type EncodedHeader = [u8; HEADER_BYTES];
+
+/// The bytes of `record` in a segment.
+pub(crate) fn list_parts<'a>(header: &'a EncodedHeader, record: &'a Encoded) -> [&'a [u8]; 3] {
+    [header, &record.metadata, &record.payload]
+}
+
 pub(crate) struct Segment {
     pub(crate) file: NamedFile,
     pub(crate) first_index: LogIndex,
@@ -139,29 +146,26 @@ impl Segment {
         }
     }
 
-    /// Writes `records` at `end` without copying them. Every earlier record must be synced.
-    pub(crate) fn write_records(
+    /// Writes `records` at `end` without copying them, and returns their encoded headers.
+    pub(crate) fn write_records<'a>(
         &self,
-        end: Position,
-        records: &[Encoded],
-    ) -> Result<Vec<RecordHeader>> {
-        let synced_index = LogIndex(end.index.0 - 1);
-        let mut headers = Vec::with_capacity(records.len());
-        let mut encoded_headers = vec![[0; HEADER_BYTES]; records.len()];
-        let mut position = end;
-        for (record, encoded_header) in records.iter().zip(&mut encoded_headers) {
-            let header = RecordHeader::new(position.index, synced_index, record);
-            let (fields, tag) = encoded_header.split_at_mut(FIELD_BYTES);
+        mut end: Position,
+        synced_index: LogIndex,
+        records: impl Iterator<Item = &'a Encoded> + Clone,
+    ) -> Result<Vec<EncodedHeader>> {
+        let start_offset = end.offset;
+        let encode_header = |record| {
+            let (header, mut encoded) =
+                (RecordHeader::new(end.index, synced_index, record), [0; HEADER_BYTES]);
+            let (fields, tag) = encoded.split_at_mut(FIELD_BYTES);
             header.encode_fields(fields);
-            tag.copy_from_slice(&self.compute_tag(position.offset, fields));
-            position.advance(&header);
-            headers.push(header);
-        }
-        let parts = encoded_headers
-            .iter()
-            .zip(records)
-            .flat_map(|(header, record)| [&header[..], &record.metadata[..], &record.payload[..]]);
-        self.file.write_at(parts, end.offset)?;
+            tag.copy_from_slice(&self.compute_tag(end.offset, fields));
+            end.advance(&header);
+            encoded
+        };
+        let headers = Vec::from_iter(records.clone().map(encode_header));
+        let parts = headers.iter().zip(records).flat_map(|(header, it)| list_parts(header, it));
+        self.file.write_at(parts, start_offset)?;
         Ok(headers)
     }
 

@@ -17,14 +17,14 @@ use crate::file_system::{FileSystem, MeteredFileSystem};
 use crate::history::{HistoryStore, recover_history};
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
-use crate::loss::{commit_loss, verify_own_batches};
+use crate::loss::{commit_loss, remove_files, verify_own_batches};
 use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
 use crate::shards::ShardFiles;
 use crate::sync_mark::SyncMark;
-use crate::writer::StoreWriter;
+use crate::writer::{LogEnd, StoreWriter};
 
 /// Batches read from disk get one part in this many of `batch_cache_bytes`: by default 8 of the
 /// largest batches, enough for consecutive look-ups to share a read.
@@ -121,9 +121,15 @@ pub fn open_store(
     let active_index = catalog.active.first_index();
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;
+    let mark = SyncMark::open(&directory, identity.salt, state.last_index())?;
+    // The mark replaces their proofs, and a copy beyond the log's end must not outlive its offsets.
+    let is_copy = |name| matches!(name, FileName::Tail(_));
+    if directory.list_files()?.into_iter().any(is_copy) {
+        remove_files(&directory, is_copy)?;
+    }
     let store = Arc::new(Store {
         shards: ShardFiles::open(&directory, identity.salt, &committee)?,
-        sync_mark: SyncMark::open(&directory, identity.salt, state.last_index())?.into(),
+        log_end: LogEnd::new(mark).into(),
         directory,
         committee,
         identity,
@@ -175,8 +181,8 @@ pub(crate) struct Store {
     /// G4: whether maintenance is stalled under disk pressure by what this node has not released.
     pub(crate) is_awaiting_release: AtomicBool,
     pub(crate) are_reads_cancelled: AtomicBool,
-    /// Held throughout a commit, and while maintenance seals a segment.
-    pub(crate) sync_mark: Mutex<SyncMark>,
+    /// Held while the writer writes, and while maintenance seals a segment.
+    pub(crate) log_end: Mutex<LogEnd>,
     /// A reader's failed write or sync, which the next step of maintenance returns.
     pub(crate) write_failure: Mutex<Option<StorageError>>,
     /// Maintenance adds them, and the writer takes them.

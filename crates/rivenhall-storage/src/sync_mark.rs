@@ -18,6 +18,7 @@ pub(crate) struct SyncMark {
     salt: Salt,
     /// `None` if the next write has to create the file.
     file: Option<NamedFile>,
+    synced_index: LogIndex,
 }
 
 impl SyncMark {
@@ -33,9 +34,17 @@ impl SyncMark {
     pub(crate) fn open(directory: &Directory, salt: Salt, synced_index: LogIndex) -> Result<Self> {
         let is_intact = Self::read_index(directory, &salt)?.is_some();
         let file = directory.open_file(FileName::SyncMark)?.filter(|_| is_intact);
-        let mut mark = Self { salt, file };
-        ignore_disk_full(mark.write_index(directory, synced_index, true))?;
+        let mut mark = Self { salt, file, synced_index };
+        if ignore_disk_full(mark.write_index(directory, synced_index))?.is_some()
+            && let Some(file) = mark.file.as_ref().filter(|_| is_intact)
+        {
+            file.sync_data()?;
+        }
         Ok(mark)
+    }
+
+    pub(crate) fn get_index(&self) -> LogIndex {
+        self.synced_index
     }
 
     /// The content is within one sector, so a power loss leaves the old or the new index.
@@ -43,23 +52,36 @@ impl SyncMark {
         &mut self,
         directory: &Directory,
         synced_index: LogIndex,
-        must_be_durable: bool,
     ) -> Result<()> {
         let envelope = Envelope { magic: MAGIC, salt: &self.salt };
         let content = envelope.encode_value(&synced_index.0.to_le_bytes());
-        let Some(file) = &self.file else {
-            directory.replace_file(FileName::SyncMark, &[&content])?;
-            self.file = directory.open_file(FileName::SyncMark)?;
-            return Ok(());
-        };
-        file.write_at([&content[..]], 0)?;
-        if must_be_durable { file.sync_data() } else { Ok(()) }
+        match &self.file {
+            Some(file) => file.write_at([&content[..]], 0)?,
+            None => {
+                directory.replace_file(FileName::SyncMark, &[&content])?;
+                self.file = directory.open_file(FileName::SyncMark)?;
+            }
+        }
+        self.synced_index = synced_index;
+        Ok(())
+    }
+
+    /// Like [`Self::write_index`], and returns a file description of its own for a sync. Returns
+    /// `None` if the file was missing, because its replacement is durable already.
+    pub(crate) fn write_for_sync(
+        &mut self,
+        directory: &Directory,
+        synced_index: LogIndex,
+    ) -> Result<Option<NamedFile>> {
+        let file = directory.open_file(FileName::SyncMark)?.filter(|_| self.file.is_some());
+        self.file.take_if(|_| file.is_none());
+        self.write_index(directory, synced_index).map(|()| file)
     }
 }
 
-/// Whether `node` could sign two headers at one height if it lost `record` unnoticed. For any other
-/// record, the mark is left to the kernel's writeback.
-pub(crate) fn needs_durable_mark(record: &Record, node: NodeId) -> bool {
+/// Whether `node` could sign two headers at one height if it lost `record` unnoticed. Its commit
+/// then waits for a durable mark or tail copy. Otherwise the mark is left to the kernel's writeback.
+pub(crate) fn needs_proof(record: &Record, node: NodeId) -> bool {
     match record {
         Record::Batch(batch) => batch.header().sender == node,
         Record::DiskLoss | Record::Recovery(_) => true,

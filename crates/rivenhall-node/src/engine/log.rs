@@ -1,26 +1,25 @@
-//! The log thread: group commit, so that the engine never waits for the disk.
+//! The log's commits, which run on threads of their own, so that the engine never waits for the disk.
+//!
+//! The thread that writes a commit also syncs it. Only a second sync goes to another thread.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use rivenhall_protocol::{LogIndex, Record, Replica};
-use rivenhall_storage::StoreWriter;
-use tokio::sync::{mpsc, watch};
+use rivenhall_storage::{CommitSchedule, PendingSync, StorageError, StoreWriter};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::stage_trace::StageTrace;
+use super::stage_trace::{SampledSteps, StageTrace};
 use crate::error::Result;
 use crate::metrics::Metrics;
 use crate::moderation;
-
-/// While the queue is full, records stay in the replica, whose backlog limit bounds their bytes in
-/// both places.
-const WRITE_QUEUE_LENGTH: usize = 1024;
+use crate::supervisor::Supervisor;
 
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Never empty.
-type Write = Vec<(LogIndex, Record)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Progress {
@@ -29,116 +28,177 @@ pub(super) struct Progress {
     pub(super) is_disk_full: bool,
 }
 
-/// The engine's side of the log thread, which ends after its last commit once this is dropped.
+/// The engine's side. Commits that it has started also end after it is dropped.
 pub(super) struct Log {
-    writes: mpsc::Sender<Write>,
+    committer: Arc<Committer>,
+    schedule: CommitSchedule,
+    clock_origin: Instant,
     progress: watch::Receiver<Progress>,
     reported: Progress,
-    submitted_at: Instant,
 }
 
 impl Log {
     pub(super) fn new(
         writer: StoreWriter,
+        runtime: Handle,
+        supervisor: Supervisor,
         deliveries: watch::Sender<()>,
         stage_trace: StageTrace,
         metrics: Arc<Metrics>,
-    ) -> (Self, LogThread) {
-        let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
-        // Not the replica's last index, which may include records that are still to be written.
-        let reported = Progress { durable_index: LogIndex(0), is_disk_full: false };
+    ) -> Self {
+        let reported = Progress { durable_index: writer.get_durable_index(), is_disk_full: false };
         let (progress_sender, progress) = watch::channel(reported);
-        let log = Self { writes, progress, reported, submitted_at: Instant::now() };
-        (
-            log,
-            LogThread {
-                writer,
-                writes: write_receiver,
-                progress: progress_sender,
-                deliveries,
-                stage_trace,
-                metrics,
-            },
-        )
+        let committer = Committer {
+            queued: Mutex::default(),
+            state: Mutex::new(State { writer, running: VecDeque::new(), stage_trace }),
+            runtime,
+            supervisor,
+            progress: progress_sender,
+            deliveries,
+            metrics,
+        };
+        let (schedule, clock_origin) = (CommitSchedule::default(), Instant::now());
+        Self { committer: Arc::new(committer), schedule, clock_origin, progress, reported }
     }
 
-    /// Hands the replica's new records to the thread, or returns the time at which that is due.
+    /// Starts a commit of the replica's new records, or returns the time at which that is due.
     pub(super) fn submit_records(&mut self, replica: &mut Replica) -> Option<Instant> {
-        let (due_at, now) = (self.submitted_at + replica.get_commit_interval()?, Instant::now());
-        if now < due_at {
+        let interval = replica.get_commit_interval()?;
+        let due_at = self.clock_origin + self.schedule.get_next_start(interval)?;
+        if Instant::now() < due_at {
             return Some(due_at);
         }
-        if let Ok(permit) = self.writes.try_reserve() {
-            permit.send(std::iter::from_fn(|| replica.poll_record()).collect());
-            self.submitted_at = now;
-        }
+        self.start_commit(replica);
         None
     }
 
+    pub(super) fn start_commit(&mut self, replica: &mut Replica) {
+        let mut queued = self.committer.queued.lock();
+        queued.extend(std::iter::from_fn(|| replica.poll_record()));
+        let Some(&(last_index, _)) = queued.last() else { return };
+        drop(queued);
+        self.schedule.handle_start(self.clock_origin.elapsed(), last_index);
+        self.committer.spawn_job(None);
+    }
+
     pub(super) async fn wait_for_commit(&mut self) {
-        if self.progress.changed().await.is_err() {
-            // The thread has failed, and the supervisor is about to stop the engine.
-            std::future::pending().await
-        }
+        self.progress.changed().await.expect("`committer` holds the sender");
     }
 
     /// Returns the progress if it has changed since the last call.
     pub(super) fn poll_progress(&mut self) -> Option<Progress> {
         let progress = *self.progress.borrow_and_update();
-        (std::mem::replace(&mut self.reported, progress) != progress).then_some(progress)
+        (std::mem::replace(&mut self.reported, progress) != progress).then(|| {
+            self.schedule.handle_durable(self.clock_origin.elapsed(), progress.durable_index);
+            progress
+        })
     }
 }
 
-pub(crate) struct LogThread {
-    writer: StoreWriter,
-    writes: mpsc::Receiver<Write>,
+struct Committer {
+    /// Jobs may start in any order, so each takes all of these under the lock of `state`.
+    queued: Mutex<Vec<(LogIndex, Record)>>,
+    /// Not held during a commit's syncs.
+    state: Mutex<State>,
+    runtime: Handle,
+    supervisor: Supervisor,
     progress: watch::Sender<Progress>,
     deliveries: watch::Sender<()>,
-    stage_trace: StageTrace,
     metrics: Arc<Metrics>,
 }
 
-impl LogThread {
-    /// Blocks until the engine has stopped or the store has failed.
-    pub(crate) fn run(self) -> Result<()> {
-        let Self { mut writer, mut writes, progress, deliveries, mut stage_trace, metrics } = self;
-        while let Some(mut records) = receive_merged_write(&mut writes) {
+struct State {
+    writer: StoreWriter,
+    running: VecDeque<Commit>,
+    stage_trace: StageTrace,
+}
+
+struct Commit {
+    last_index: LogIndex,
+    started_at: Instant,
+    has_delivery: bool,
+    sampled_steps: SampledSteps,
+}
+
+impl Committer {
+    fn spawn_job(self: &Arc<Self>, sync: Option<PendingSync>) {
+        let committer = self.clone();
+        let job = self.supervisor.supervise("log", move || committer.run_job(sync));
+        self.runtime.spawn_blocking(job);
+    }
+
+    /// Runs `sync`, or else commits the queued records. Continues while the writer has more work.
+    fn run_job(self: &Arc<Self>, mut sync: Option<PendingSync>) -> Result<()> {
+        loop {
+            let finished = sync.map(PendingSync::run);
+            let mut state = self.state.lock();
+            let result = match finished {
+                Some(finished) => state.writer.finish_sync(finished),
+                None => {
+                    // The engine must not wait for the write.
+                    let records = std::mem::take(&mut *self.queued.lock());
+                    state.start_commit(records)
+                }
+            };
+            let is_disk_full = match result {
+                Ok(()) => false,
+                // The job that has had the cause reports it.
+                Err(StorageError::WriterFailed) => return Ok(()),
+                Err(error) if error.is_disk_full() && !self.is_stopping() => {
+                    if !self.progress.borrow().is_disk_full {
+                        tracing::error!(%error, "the log waits for space on the file system");
+                    }
+                    true
+                }
+                Err(error) => return Err(error.into()),
+            };
+            sync = state.writer.poll_sync();
+            while let Some(other) = state.writer.poll_sync() {
+                self.spawn_job(Some(other));
+            }
+            self.report_progress(state, is_disk_full);
+            match sync {
+                None if is_disk_full => std::thread::sleep(DISK_FULL_RETRY_INTERVAL),
+                None => return Ok(()),
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.supervisor.stop_token().is_cancelled()
+    }
+
+    /// Takes the lock, which keeps the reports in order.
+    fn report_progress(&self, mut state: MutexGuard<'_, State>, is_disk_full: bool) {
+        let progress = Progress { durable_index: state.writer.get_durable_index(), is_disk_full };
+        if !self.progress.send_if_modified(|it| std::mem::replace(it, progress) != progress) {
+            return;
+        }
+        moderation::interrupt_sleep();
+        let has_ended = |commit: &mut Commit| commit.last_index <= progress.durable_index;
+        while let Some(commit) = state.running.pop_front_if(has_ended) {
+            self.metrics.commit_latency.record_latency(commit.started_at.elapsed());
+            if commit.has_delivery {
+                self.deliveries.send_replace(());
+            }
+            commit.sampled_steps.log_commit();
+        }
+    }
+}
+
+impl State {
+    fn start_commit(&mut self, records: Vec<(LogIndex, Record)>) -> Result<(), StorageError> {
+        if let Some(&(last_index, _)) = records.last() {
             let has_delivery = records.iter().any(|(_, record)| match record {
                 // D4: an empty batch gets no confirmation, and a bounded subscription may wait for it.
                 Record::Delivery(delivery) => delivery.message_count == 0,
                 record => matches!(record, Record::Confirmation(_) | Record::Skip(_)),
             });
-            let sampled_steps = stage_trace.sample_records(&records);
-            let started_at = Instant::now();
-            while let Err(error) = writer.commit(std::mem::take(&mut records)) {
-                if !error.is_disk_full() || writes.is_closed() {
-                    return Err(error.into());
-                }
-                if progress.send_if_modified(|it| !std::mem::replace(&mut it.is_disk_full, true)) {
-                    tracing::error!(%error, "the log waits for space on the file system");
-                }
-                std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
-            }
-            metrics.commit_latency.record_latency(started_at.elapsed());
-            progress.send_replace(Progress {
-                durable_index: writer.get_durable_index(),
-                is_disk_full: false,
-            });
-            moderation::interrupt_sleep();
-            if has_delivery {
-                deliveries.send_replace(());
-            }
-            sampled_steps.log_commit();
+            let (sampled_steps, started_at) =
+                (self.stage_trace.sample_records(&records), Instant::now());
+            self.running.push_back(Commit { last_index, started_at, has_delivery, sampled_steps });
         }
-        Ok(())
+        self.writer.start_commit(records)
     }
-}
-
-/// Group commit: merges everything that was queued during the previous sync.
-fn receive_merged_write(writes: &mut mpsc::Receiver<Write>) -> Option<Write> {
-    let mut merged = writes.blocking_recv()?;
-    while let Ok(next) = writes.try_recv() {
-        merged.extend(next);
-    }
-    Some(merged)
 }

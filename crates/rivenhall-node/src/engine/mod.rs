@@ -1,6 +1,6 @@
 //! The engine: the one task that owns the [`Replica`].
 //!
-//! Each iteration feeds it a group of inputs, advances it, hands its records to the log thread and
+//! Each iteration feeds it a group of inputs, advances it, hands its records to the log and
 //! routes its outputs. The engine waits only for input, never for the disk, a peer or a session.
 
 mod consumers;
@@ -24,6 +24,7 @@ use rivenhall_protocol::{
     Answer, LogIndex, Output, Phase, RefusalReason, Replica, SessionEvent, SessionId,
 };
 use rivenhall_storage::{StoreReader, StoreWriter};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
@@ -32,7 +33,7 @@ pub(crate) use self::consumers::ConsumerList;
 use self::consumers::PendingCommits;
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
-use self::log::{Log, LogThread};
+use self::log::Log;
 pub(crate) use self::maintenance::Maintenance;
 use self::queries::QueryRunner;
 use self::stage_trace::StageTrace;
@@ -69,15 +70,16 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// The caller runs the engine as a task and the log on a thread of its own.
+    /// The caller runs the engine as a task. Commits run on the blocking pool of `log_runtime`.
     pub(crate) fn new(
         replica: Replica,
         writer: StoreWriter,
+        log_runtime: Handle,
         store: StoreReader,
         maintenance: Maintenance,
         peer_inputs: PeerInputs,
         supervisor: Supervisor,
-    ) -> (Self, LogThread, EngineHandle) {
+    ) -> (Self, EngineHandle) {
         let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
         let (deliveries, delivery_receiver) = watch::channel(());
         let (readiness, readiness_receiver) = watch::channel(Readiness::Starting);
@@ -85,7 +87,9 @@ impl Engine {
         let (handle, client_inputs) =
             EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
         let stage_trace = StageTrace::new(replica.durable_state().node(), node_count);
-        let (log, log_thread) = Log::new(writer, deliveries, stage_trace, handle.metrics.clone());
+        let metrics = handle.metrics.clone();
+        let log =
+            Log::new(writer, log_runtime, supervisor.clone(), deliveries, stage_trace, metrics);
         let engine = Self {
             replica,
             clock_origin: handle.clock_origin,
@@ -104,7 +108,7 @@ impl Engine {
             subscriber_lag_ms: handle.subscriber_lag_ms.clone(),
             received_bytes: handle.received_bytes.clone(),
         };
-        (engine, log_thread, handle)
+        (engine, handle)
     }
 
     pub(crate) async fn run(mut self) {
@@ -161,6 +165,8 @@ impl Engine {
                 timer.as_mut().reset(deadline);
             }
         }
+        // S2: the last record marks the disk loss.
+        self.log.start_commit(&mut self.replica);
         self.supervisor.report_failure(NodeError::Halted);
     }
 

@@ -12,6 +12,7 @@ use rivenhall_protocol::{
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StoreOptions, format_store, open_store,
 };
+use tokio::runtime::Builder;
 use tokio::sync::Semaphore;
 
 use super::*;
@@ -30,8 +31,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// The disk is stalled until the returned log thread runs.
-    fn start_stalled() -> (Self, LogThread) {
+    /// The disk is stalled until the returned sender is dropped.
+    fn start_stalled() -> (Self, std::sync::mpsc::Sender<()>) {
         let create_key = |index| SigningKey::from_seed([index; 32]);
         let members = (0..4).map(|index| Member {
             firm: format!("firm-{}", index / 2),
@@ -58,19 +59,28 @@ impl Fixture {
         let peer_inputs = PeerInputs { events: mpsc::channel(1).1, messages };
         let (maintenance, maintenance_threads) = Maintenance::new(Maintainer::new(&store).unwrap());
         let supervisor = Supervisor::default();
-        let (engine_task, log_thread, engine) =
-            Engine::new(replica, writer, store, maintenance, peer_inputs, supervisor.clone());
+        let log_runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let (stall, stall_receiver) = std::sync::mpsc::channel();
+        log_runtime.spawn_blocking(move || stall_receiver.recv());
+        let log_runtime = Box::leak(Box::new(log_runtime)).handle().clone();
+        let (engine_task, engine) = Engine::new(
+            replica,
+            writer,
+            log_runtime,
+            store,
+            maintenance,
+            peer_inputs,
+            supervisor.clone(),
+        );
         for thread in maintenance_threads {
             supervisor.spawn_thread("maintenance", || thread.run()).unwrap();
         }
         supervisor.spawn_service("engine", engine_task.run());
-        (Self { committee, disk, engine, peer_messages, supervisor }, log_thread)
+        (Self { committee, disk, engine, peer_messages, supervisor }, stall)
     }
 
     fn start() -> Self {
-        let (fixture, log_thread) = Self::start_stalled();
-        fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
-        fixture
+        Self::start_stalled().0
     }
 
     async fn submit_message(&self, session: &mut Session, number: u64, after: Cursor) {
@@ -153,7 +163,7 @@ async fn dropped_session_releases_its_queued_messages() {
 
 #[tokio::test]
 async fn backlog_holds_peer_messages_but_not_client_requests() {
-    let (fixture, log_thread) = Fixture::start_stalled();
+    let (fixture, stall) = Fixture::start_stalled();
     // The answers wait for the log, and 8,192 of them are a backlog.
     let request = Fetch::new(FetchKind::Batches, NODE, Height(1), Height(1));
     let byte_share = Arc::new(Semaphore::new(2));
@@ -170,13 +180,13 @@ async fn backlog_holds_peer_messages_but_not_client_requests() {
     }
     assert_eq!(fixture.peer_messages.capacity(), 0, "a backlogged engine took a peer message");
 
-    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+    drop(stall);
     fixture.wait_until(|_| fixture.peer_messages.capacity() == 1).await;
 }
 
 #[tokio::test]
 async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
-    let (fixture, log_thread) = Fixture::start_stalled();
+    let (fixture, stall) = Fixture::start_stalled();
     // Each peer's share is two frames. The flooder's eighth MiB makes the log busy.
     let mut shares = Vec::new();
     for (peer, batch_count) in [(NodeId(1), 9), (NodeId(2), 1)] {
@@ -215,7 +225,7 @@ async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
     }
     let list_free_permits = || Vec::from_iter(shares.iter().map(|share| share.available_permits()));
     assert_eq!(list_free_permits(), [0, 1]);
-    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+    drop(stall);
     fixture.wait_until(|_| list_free_permits() == [2, 2]).await;
 }
 
@@ -242,11 +252,11 @@ async fn checkpoints_written_under_load_restore_the_state() {
 
 #[tokio::test]
 async fn storage_failure_stops_the_engine_and_ends_its_sessions() {
-    let (fixture, log_thread) = Fixture::start_stalled();
+    let (fixture, stall) = Fixture::start_stalled();
     let mut session = fixture.engine.open_session();
     fixture.submit_message(&mut session, 1, Cursor::default()).await;
     fixture.disk.fail_after_operations(0);
-    fixture.supervisor.spawn_thread("log", || log_thread.run()).unwrap();
+    drop(stall);
 
     assert_eq!(session.next_event().await, None);
     assert!(fixture.engine.get_status().await.is_err());

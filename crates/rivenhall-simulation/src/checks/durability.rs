@@ -25,6 +25,12 @@ pub(super) fn adopt_recovered_log(
 ) {
     let mut appended = list_appended_records(last_index, reader);
     let kept_count = last_index.0 as usize - appended.len();
+    if let Machine { disk_loss: Some(DiskLoss::Declared), log, .. } = &mut world.machines[index] {
+        // A backup's running commits are older than the history that they would be checked against.
+        let records = std::mem::take(&mut log.unconfirmed_records);
+        let kept = records.iter().take_while(|(index, _)| index.0 <= kept_count as u64);
+        kept.for_each(|(_, record)| log.apply_record(record));
+    }
     confirm_records(world, index, LogIndex(kept_count as u64));
     let is_marked = appended.iter().any(|(_, record)| matches!(record, Record::DiskLoss));
     if world.machines[index].is_damaged {
@@ -36,11 +42,12 @@ pub(super) fn adopt_recovered_log(
     }
     appended.retain(|(index, _)| *index > log.replayed_state.last_index());
     log.unconfirmed_records = appended;
+    log.running_proofs.clear();
     confirm_records(world, index, last_index);
 }
 
-/// Damage shortens the log without a mark only if it is in the last commit, like a torn tail. The
-/// disk is then an old one.
+/// Damage shortens the log without a mark only if it is in the last commits and after every own
+/// batch, like a torn tail. The disk is then an old one.
 fn accept_damage(world: &mut World, index: usize, kept_count: usize, is_marked: bool) {
     let machine = &mut world.machines[index];
     if is_marked {

@@ -9,7 +9,7 @@ use rivenhall_protocol::{
 
 #[derive(Clone)]
 pub(crate) struct LogModel {
-    /// The last commit, until it succeeds or a recovery shows how much of it is durable.
+    /// The running commits, until they end or a recovery shows how much of them is durable.
     pub(crate) unconfirmed_records: Vec<(LogIndex, Record)>,
     pub(crate) delivered: Position,
     /// The digests of the stored batches and of this node's acks.
@@ -18,8 +18,10 @@ pub(crate) struct LogModel {
     /// The tips of the peers' acks in `records`.
     pub(super) peer_tips: BTreeMap<LogIndex, Arc<AckTips>>,
     ack_stream: AckStream,
-    /// S1: how many records precede the last commit, which proves them synced.
+    /// S1: how many records no damage may remove unnoticed.
     pub(super) proven_count: usize,
+    /// By the first index of each running commit, how many records it proves synced.
+    pub(super) running_proofs: BTreeMap<LogIndex, usize>,
     pub(super) newest_own_ack: Option<Arc<VerifiedAck>>,
     /// The result of replaying every record, with no checkpoint.
     pub(crate) replayed_state: DurableState,
@@ -35,9 +37,27 @@ impl LogModel {
             peer_tips: BTreeMap::new(),
             ack_stream: AckStream::default(),
             proven_count: 0,
+            running_proofs: BTreeMap::new(),
             newest_own_ack: None,
             replayed_state: state,
         }
+    }
+
+    pub(crate) fn start_commit(&mut self, records: &[(LogIndex, Record)]) {
+        self.running_proofs.extend(records.first().map(|(index, _)| (*index, self.records.len())));
+        self.unconfirmed_records.extend_from_slice(records);
+    }
+
+    /// Precedes the confirmation of the records up to `last_index`.
+    pub(super) fn end_commits(&mut self, last_index: LogIndex) {
+        let node = self.node();
+        let own_batches = self.unconfirmed_records.iter().filter(|(index, record)| {
+            *index <= last_index
+                && matches!(record, Record::Batch(it) if it.header().sender == node)
+        });
+        let proofs = self.running_proofs.extract_if(..=last_index, |_, _| true).map(|it| it.1);
+        let counts = proofs.chain(own_batches.map(|(index, _)| index.0 as usize));
+        self.proven_count = counts.fold(self.proven_count, usize::max);
     }
 
     pub(super) fn node(&self) -> NodeId {

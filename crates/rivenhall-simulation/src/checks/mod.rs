@@ -65,8 +65,7 @@ pub(crate) fn check_restart(
 /// The store has reported the records up to `last_index` as durable.
 pub(crate) fn check_commit(world: &mut World, machine: usize, last_index: LogIndex) {
     if !world.machines[machine].is_faulty {
-        let log = &mut world.machines[machine].log;
-        log.proven_count = log.records.len();
+        world.machines[machine].log.end_commits(last_index);
         confirm_records(world, machine, last_index);
         // A run without faults measures latency, with logs that are too large to copy.
         if !world.config.fault_duration.is_zero() && world.random.random_ratio(1, 200) {

@@ -8,6 +8,7 @@ use rivenhall_storage::MemoryFileSystem;
 use super::{draw_fault_duration, draw_machine};
 use crate::checks::{self, LogModel};
 use crate::machine::{self, DiskLoss};
+use crate::random::MILLISECOND;
 use crate::world::{World, trace};
 
 /// Whether machine `index` may lose data now.
@@ -55,13 +56,22 @@ pub(super) fn schedule_late_loss(world: &mut World) {
 
 /// Takes a snapshot of a disk, and later restores it, with or without `--restored`.
 pub(super) fn back_up_disk(world: &mut World) -> Option<()> {
-    let (index, delay) = (draw_victim(world), draw_fault_duration(world));
+    let (index, is_declared) = (draw_victim(world), world.random.random_bool(0.3));
+    schedule_restore(world, index, is_declared)
+}
+
+fn schedule_restore(world: &mut World, index: usize, is_declared: bool) -> Option<()> {
     let machine = &world.machines[index];
-    machine.process.as_ref()?;
+    // Only `--restored` drops a running commit that a power loss may have undone since.
+    if machine.process.as_ref()?.commit_schedule.is_committing() && !is_declared {
+        world.schedule(MILLISECOND, move |world| _ = schedule_restore(world, index, false));
+        return Some(());
+    }
     let (disk, log) = (machine.disk.copy_disk(), machine.log.clone());
+    let delay = draw_fault_duration(world);
     world.schedule(delay, move |world| {
         if reserve_disk_loss(world, index).is_some() {
-            let loss = match world.random.random_bool(0.3) {
+            let loss = match is_declared {
                 true => DiskLoss::Declared,
                 false => DiskLoss::Silent(checks::list_witnesses(world, &log)),
             };

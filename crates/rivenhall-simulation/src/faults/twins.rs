@@ -40,7 +40,7 @@ fn copy_memory(world: &mut World, original: usize, twin: usize) {
     let machines = world.machines.get_disjoint_mut([original, twin]);
     let [original, twin] = machines.expect("a twin has its own machine");
     if let (Some(original), Some(twin)) = (&original.process, &mut twin.process)
-        && !original.is_committing
+        && !original.commit_schedule.is_committing()
         && original.replica.durable_state().last_index()
             == twin.replica.durable_state().last_index()
     {

@@ -231,7 +231,9 @@ impl Maintainer {
         for (&index, &size_bytes) in records {
             match ignore_lost(reader.read_stored(index, Extent::Whole))? {
                 Some((_, record)) => {
-                    drop(carry.write_records(segment::Position { index, offset }, &[record])?)
+                    let (end, synced_index) =
+                        (segment::Position { index, offset }, LogIndex(index.0 - 1));
+                    carry.write_records(end, synced_index, [&record].into_iter())?;
                 }
                 // A damaged record stays damaged, with space for its repair.
                 None => carry.file.write_at([&vec![0; size_bytes as usize][..]], offset)?,

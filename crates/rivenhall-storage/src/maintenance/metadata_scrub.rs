@@ -61,9 +61,8 @@ fn repair_files(store: &Store, cursors: &CursorFile) -> Result<usize> {
     store.identity.update_file(directory)?;
     // A read during a commit may be torn, so `open` reads again under the lock.
     if SyncMark::read_index(directory, salt)?.is_none() {
-        let mut mark = store.sync_mark.lock();
-        let synced_index = store.catalog.read().progress.last_index;
-        *mark = SyncMark::open(directory, *salt, synced_index)?;
+        let mark = &mut store.log_end.lock().mark;
+        *mark = SyncMark::open(directory, *salt, mark.get_index())?;
     }
     Ok(size_bytes)
 }

@@ -45,7 +45,8 @@ fn each_metadata_file_can_be_damaged_removed_or_foreign() {
     cluster.nodes[1].write_checkpoint();
     cluster.run_idle_steps();
     let foreign = cluster.nodes.swap_remove(1).file_system;
-    let is_metadata = |name: &&String| !name.ends_with(".log") && !name.ends_with(".spare");
+    let is_metadata =
+        |name: &&String| ![".log", ".spare", ".tail"].iter().any(|it| name.ends_with(it));
     for name in list_files(&file_system, "").iter().filter(is_metadata) {
         let content = read_file(&file_system, name);
         let check_repair = || {
@@ -122,7 +123,8 @@ fn records_inside_a_torn_payload_prove_nothing() {
     let initial_mark = read_file(&file_system, "sync-mark");
     writer.commit(vec![(LogIndex(1), create_batch_record(payload))]).unwrap();
     assert!(read_file(&file_system, FIRST_SEGMENT).ends_with(payload));
-    // An interrupted commit has not moved the sync mark.
+    // An interrupted commit has not moved the sync mark, and its copy is lost.
+    file_system.remove_file("00.tail").unwrap();
     write_file(&file_system, "sync-mark", &initial_mark);
     file_system.flip_bit(FIRST_SEGMENT, 8 * SEGMENT_HEADER_BYTES).unwrap();
     let (state, ..) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();

@@ -13,9 +13,9 @@ use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions
 use crate::cluster::{COMMITTEE, create_key};
 use crate::disk_loss::assert_loss_after;
 use crate::fixture::{
-    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs, create_id, format_node,
-    list_delivered_ids, list_files, list_shown_ids, read_file, read_from_cursor, read_visible_ids,
-    write_file,
+    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs, count_steady_syncs, create_id,
+    format_node, list_delivered_ids, list_files, list_shown_ids, read_file, read_from_cursor,
+    read_visible_ids, write_file,
 };
 
 const OPTIONS: StoreOptions =
@@ -144,7 +144,11 @@ fn commit_that_switches_to_a_spare_adds_one_sync_and_grows_no_file() {
     let options = StoreOptions { segment_bytes: 4 << 10, ..OPTIONS };
     let mut store = open_store(file_system.clone(), options).unwrap();
     store.commit_groups(1).unwrap();
-    let measure = || (file_system.get_sync_count(), file_system.get_used_bytes());
+    let measure = || {
+        let tails = list_files(&file_system, ".tail");
+        let tail_bytes: usize = tails.iter().map(|name| read_file(&file_system, name).len()).sum();
+        (count_steady_syncs(&file_system), file_system.get_used_bytes() - tail_bytes as u64)
+    };
     while let Some(group) = store.get_next_group() {
         store.delete_stable().unwrap();
         group.iter().for_each(|(_, record)| store.state.apply(record));

@@ -180,9 +180,9 @@ fn power_loss_at_each_file_operation_never_hides_a_loss() {
 }
 
 /// A store whose last commit has a batch of `NODE`, with that record's index and offset.
-pub(crate) fn store_own_batch() -> (MemoryFileSystem, LogIndex, u64) {
+pub(crate) fn store_own_batch(options: StoreOptions) -> (MemoryFileSystem, LogIndex, u64) {
     let (file_system, (index, start, _)) = (format_node(NODE), find_first_batch());
-    let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+    let mut store = HistoryStore::open(file_system.clone(), options).unwrap();
     while store.state.list_uncertified_own_indexes().all(|other| other != index) {
         store.commit_groups(1).unwrap();
     }
@@ -191,7 +191,7 @@ pub(crate) fn store_own_batch() -> (MemoryFileSystem, LogIndex, u64) {
 
 #[test]
 fn s1_damage_to_the_last_commit_is_not_a_torn_tail() {
-    let (intact, index, start) = store_own_batch();
+    let (intact, index, start) = store_own_batch(SMALL_OPTIONS);
     for offset in start..start + get_record_bytes(find_first_batch().2) {
         let (flipped, truncated) = (intact.copy_disk(), intact.copy_disk());
         flipped.flip_bit(FIRST_SEGMENT, 8 * offset).unwrap();

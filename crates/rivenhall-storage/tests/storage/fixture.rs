@@ -246,11 +246,18 @@ pub(crate) fn remove_saved_releases(file_system: &MemoryFileSystem) {
     }
 }
 
-/// S1: the sync mark is synced too after a batch of `NODE`.
+pub(crate) fn is_own_batch(record: &Record) -> bool {
+    matches!(record, Record::Batch(it) if it.header().sender == NODE)
+}
+
+/// S1: a batch of `NODE` also needs a sync of a tail copy or of the mark.
 pub(crate) fn count_commit_syncs(group: &Group) -> u64 {
-    let is_own_batch =
-        |record: &_| matches!(record, Record::Batch(it) if it.header().sender == NODE);
     1 + u64::from(group.iter().any(|(_, record)| is_own_batch(record)))
+}
+
+/// Without the one sync of the directory that each tail file needs.
+pub(crate) fn count_steady_syncs(file_system: &MemoryFileSystem) -> u64 {
+    file_system.get_sync_count() - list_files(file_system, ".tail").len() as u64
 }
 
 pub(crate) fn list_files(file_system: &MemoryFileSystem, suffix: &str) -> Vec<String> {

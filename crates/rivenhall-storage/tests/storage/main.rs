@@ -17,6 +17,7 @@ mod file_damage;
 mod fixture;
 mod lookups;
 mod memory_file_system;
+mod overlapping_syncs;
 mod power_loss;
 mod random_history;
 mod refetch;

@@ -187,8 +187,11 @@ fn start_syncs_the_entries_of_a_killed_process_before_it_changes_any() {
 #[test]
 fn start_durably_removes_spares_and_truncates_an_unfinished_segment() {
     let (file_system, _) = interrupt_segment_switch();
-    // The second start rebuilds no index, whose sync would cover the removals.
+    // The second start rebuilds no index and removes no copy, whose syncs would cover the removals.
     for _ in 0..2 {
+        list_files(&file_system, ".tail")
+            .iter()
+            .for_each(|it| file_system.remove_file(it).unwrap());
         assert!(!list_files(&file_system, ".spare").is_empty());
         let mut store = start_store(&file_system, false).unwrap();
         assert!(list_files(&file_system, ".spare").is_empty());
@@ -277,8 +280,9 @@ fn large_file_is_synced_once_per_mebibyte() {
 }
 
 #[test]
-fn own_batch_is_proven_synced_after_a_power_loss() {
-    let (file_system, index, start) = store_own_batch();
+fn own_batch_without_a_copy_is_proven_synced_after_a_power_loss() {
+    let options = StoreOptions { disk_budget_bytes: 128 << 10, ..SMALL_OPTIONS };
+    let (file_system, index, start) = store_own_batch(options);
     file_system.lose_power(|_| false);
     file_system.flip_bit(FIRST_SEGMENT, 8 * start).unwrap();
     assert_loss_after(&file_system, index.0 - 1);

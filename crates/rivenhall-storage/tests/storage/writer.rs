@@ -5,7 +5,7 @@ use rivenhall_storage::{StorageError, StoreOptions};
 
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS, count_commit_syncs,
-    format_node, list_files, read_file, store_history, write_file,
+    count_steady_syncs, format_node, list_files, read_file, store_history, write_file,
 };
 
 #[test]
@@ -16,7 +16,7 @@ fn each_commit_syncs_once_and_once_more_for_an_own_batch() {
     store.commit_groups(usize::MAX).unwrap();
     store.writer.commit(Vec::new()).unwrap();
     let expected_count: u64 = HISTORY.iter().map(count_commit_syncs).sum();
-    assert_eq!(file_system.get_sync_count() - initial_count, expected_count);
+    assert_eq!(count_steady_syncs(&file_system) - initial_count, expected_count);
 }
 
 #[test]
